@@ -8,7 +8,9 @@ import xxhash
 from exactstream.errors import DamagedCheckpointError, StorageError
 from exactstream.storage import Store
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+# Version 2 only adds fields with defaults, so the same types decode both versions.
+_READABLE_VERSIONS = ("1", "2")
 
 T = TypeVar("T")
 
@@ -35,9 +37,10 @@ def read_object(store: Store, name: str, value_type: type[T], checksum: str | No
     fields = header[:100].decode("ascii", "replace").split(" ")
     if len(fields) != 3 or fields[0] != "exactstream":
         raise DamagedCheckpointError(f"{path} is damaged: it has no valid header")
-    if fields[1] != str(FORMAT_VERSION):
+    if fields[1] not in _READABLE_VERSIONS:
         raise DamagedCheckpointError(
-            f"{path} has format version {fields[1]!r}; this release reads version {FORMAT_VERSION}"
+            f"{path} has format version {fields[1]!r}; this release reads versions 1 to "
+            f"{FORMAT_VERSION}"
         )
     if fields[2] != compute_checksum(body):
         raise DamagedCheckpointError(f"{path} is damaged: its content fails its checksum")
