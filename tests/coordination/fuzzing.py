@@ -20,8 +20,12 @@ from exactstream.checkpoint.records import CheckpointEntry, CommitRecord, Expiry
 from exactstream.coordination import messages
 from exactstream.coordination.channel import Envelope, decode_frame, encode_frame
 from exactstream.coordination.coordinator import Coordinator
-from exactstream.coordination.framing import MAX_FRAME_BYTES, MAX_JOIN_BYTES, SocketConnection
-from exactstream.coordination.rendezvous import Address, Rendezvous
+from exactstream.coordination.transport.framing import (
+    MAX_FRAME_BYTES,
+    MAX_JOIN_BYTES,
+    SocketConnection,
+)
+from exactstream.coordination.transport.rendezvous import Address, Rendezvous
 from exactstream.errors import DamagedCheckpointError
 from exactstream.options import TimeoutOptions
 from exactstream.order.events import PhaseChange, SplitSummary, SummaryReport

@@ -5,8 +5,8 @@ from collections import defaultdict
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from exactstream.coordination.messages import CursorReport, Heartbeat, RunSettings
-from exactstream.coordination.network import NetworkThread
-from exactstream.coordination.rendezvous import Rendezvous
+from exactstream.coordination.transport.network import NetworkThread
+from exactstream.coordination.transport.rendezvous import Rendezvous
 from exactstream.coordination.worker import WorkerListener
 from tests.coordination.commit_log import JOB, create_run_log
 from tests.support.loader_jobs import wait_until

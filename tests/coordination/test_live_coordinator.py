@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from exactstream.checkpoint.history import list_checkpoints
 from exactstream.coordination.channel import Envelope, decode_frame, encode_frame
-from exactstream.coordination.framing import MAX_JOIN_BYTES
 from exactstream.coordination.messages import (
     PROTOCOL_VERSION,
     Abort,
@@ -20,6 +19,7 @@ from exactstream.coordination.messages import (
     Join,
     Leave,
 )
+from exactstream.coordination.transport.framing import MAX_JOIN_BYTES
 from exactstream.errors import CheckpointError, CheckpointOutcomeUnknownError
 from exactstream.options import TimeoutOptions
 from exactstream.order.state import SourceCursors

@@ -11,7 +11,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from exactstream.coordination import relay, relay_process, server
+from exactstream.coordination.transport import relay, relay_process, server
 from exactstream.options import TimeoutOptions
 from tests.coordination.loopback_run import SETTINGS, LoopbackRun
 from tests.coordination.test_live_coordinator import (

@@ -62,7 +62,9 @@ class Launch:
 
     def find_relay(self):
         children = psutil.Process(self.processes[0].pid).children()
-        (relay,) = (c for c in children if "exactstream.coordination.relay" in c.cmdline())
+        (relay,) = (
+            c for c in children if "exactstream.coordination.transport.relay" in c.cmdline()
+        )
         return relay
 
     def wait_for_exit(self):

@@ -13,12 +13,12 @@ import psutil
 
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.checkpoint.run_log import RunDescription, RunLog
-from exactstream.coordination import server as server_module
-from exactstream.coordination.clock import RunningClock
-from exactstream.coordination.framing import MAX_FRAME_BYTES, SocketConnection
 from exactstream.coordination.messages import CursorReport, Heartbeat, Leave, RunSettings
-from exactstream.coordination.rendezvous import Address, Rendezvous
-from exactstream.coordination.server import CoordinatorServer
+from exactstream.coordination.transport import server as server_module
+from exactstream.coordination.transport.clock import RunningClock
+from exactstream.coordination.transport.framing import MAX_FRAME_BYTES, SocketConnection
+from exactstream.coordination.transport.rendezvous import Address, Rendezvous
+from exactstream.coordination.transport.server import CoordinatorServer
 from exactstream.coordination.worker import WorkerSession
 from exactstream.options import TimeoutOptions
 from exactstream.order.events import (

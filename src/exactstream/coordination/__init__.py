@@ -1,4 +1,4 @@
 """The protocol between workers and their coordinator.
 
-`worker` and `coordinator` are state machines without I/O or clocks. `network` runs them over TCP.
+`worker` and `coordinator` are state machines without I/O or clocks. `transport` runs them.
 """

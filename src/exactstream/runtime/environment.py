@@ -4,7 +4,7 @@ import os
 import sys
 from types import ModuleType
 
-from exactstream.coordination.rendezvous import Rendezvous
+from exactstream.coordination.transport.rendezvous import Rendezvous
 from exactstream.errors import ConfigurationError
 
 

@@ -17,8 +17,8 @@ import xxhash
 from exactstream.checkpoint.records import Checkpoint, CheckpointEntry
 from exactstream.checkpoint.run_log import FileTable, RunDescription, RunLog
 from exactstream.coordination.messages import CheckpointKey, CursorReport, Heartbeat, RunSettings
-from exactstream.coordination.network import NetworkThread
-from exactstream.coordination.rendezvous import Rendezvous
+from exactstream.coordination.transport.network import NetworkThread
+from exactstream.coordination.transport.rendezvous import Rendezvous
 from exactstream.errors import ConfigurationError, TooManyBadRowsError, TransformError
 from exactstream.index import describe_corpus_difference
 from exactstream.options import LoaderOptions

@@ -8,8 +8,8 @@ import sys
 from collections.abc import Callable
 from contextlib import ExitStack
 
-from exactstream.coordination import relay
-from exactstream.coordination.framing import CloseHandler, FrameHandler
+from exactstream.coordination.transport import relay
+from exactstream.coordination.transport.framing import CloseHandler, FrameHandler
 
 _MAX_DIRECT_WORKER_COUNT = 64
 _WORKERS_PER_RELAY = 4096

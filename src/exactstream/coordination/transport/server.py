@@ -15,16 +15,20 @@ from typing import Any
 
 from exactstream.checkpoint.run_log import RunLog
 from exactstream.coordination.channel import Connection, get_heartbeat_seconds, get_silence_seconds
-from exactstream.coordination.clock import RunningClock
 from exactstream.coordination.coordinator import Coordinator
-from exactstream.coordination.framing import MAX_JOIN_BYTES, LocalConnection, SocketConnection
 from exactstream.coordination.messages import RunSettings
-from exactstream.coordination.relay_process import (
+from exactstream.coordination.transport.clock import RunningClock
+from exactstream.coordination.transport.framing import (
+    MAX_JOIN_BYTES,
+    LocalConnection,
+    SocketConnection,
+)
+from exactstream.coordination.transport.relay_process import (
     RelayedConnection,
     RelayProcess,
     choose_relay_count,
 )
-from exactstream.coordination.rendezvous import Address, Rendezvous, get_configured_host
+from exactstream.coordination.transport.rendezvous import Address, Rendezvous, get_configured_host
 from exactstream.errors import ConfigurationError, CoordinationError
 from exactstream.options import TimeoutOptions
 from exactstream.threads import DaemonThreadPool

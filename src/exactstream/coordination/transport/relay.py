@@ -13,7 +13,11 @@ from collections.abc import Callable
 
 import msgspec
 
-from exactstream.coordination.framing import MAX_FRAME_BYTES, MAX_JOIN_BYTES, SocketConnection
+from exactstream.coordination.transport.framing import (
+    MAX_FRAME_BYTES,
+    MAX_JOIN_BYTES,
+    SocketConnection,
+)
 from exactstream.processes import exit_with_parent
 
 # A frame, the reason why the connection is closed, or None for a new connection.

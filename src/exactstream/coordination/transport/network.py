@@ -11,11 +11,15 @@ from typing import Any
 
 from exactstream.checkpoint.run_log import RunLog
 from exactstream.coordination.channel import Connection, get_heartbeat_seconds
-from exactstream.coordination.clock import RunningClock
-from exactstream.coordination.framing import MAX_FRAME_BYTES, LocalConnection, SocketConnection
 from exactstream.coordination.messages import ErrorDescription, Leave, RunSettings
-from exactstream.coordination.rendezvous import Address, Rendezvous
-from exactstream.coordination.server import CoordinatorServer
+from exactstream.coordination.transport.clock import RunningClock
+from exactstream.coordination.transport.framing import (
+    MAX_FRAME_BYTES,
+    LocalConnection,
+    SocketConnection,
+)
+from exactstream.coordination.transport.rendezvous import Address, Rendezvous
+from exactstream.coordination.transport.server import CoordinatorServer
 from exactstream.coordination.worker import WorkerListener, WorkerSession
 from exactstream.errors import CoordinationError
 from exactstream.options import TimeoutOptions
