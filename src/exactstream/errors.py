@@ -41,6 +41,10 @@ class CheckpointOutcomeUnknownError(CheckpointError):
     """The checkpoint may or may not be saved. `list_checkpoints` tells which."""
 
 
+class RolledBackError(CheckpointError):
+    """`load_state_dict` would undo a rollback. The message names the checkpoint to load."""
+
+
 class DamagedCheckpointError(CheckpointError):
     """A committed log record, manifest or bad-row segment is missing or altered."""
 

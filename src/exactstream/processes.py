@@ -6,6 +6,7 @@ its pools leave named semaphores behind after SIGKILL.
 
 import ctypes
 import os
+import resource
 import signal
 import subprocess
 import sys
@@ -40,6 +41,15 @@ def start_process(
             env={**default_environment, **os.environ},
         )
     return process, connection
+
+
+def raise_descriptor_limit(descriptor_count: int) -> None:
+    """Raise the soft limit of open files to `descriptor_count`, or to the hard limit if lower."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if hard_limit != resource.RLIM_INFINITY:
+        descriptor_count = min(descriptor_count, hard_limit)
+    if soft_limit != resource.RLIM_INFINITY and soft_limit < descriptor_count:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_count, hard_limit))
 
 
 def exit_with_parent() -> None:

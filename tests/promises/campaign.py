@@ -76,9 +76,7 @@ class Campaign:
             self.options["global_batch_size"] = choose([7, 12, 24, 31])
             self.options["weights"] = choose([[3, 2, 1], [1, 1, 0], [5, 0, 0.7], [1, 4, 2]])
         if self.job.uses_state_dict:
-            logs = records.read_logs(self.record_directory)
-            saves = sorted(records.select_records(logs, records.SaveFinished), key=lambda s: s.time)
-            self.options["state"] = json.dumps(choose(saves[-8:]).state if saves else None)
+            self.options["state"] = json.dumps(choose(self.list_loadable_states()[-8:] or [None]))
         replica_count = options.setdefault("replica_count", choose([1, 1, 1, 2]))
         process_count = self.generator.randint(2, max_process_count or self.max_process_count)
         if self.is_relayed and not max_process_count:
@@ -95,6 +93,21 @@ class Campaign:
             Launch(name, process_count, self.record_directory, options, environment)
         )
         return self.launches[-1]
+
+    def list_loadable_states(self):
+        """Return the results of `state_dict` that no rollback has discarded, oldest first."""
+        logs = records.read_logs(self.record_directory)
+        saves = sorted(records.select_records(logs, records.SaveFinished), key=lambda s: s.time)
+        rollbacks = list(records.select_records(logs, records.RolledBack))
+        if not rollbacks:
+            return [save.state for save in saves]
+        rollback = max(rollbacks, key=lambda record: record.time)
+        target_id = rollback.checkpoint_id
+        target = {"version": 1, "checkpoint_id": target_id, "step": int(target_id.split("-")[0])}
+        joins = records.select_records(logs, records.Joined)
+        later_runs = {str(join.run_number) for join in joins if join.time > rollback.time}
+        states = [save.state for save in saves if save.state]
+        return [target, *(s for s in states if s["checkpoint_id"].split("-")[1] in later_runs)]
 
     def start_fault_target(self):
         """Return a live launch of a job that has a checkpoint, or one that has finished the data.

@@ -7,6 +7,7 @@ from exactstream.errors import (
     ConfigurationError,
     CoordinationError,
     DamagedCheckpointError,
+    RolledBackError,
     RunSupersededError,
 )
 from exactstream.options import TimeoutOptions
@@ -65,6 +66,12 @@ class Launch:
             elif reaction < 0.85:
                 self.simulation.scheduler.call_later(seconds, self.simulation.start_launch)
 
+    @property
+    def may_undo_rollback(self):
+        discarded_ids = self.simulation.monitor.ever_discarded_ids
+        settings = self.settings
+        return settings.saves_checkpoints and settings.requested_checkpoint_id in discarded_ids
+
     def check_error(self, process, error):
         """Check that the faults so far explain an error that a worker received."""
         self.simulation.record_event(process, f"ERROR {error!r}")
@@ -74,6 +81,8 @@ class Launch:
         requested_id, text = self.settings.requested_checkpoint_id, str(error)
         if isinstance(error, RunSupersededError):
             return self.settings.saves_checkpoints and (self.may_be_superseded or self.may_fail)
+        if isinstance(error, RolledBackError):
+            return self.may_undo_rollback
         if "injected" in text:
             return self.may_fail
         if isinstance(error, DamagedCheckpointError) or any(

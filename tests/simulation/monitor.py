@@ -63,6 +63,8 @@ class Monitor:
         self.checkpoints = {None: SavedCheckpoint(ExpectedState(simulation.workload.model))}
         self.latest_ids = [None]  # Each checkpoint that has been the latest, in order.
         self.expired_ids = set()
+        self.discarded_ids = set()  # By the last rollback. "" stands for step 0.
+        self.ever_discarded_ids = set()
         self._simulation = simulation
         self._record_count = 0
         self._owner = None  # The run that may append records.
@@ -196,12 +198,15 @@ class Monitor:
         requested_id = run.launch.settings.requested_checkpoint_id
         checkpoint_id = self.latest_ids[-1] if requested_id is None else requested_id or None
         check_equal(run.run_number, 0, "the number of a run's earlier start record")
+        check_condition(requested_id not in self.discarded_ids, "a start undid a rollback")
         run.run_number = record.number
         self._resume_run(run, checkpoint_id)
         self._transfer_ownership(run, checkpoint_id)
 
     def _apply_rollback(self, rollback):
         rollback.record_count += 1
+        self.discarded_ids = {key or "" for key in self.checkpoints} - {rollback.checkpoint_id}
+        self.ever_discarded_ids |= self.discarded_ids
         if steps := rollback.skip_steps:
             saved = self.checkpoints[rollback.checkpoint_id]
             skipped_steps = saved.skipped_steps | {(steps.start, steps.stop)}
@@ -209,6 +214,7 @@ class Monitor:
         self._transfer_ownership(None, rollback.checkpoint_id)
 
     def _apply_commit(self, entry, run):
+        self.discarded_ids.discard("")
         key = (entry.step, int(entry.metadata_json))
         step_counts, workers = run.step_counts[key], range(run.launch.settings.worker_count)
         check_equal(sorted(step_counts), list(workers), "promises 1 and 5: the reporting workers")

@@ -89,7 +89,10 @@ class Simulation:
             settings = launch.settings
             is_expired = settings.requested_checkpoint_id in monitor.expired_ids
             if launch is self.launches[-1] or not (
-                launch.may_fail or launch.may_be_superseded or is_expired
+                launch.may_fail
+                or launch.may_be_superseded
+                or is_expired
+                or launch.may_undo_rollback
             ):
                 message = f"liveness: the finished workers of launch {launch.number}"
                 check_equal(launch.finished_worker_count, settings.worker_count, message)

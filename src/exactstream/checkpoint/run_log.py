@@ -34,6 +34,7 @@ from exactstream.checkpoint.records import (
     RollbackRecord,
     StartRecord,
 )
+from exactstream.checkpoint.rollback_guard import check_rollback_holds
 from exactstream.errors import (
     CheckpointOutcomeUnknownError,
     ConfigurationError,
@@ -93,6 +94,8 @@ class RunLog:
     def start_run(self, point: ResumePoint) -> ResumePoint:
         """Fence all earlier runs. Return `point`, or a newer one if the log has grown since."""
         while True:
+            if self._run.requested_checkpoint_id is not None:
+                check_rollback_holds(self.store, self._last, point.entry)
             record = StartRecord(
                 self._next_number, self._run.writer_id, self._run.launch_time, point.entry
             )
