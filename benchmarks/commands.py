@@ -26,8 +26,8 @@ from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.checkpoint.run_log import RunDescription, RunLog
 from exactstream.order.state import JobSettings, SourceSettings
 from exactstream.storage import open_store
-from exactstream.verification.events import BatchReceived, RunJoined
-from exactstream.verification.log_reader import iterate_events
+from exactstream.testing.events import BatchReceived, RunJoined
+from exactstream.testing.verification.log_reader import iterate_events
 
 BATCH_SIZE = 2048
 WORLD_SIZE = 8

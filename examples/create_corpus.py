@@ -4,7 +4,7 @@ import argparse
 from pathlib import Path
 
 from exactstream import build_index
-from exactstream.cli.demo_corpus import generate_corpus
+from exactstream.testing.corpus import generate_corpus
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("directory", type=Path)

@@ -9,16 +9,16 @@ import numpy as np
 
 from benchmarks.harness.report import format_number, print_table
 from benchmarks.scale.worker import Sample
-from exactstream.verification.events import (
+from exactstream.testing.events import (
     CheckpointFinished,
     CheckpointRequested,
     ErrorRaised,
     ProcessStarted,
     RunJoined,
 )
-from exactstream.verification.log_reader import read_logs
-from exactstream.verification.runs import Run, group_runs
-from exactstream.verification.timing import compute_timing
+from exactstream.testing.verification.log_reader import read_logs
+from exactstream.testing.verification.runs import LoggedRun, group_runs
+from exactstream.testing.verification.timing import compute_timing
 
 
 def format_numbers(values) -> str:
@@ -32,7 +32,7 @@ def format_percentiles(values, unit: float = 1) -> str:
 class RunReport:
     """Arrays are indexed by rank, then by step. Ranks whose logs are lost are left out."""
 
-    def __init__(self, run: Run) -> None:
+    def __init__(self, run: LoggedRun) -> None:
         self.run, self.timing = run, compute_timing(run)
         ranks = sorted(run.logs)
         self.logs = [run.logs[rank] for rank in ranks]
@@ -130,7 +130,7 @@ class RunReport:
         }
 
 
-def describe_run(run: Run) -> dict[str, str]:
+def describe_run(run: LoggedRun) -> dict[str, str]:
     run.complete_step_count = min(len(log.batches.step) for log in run.logs.values())
     if run.complete_step_count < 2:
         return {}

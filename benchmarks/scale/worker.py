@@ -11,9 +11,9 @@ from pathlib import Path
 
 import msgspec
 
-import exactstream.cli.worker
+import exactstream.cli
 from exactstream import Loader
-from exactstream.cli.barrier import BarrierError
+from exactstream.testing.barrier import BarrierError
 
 _STARTUP_INTERVAL_SECONDS = 0.25
 _INTERVAL_SECONDS = 2.0
@@ -99,5 +99,5 @@ class SampledLoader(Loader):
 
 
 if __name__ == "__main__":
-    exactstream.cli.worker.Loader = SampledLoader
+    exactstream.Loader = SampledLoader
     sys.exit(exactstream.cli.main(["consume", *sys.argv[2:]]))

@@ -3,7 +3,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from exactstream.cli.barrier import LISTENER_VARIABLE, Barrier, BarrierError
+from exactstream.testing.barrier import LISTENER_VARIABLE, Barrier, BarrierError
 
 TIMEOUT_SECONDS = 60
 

@@ -148,5 +148,11 @@ def test_consume_imports_no_other_command_or_unused_library(job):
     environment = {**os.environ, "PYTHONPROFILEIMPORTTIME": "1"}
     result = run_command("consume", *job.get_worker_arguments(), env=environment)
     modules = {line.rpartition("|")[2].strip() for line in result.stderr.splitlines()}
-    assert "exactstream.cli.worker" in modules
-    assert not modules & {"rich", "pyarrow", "obstore", "torch", "exactstream.verification.runs"}
+    assert "exactstream.testing.consumer" in modules
+    assert not modules & {
+        "rich",
+        "pyarrow",
+        "obstore",
+        "torch",
+        "exactstream.testing.verification.runs",
+    }

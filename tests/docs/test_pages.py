@@ -11,8 +11,8 @@ import pyarrow.parquet
 import pytest
 
 from exactstream import build_index
-from exactstream.cli.demo_corpus import generate_corpus
 from exactstream.storage import open_store
+from exactstream.testing.corpus import generate_corpus
 
 REPOSITORY = Path(__file__).parents[2]
 PAGES = sorted([*REPOSITORY.glob("*.md"), *REPOSITORY.glob("docs/**/*.md")])

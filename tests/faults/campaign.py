@@ -24,7 +24,7 @@ from multiprocessing import get_context
 from pathlib import Path
 from typing import NamedTuple
 
-from exactstream.verification.report import ViolationKind
+from exactstream.testing.verification.report import ViolationKind
 from tests.faults.job import FaultJob
 from tests.faults.launch import HangError
 from tests.faults.scenarios import Fault, inject_fault, list_faults

@@ -6,8 +6,8 @@ from pathlib import Path
 from exactstream import build_index
 from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.records import RollbackRecord, StartRecord
-from exactstream.cli.demo_corpus import generate_corpus
 from exactstream.storage import open_store
+from exactstream.testing.corpus import generate_corpus
 from tests.faults.launch import Launch
 from tests.support.consume_job import ConsumeJob
 

@@ -10,9 +10,9 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from exactstream.cli.barrier import LISTENER_VARIABLE
-from exactstream.verification.events import LOG_FILE_PATTERN, CheckpointFinished
-from exactstream.verification.log_reader import iterate_events
+from exactstream.testing.barrier import LISTENER_VARIABLE
+from exactstream.testing.events import LOG_FILE_PATTERN, CheckpointFinished
+from exactstream.testing.verification.log_reader import iterate_events
 from tests.faults.worker import METRICS_COMMAND, RELEASE_COMMAND
 
 HANG_TIMEOUT_SECONDS = 120

@@ -13,8 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from exactstream import build_index
-from exactstream.cli.demo_corpus import generate_corpus
 from exactstream.storage import open_store
+from exactstream.testing.corpus import generate_corpus
 from tests.support.consume_job import COMMAND, TRANSFORM
 
 WORKER_OPTIONS = (

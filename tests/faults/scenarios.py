@@ -12,7 +12,7 @@ from typing import NamedTuple
 import psutil
 
 from exactstream import CheckpointError, list_checkpoints, roll_back_to_checkpoint
-from exactstream.verification.events import ErrorRaised, RunJoined
+from exactstream.testing.events import ErrorRaised, RunJoined
 from tests.faults.job import CHECKPOINT_TIMEOUT_SECONDS, LAUNCH_STEP_COUNT
 from tests.faults.launch import wait_until
 from tests.faults.worker import DISK_ERROR_MARKER, DROPPED_MESSAGE_MARKER, Breakpoint

@@ -6,7 +6,7 @@ import pytest
 
 from exactstream import Loader, list_checkpoints
 from exactstream.checkpoint.status import read_run_status
-from exactstream.verification.events import BatchReceived, CheckpointFinished
+from exactstream.testing.events import BatchReceived, CheckpointFinished
 from tests.faults.launch import Launch, wait_until
 from tests.faults.worker import Breakpoint
 from tests.support.consume_job import ConsumeJob

@@ -19,7 +19,7 @@ import numpy as np
 import psutil
 
 from exactstream import Loader, build_index
-from exactstream.cli.demo_corpus import generate_corpus
+from exactstream.testing.corpus import generate_corpus
 from tests.support.minio import find_free_port
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"

@@ -4,11 +4,22 @@ Any launcher can start it. The rank and the world size come from the environment
 """
 
 import argparse
+import logging
+from functools import partial
 from pathlib import Path
 
+import exactstream
 from exactstream.cli.arguments import parse_count, parse_index, parse_number
-from exactstream.cli.faults import FAULT_POINTS, parse_fault
-from exactstream.cli.loader_arguments import add_loader_arguments
+from exactstream.cli.loader_arguments import (
+    add_loader_arguments,
+    create_loader_options,
+    create_sources,
+)
+from exactstream.cli.output import escape_text
+from exactstream.importing import import_transform
+from exactstream.options import PackingOptions
+from exactstream.testing.events import LoggedSettings, LoggedSource
+from exactstream.testing.faults import FAULT_POINTS, FAULT_SIGNALS, Fault
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -48,7 +59,7 @@ def add_worker_arguments(parser: argparse.ArgumentParser) -> None:
     )
     add(
         "--inject-fault",
-        type=parse_fault,
+        type=_parse_fault,
         action="append",
         default=[],
         metavar="FAULT",
@@ -66,9 +77,89 @@ def _parse_address(text: str) -> tuple[str, int]:
     return host, int(port)
 
 
+def _parse_fault(text: str) -> Fault:
+    """Parse `ACTION:POINT:STEP[:RANK]`."""
+    parts = text.split(":")
+    if len(parts) not in (3, 4) or parts[1] not in FAULT_POINTS:
+        raise argparse.ArgumentTypeError(
+            f"expected ACTION:POINT:STEP[:RANK] with POINT in {FAULT_POINTS}, got {text!r}"
+        )
+    if parts[0] not in FAULT_SIGNALS:
+        parse_number(parts[0])
+    rank = parse_index(parts[3]) if len(parts) == 4 else None
+    return Fault(parts[0], parts[1], parse_index(parts[2]), rank)
+
+
 def run_command(arguments: argparse.Namespace) -> int:
     # `run` shares this module's arguments, and starts its workers without importing the loader.
-    from exactstream.cli.worker import run_worker
+    from exactstream.testing.consumer import ConsumerOptions, run_consumer
 
-    run_worker(arguments)
+    handler = logging.StreamHandler()
+    handler.setFormatter(_EscapingFormatter("%(levelname)s %(name)s[%(process)d]: %(message)s"))
+    logging.basicConfig(level=arguments.log_level.upper(), handlers=[handler])
+    options = ConsumerOptions(
+        log_directory=arguments.log_directory,
+        step_seconds=arguments.step_time,
+        stop_step=arguments.stop_step,
+        read_only=arguments.read_only,
+        has_checkpoint_location=arguments.checkpoint_location is not None,
+        checkpoint_interval=arguments.checkpoint_interval,
+        wait_for_checkpoints=arguments.wait_for_checkpoints,
+        with_final_checkpoint=not arguments.no_final_checkpoint,
+        with_digests=not arguments.no_digests,
+        barrier_address=arguments.barrier,
+        barrier_timeout_seconds=arguments.barrier_timeout,
+        faults=arguments.inject_fault,
+    )
+    run_consumer(partial(_create_loader, arguments), _create_logged_settings(arguments), options)
     return 0
+
+
+class _EscapingFormatter(logging.Formatter):
+    def format(self, record: logging.LogRecord) -> str:
+        return "\n".join(map(escape_text, super().format(record).split("\n")))
+
+
+def _create_loader(arguments: argparse.Namespace) -> "exactstream.Loader":
+    length = arguments.sequence_length
+    # The package imports Loader on first use, so `run`, which shares this module, never does.
+    return exactstream.Loader(
+        create_sources(arguments) or arguments.index_location,
+        global_batch_size=arguments.global_batch_size,
+        seed=arguments.seed,
+        transform=import_transform(arguments.transform) if arguments.transform else None,
+        transform_version=arguments.transform_version,
+        checkpoint_location=arguments.checkpoint_location,
+        rank=arguments.rank,
+        world_size=arguments.world_size,
+        split_count=arguments.split_count,
+        epoch_count=arguments.epoch_count,
+        drop_last=arguments.drop_last,
+        prefetch_rows=arguments.prefetch_rows,
+        max_bad_row_fraction=arguments.max_bad_row_fraction,
+        read_only=arguments.read_only,
+        columns=arguments.columns,
+        packing=PackingOptions(length, arguments.separator_token_id) if length else None,
+        options=create_loader_options(arguments),
+    )
+
+
+def _create_logged_settings(arguments: argparse.Namespace) -> LoggedSettings:
+    sources = create_sources(arguments)
+    logged_sources = [
+        LoggedSource(name, arguments.columns, source.weight, source.epoch_count, source.ends_job)
+        for name, source in sources.items()
+    ]
+    only_source = LoggedSource(columns=arguments.columns, epoch_count=arguments.epoch_count)
+    return LoggedSettings(
+        global_batch_size=arguments.global_batch_size,
+        seed=arguments.seed,
+        sources=tuple(logged_sources or [only_source]),
+        is_mixture=bool(sources),
+        drop_last=arguments.drop_last,
+        sequence_length=arguments.sequence_length,
+        separator_token_id=arguments.separator_token_id,
+        transform=arguments.transform,
+        transform_is_batched=arguments.transform_batch_size is not None,
+        transform_takes_context=arguments.transform_with_context,
+    )

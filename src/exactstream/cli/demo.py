@@ -13,18 +13,16 @@ from pathlib import Path
 from typing import NamedTuple
 
 from exactstream import build_index, list_checkpoints
-from exactstream.cli.demo_corpus import generate_corpus, tokenize_row
-from exactstream.cli.launcher import WorkerGroup
+from exactstream.cli.demo_corpus import ROW_COUNT, SHARD_COUNT, generate_demo_corpus, tokenize_row
 from exactstream.cli.output import add_json_option, print_json, print_line
 from exactstream.cli.verify import print_report
 from exactstream.errors import ConfigurationError, ExactStreamError
-from exactstream.verification.events import LoggedSource
-from exactstream.verification.expected_rows import DataFiles
-from exactstream.verification.report import VerificationReport
-from exactstream.verification.verifier import VerificationOptions, verify_logs
+from exactstream.testing.events import LoggedSource
+from exactstream.testing.launcher import WorkerGroup
+from exactstream.testing.verification.expected_rows import DataFiles
+from exactstream.testing.verification.report import VerificationReport
+from exactstream.testing.verification.verifier import VerificationOptions, verify_logs
 
-_ROW_COUNT = 30_000
-_SHARD_COUNT = 60
 _TRANSFORM = f"{tokenize_row.__module__}:{tokenize_row.__name__}"
 _GRACE_PERIOD_SECONDS = 10.0
 
@@ -77,12 +75,10 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _run_demo(directory: Path) -> VerificationReport:
-    bad_row_ids = generate_corpus(
-        directory / "data", row_count=_ROW_COUNT, shard_count=_SHARD_COUNT
-    )
+    bad_row_ids = generate_demo_corpus(directory / "data")
     build_index(directory / "data", directory / "index")
     print_line(
-        f"Indexed {_ROW_COUNT:,} generated rows in {_SHARD_COUNT} files; {len(bad_row_ids)} are "
+        f"Indexed {ROW_COUNT:,} generated rows in {SHARD_COUNT} files; {len(bad_row_ids)} are "
         "bad, in clusters.",
         sys.stderr,
     )

@@ -10,10 +10,10 @@ from collections.abc import Sequence
 
 from exactstream.cli.arguments import parse_count, parse_number
 from exactstream.cli.consume import add_worker_arguments
-from exactstream.cli.launcher import WorkerGroup
 from exactstream.cli.loader_arguments import create_loader_options, create_sources
 from exactstream.cli.output import print_error
 from exactstream.coordination.messages import format_ranks
+from exactstream.testing.launcher import WorkerGroup
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

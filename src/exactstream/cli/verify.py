@@ -12,15 +12,15 @@ from exactstream.cli.arguments import add_storage_options, create_storage_option
 from exactstream.cli.output import add_json_option, print_json, print_line, print_table
 from exactstream.index import open_index
 from exactstream.storage import open_store
-from exactstream.verification.events import LoggedSource
-from exactstream.verification.expected_rows import DataFiles
-from exactstream.verification.report import (
+from exactstream.testing.events import LoggedSource
+from exactstream.testing.verification.expected_rows import DataFiles
+from exactstream.testing.verification.report import (
     Distribution,
     EpochSummary,
     RunSummary,
     VerificationReport,
 )
-from exactstream.verification.verifier import VerificationOptions, verify_logs
+from exactstream.testing.verification.verifier import VerificationOptions, verify_logs
 
 _MAX_PRINTED_VIOLATION_COUNT = 50
 

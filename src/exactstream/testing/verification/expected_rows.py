@@ -13,11 +13,11 @@ import numpy as np
 from exactstream.importing import import_transform
 from exactstream.pipeline.evaluator import create_row_context
 from exactstream.storage import Location, ObjectInfo, StorageOptions, open_store
-from exactstream.verification.data_files import Row, iterate_file_rows, list_data_files
-from exactstream.verification.digests import compute_row_digest, compute_token_digest
-from exactstream.verification.events import LoggedSource, RunSettings
-from exactstream.verification.log_reader import Column
-from exactstream.verification.parallel import map_files
+from exactstream.testing.digests import compute_row_digest, compute_token_digest
+from exactstream.testing.events import LoggedSettings, LoggedSource
+from exactstream.testing.verification.data_files import Row, iterate_file_rows, list_data_files
+from exactstream.testing.verification.log_reader import Column
+from exactstream.testing.verification.parallel import map_files
 
 GOOD_ROW = 0
 FAILED_STAGE_CODES = {"decode": 1, "transform": 2}
@@ -49,7 +49,7 @@ class ExpectedRows(NamedTuple):
 
 
 def read_expected_rows(
-    data: DataFiles, source: LoggedSource, settings: RunSettings, process_count: int
+    data: DataFiles, source: LoggedSource, settings: LoggedSettings, process_count: int
 ) -> ExpectedRows:
     """Decode and transform every row of `data`."""
     with closing(open_store(data.location, data.storage_options)) as store:
@@ -68,11 +68,13 @@ def read_expected_rows(
 
 
 def _count_rows(data: DataFiles, file: ObjectInfo) -> int:
-    return len(_evaluate_file(data, LoggedSource(), RunSettings(global_batch_size=1), (file, 0))[0])
+    return len(
+        _evaluate_file(data, LoggedSource(), LoggedSettings(global_batch_size=1), (file, 0))[0]
+    )
 
 
 def _evaluate_file(
-    data: DataFiles, source: LoggedSource, settings: RunSettings, task: tuple[ObjectInfo, int]
+    data: DataFiles, source: LoggedSource, settings: LoggedSettings, task: tuple[ObjectInfo, int]
 ) -> tuple[Column, Column, Column]:
     file, first_row_id = task
     evaluator = _RowEvaluator(source.name, settings)
@@ -87,7 +89,7 @@ def _evaluate_file(
 
 
 class _RowEvaluator:
-    def __init__(self, source_name: str, settings: RunSettings) -> None:
+    def __init__(self, source_name: str, settings: LoggedSettings) -> None:
         self._source_name = source_name
         self._settings = settings
         self._transform = import_transform(settings.transform) if settings.transform else None

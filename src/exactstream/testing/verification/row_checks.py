@@ -7,13 +7,18 @@ from typing import NamedTuple
 import numpy as np
 
 from exactstream.errors import DataError
-from exactstream.verification.epoch_tally import EpochTally
-from exactstream.verification.events import LoggedSource, RowsDropped
-from exactstream.verification.expected_rows import ExpectedRows
-from exactstream.verification.history import History, Span
-from exactstream.verification.log_reader import Column
-from exactstream.verification.report import EpochSummary, Violation, ViolationKind, report_values
-from exactstream.verification.runs import LogSlice, iterate_slices
+from exactstream.testing.events import LoggedSource, RowsDropped
+from exactstream.testing.verification.epoch_tally import EpochTally
+from exactstream.testing.verification.expected_rows import ExpectedRows
+from exactstream.testing.verification.history import History, Span
+from exactstream.testing.verification.log_reader import Column
+from exactstream.testing.verification.report import (
+    EpochSummary,
+    Violation,
+    ViolationKind,
+    report_values,
+)
+from exactstream.testing.verification.runs import LogSlice, iterate_slices
 
 
 def check_history(

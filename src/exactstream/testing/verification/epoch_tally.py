@@ -5,10 +5,15 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from exactstream.verification.expected_rows import GOOD_ROW, ExpectedRows
-from exactstream.verification.log_reader import Column
-from exactstream.verification.report import EpochSummary, Violation, ViolationKind, report_values
-from exactstream.verification.runs import LogSlice
+from exactstream.testing.verification.expected_rows import GOOD_ROW, ExpectedRows
+from exactstream.testing.verification.log_reader import Column
+from exactstream.testing.verification.report import (
+    EpochSummary,
+    Violation,
+    ViolationKind,
+    report_values,
+)
+from exactstream.testing.verification.runs import LogSlice
 
 
 class EpochTally:

@@ -1,26 +1,24 @@
 """Converts what a `consume` worker sees into log events."""
 
-import argparse
 import os
 import resource
 import socket
 import sys
 import time
-from collections.abc import Mapping
 from dataclasses import asdict
 from itertools import pairwise
 from pathlib import Path
 
-from exactstream import Batch, Loader, Source
-from exactstream.verification.digests import compute_row_digest, compute_token_digest
-from exactstream.verification.events import (
+from exactstream.batch import Batch
+from exactstream.loader import Loader
+from exactstream.testing.digests import compute_row_digest, compute_token_digest
+from exactstream.testing.events import (
     LOG_FORMAT_VERSION,
     BatchReceived,
-    LoggedSource,
+    LoggedSettings,
     ProcessFinished,
     ProcessStarted,
     RunJoined,
-    RunSettings,
     create_checkpoint_reference,
 )
 
@@ -41,29 +39,7 @@ def _get_process_age_seconds() -> float:
     return time.clock_gettime(time.CLOCK_BOOTTIME) - start_ticks / os.sysconf("SC_CLK_TCK")
 
 
-def create_run_settings(
-    arguments: argparse.Namespace, sources: Mapping[str, Source]
-) -> RunSettings:
-    logged_sources = [
-        LoggedSource(name, arguments.columns, source.weight, source.epoch_count, source.ends_job)
-        for name, source in sources.items()
-    ]
-    only_source = LoggedSource(columns=arguments.columns, epoch_count=arguments.epoch_count)
-    return RunSettings(
-        global_batch_size=arguments.global_batch_size,
-        seed=arguments.seed,
-        sources=tuple(logged_sources or [only_source]),
-        is_mixture=bool(sources),
-        drop_last=arguments.drop_last,
-        sequence_length=arguments.sequence_length,
-        separator_token_id=arguments.separator_token_id,
-        transform=arguments.transform,
-        transform_is_batched=arguments.transform_batch_size is not None,
-        transform_takes_context=arguments.transform_with_context,
-    )
-
-
-def create_join_event(loader: Loader, settings: RunSettings, *, read_only: bool) -> RunJoined:
+def create_join_event(loader: Loader, settings: LoggedSettings, *, read_only: bool) -> RunJoined:
     resumed = loader.resumed_checkpoint
     return RunJoined(
         run_number=0 if read_only else loader.run_number,
@@ -77,7 +53,7 @@ def create_join_event(loader: Loader, settings: RunSettings, *, read_only: bool)
 
 
 def create_batch_event(
-    batch: Batch, wait_seconds: float, settings: RunSettings, *, with_digests: bool
+    batch: Batch, wait_seconds: float, settings: LoggedSettings, *, with_digests: bool
 ) -> BatchReceived:
     event = BatchReceived(
         step=batch.step,

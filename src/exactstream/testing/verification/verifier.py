@@ -7,28 +7,35 @@ from pathlib import Path
 from exactstream.checkpoint.history import iterate_bad_rows
 from exactstream.errors import ConfigurationError
 from exactstream.storage import Location, StorageOptions
-from exactstream.verification.bad_row_checks import check_bad_row_list
-from exactstream.verification.checkpoint_checks import check_checkpoints, read_stored_checkpoints
-from exactstream.verification.events import CheckpointFinished, ErrorRaised, ProcessFinished
-from exactstream.verification.expected_rows import DataFiles, ExpectedRows, read_expected_rows
-from exactstream.verification.history import History, build_history
-from exactstream.verification.log_reader import read_logs
-from exactstream.verification.replay_checks import (
+from exactstream.testing.events import CheckpointFinished, ErrorRaised, ProcessFinished
+from exactstream.testing.verification.bad_row_checks import check_bad_row_list
+from exactstream.testing.verification.checkpoint_checks import (
+    check_checkpoints,
+    read_stored_checkpoints,
+)
+from exactstream.testing.verification.expected_rows import (
+    DataFiles,
+    ExpectedRows,
+    read_expected_rows,
+)
+from exactstream.testing.verification.history import History, build_history
+from exactstream.testing.verification.log_reader import read_logs
+from exactstream.testing.verification.replay_checks import (
     compare_split_sequences,
     compare_steps,
     iterate_overlapping_runs,
 )
-from exactstream.verification.report import (
+from exactstream.testing.verification.report import (
     RunSummary,
     VerificationReport,
     Violation,
     ViolationKind,
     report_values,
 )
-from exactstream.verification.row_checks import check_history
-from exactstream.verification.runs import Run, group_runs
-from exactstream.verification.step_checks import check_run
-from exactstream.verification.timing import compute_timing
+from exactstream.testing.verification.row_checks import check_history
+from exactstream.testing.verification.runs import LoggedRun, group_runs
+from exactstream.testing.verification.step_checks import check_run
+from exactstream.testing.verification.timing import compute_timing
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -67,7 +74,7 @@ def verify_logs(
     return report
 
 
-def summarize_run(run: Run) -> RunSummary:
+def summarize_run(run: LoggedRun) -> RunSummary:
     """Describe how far `run` got, how it ended and where it waited."""
     logs = run.logs.values()
     killed_count = run.world_size - sum(bool(log.get_events(ProcessFinished)) for log in logs)
@@ -93,7 +100,7 @@ def summarize_run(run: Run) -> RunSummary:
 
 
 def _read_sources(
-    runs: Sequence[Run], data: Mapping[str, DataFiles], options: VerificationOptions
+    runs: Sequence[LoggedRun], data: Mapping[str, DataFiles], options: VerificationOptions
 ) -> dict[str, ExpectedRows]:
     settings = runs[-1].settings
     if options.transform != settings.transform:
@@ -115,7 +122,7 @@ def _read_sources(
 
 @dataclass
 class _Verifier:
-    runs: list[Run]
+    runs: list[LoggedRun]
     expected_rows: dict[str, ExpectedRows]
     options: VerificationOptions
     report: VerificationReport
@@ -163,7 +170,9 @@ class _Verifier:
                 self.report.violations += check_history(history, self.expected_rows)[0]
                 self._compare_splits(history, last_history, f"{run} and the last run")
 
-    def _compare_runs(self, pairs: Sequence[tuple[Run, Run]], kind: ViolationKind) -> int:
+    def _compare_runs(
+        self, pairs: Sequence[tuple[LoggedRun, LoggedRun]], kind: ViolationKind
+    ) -> int:
         """Return how many distinct steps were compared."""
         compared_steps: set[int] = set()
         for first, second in pairs:

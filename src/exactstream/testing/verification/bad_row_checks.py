@@ -7,8 +7,13 @@ from collections.abc import Iterable, Mapping
 import numpy as np
 
 from exactstream.order.state import BadRow
-from exactstream.verification.expected_rows import FAILED_STAGE_CODES, ExpectedRows
-from exactstream.verification.report import EpochSummary, Violation, ViolationKind, report_values
+from exactstream.testing.verification.expected_rows import FAILED_STAGE_CODES, ExpectedRows
+from exactstream.testing.verification.report import (
+    EpochSummary,
+    Violation,
+    ViolationKind,
+    report_values,
+)
 
 
 def check_bad_row_list(

@@ -8,11 +8,11 @@ from functools import cached_property
 import numpy as np
 
 from exactstream.errors import DataError
-from exactstream.verification.events import CheckpointFinished, DataEnded, RunJoined
-from exactstream.verification.log_reader import Column, WorkerLog
+from exactstream.testing.events import CheckpointFinished, DataEnded, RunJoined
+from exactstream.testing.verification.log_reader import Column, WorkerLog
 
 
-class Run:
+class LoggedRun:
     """The logs of one launch, by rank.
 
     Attributes:
@@ -24,7 +24,7 @@ class Run:
             settings. Runs with equal schedules must deliver equal steps.
     """
 
-    def __init__(self, logs: dict[int, WorkerLog], runs_by_number: dict[int, "Run"]) -> None:
+    def __init__(self, logs: dict[int, WorkerLog], runs_by_number: dict[int, "LoggedRun"]) -> None:
         self.logs = logs
         self.longest_log = max(logs.values(), key=lambda log: len(log.batches.step))
         join = self.longest_log.get_events(RunJoined)[0]
@@ -33,7 +33,7 @@ class Run:
         self.resumed_checkpoint = resumed = join.resumed_checkpoint
         self.start_step = resumed.step if resumed else 0
         self.skipped_steps = [range(*bounds) for bounds in resumed.skipped_steps] if resumed else []
-        self.parent: Run | None = runs_by_number.get(resumed.run_number) if resumed else None
+        self.parent: LoggedRun | None = runs_by_number.get(resumed.run_number) if resumed else None
         self.steps = self.longest_log.batches.step.astype(np.int64)
         self.missing_ranks = sorted(set(range(self.world_size)) - set(logs))
         batch_count = min(len(log.batches.step) for log in logs.values())
@@ -78,7 +78,7 @@ class Run:
 class LogSlice:
     """Consecutive batches of one worker."""
 
-    run: Run
+    run: LoggedRun
     log: WorkerLog
     start_index: int
     stop_index: int
@@ -102,7 +102,7 @@ class LogSlice:
         return self.repeat_per_entry(self.log.batches.epoch)
 
 
-def iterate_slices(run: Run, steps: range) -> Iterator[LogSlice]:
+def iterate_slices(run: LoggedRun, steps: range) -> Iterator[LogSlice]:
     """Yield each rank's batches of `steps`, omitting the ranks that have no entry in them."""
     for log in run.logs.values():
         start, stop = np.searchsorted(log.batches.step, [steps.start, steps.stop]).tolist()
@@ -110,7 +110,7 @@ def iterate_slices(run: Run, steps: range) -> Iterator[LogSlice]:
             yield LogSlice(run, log, start, stop)
 
 
-def group_runs(logs: Iterable[WorkerLog]) -> list[Run]:
+def group_runs(logs: Iterable[WorkerLog]) -> list[LoggedRun]:
     """Return the runs in start order. A process that never joined a run belongs to none."""
     groups: defaultdict[tuple[int, str], dict[int, WorkerLog]] = defaultdict(dict)
     for log in logs:
@@ -121,10 +121,10 @@ def group_runs(logs: Iterable[WorkerLog]) -> list[Run]:
                     f"{log.path} and {group[join.rank].path} are both rank {join.rank} of run "
                     f"{join.run_number}; a log directory must hold the logs of one job"
                 )
-    runs: list[Run] = []
-    runs_by_number: dict[int, Run] = {}
+    runs: list[LoggedRun] = []
+    runs_by_number: dict[int, LoggedRun] = {}
     # A run without a number may resume any checkpoint, so it is linked last.
     for key in sorted(groups, key=lambda key: (key[0] == 0, key)):
-        runs.append(run := Run(groups[key], runs_by_number))
+        runs.append(run := LoggedRun(groups[key], runs_by_number))
         runs_by_number[run.number] = run
     return sorted(runs, key=lambda run: run.number)

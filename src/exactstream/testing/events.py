@@ -26,7 +26,7 @@ class LoggedSource(msgspec.Struct, frozen=True):
     ends_job: bool = False
 
 
-class RunSettings(msgspec.Struct, frozen=True, kw_only=True):
+class LoggedSettings(msgspec.Struct, frozen=True, kw_only=True):
     """The arguments that decide what a run must deliver. `sequence_length` turns packing on."""
 
     global_batch_size: int
@@ -85,14 +85,14 @@ class RunJoined(_Event, tag="join"):
     world_size: int
     split_count: int
     resumed_checkpoint: CheckpointReference | None
-    settings: RunSettings
+    settings: LoggedSettings
 
 
 class BatchReceived(_Event, tag="batch", gc=False):
     """One result of `next()`, which took `wait_seconds` and held `row_count` items.
 
     The lists are parallel, with one entry per row. With packing, an item is a sequence and an
-    entry is the part of one row in one sequence. `source_ids` index `RunSettings.sources`.
+    entry is the part of one row in one sequence. `source_ids` index `LoggedSettings.sources`.
     """
 
     step: int

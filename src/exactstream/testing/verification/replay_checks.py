@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactstream.verification.history import History
-from exactstream.verification.log_reader import Column
-from exactstream.verification.runs import LogSlice, Run, iterate_slices
+from exactstream.testing.verification.history import History
+from exactstream.testing.verification.log_reader import Column
+from exactstream.testing.verification.runs import LoggedRun, LogSlice, iterate_slices
 
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _ENTRIES_PER_WINDOW = 1 << 23  # Bounds the memory of one comparison.
@@ -21,7 +21,7 @@ class StepComparison(NamedTuple):
     differing_steps: Column
 
 
-def compare_steps(first: Run, second: Run) -> StepComparison:
+def compare_steps(first: LoggedRun, second: LoggedRun) -> StepComparison:
     """Compare each step that one run logged on every rank, and the other on at least one."""
     shorter, longer = sorted([first, second], key=lambda run: run.stop_step)
     steps = np.intersect1d(shorter.steps, longer.steps[: longer.complete_step_count])
@@ -35,7 +35,7 @@ def compare_steps(first: Run, second: Run) -> StepComparison:
     return StepComparison(steps, np.unique(np.concatenate(differing)))
 
 
-def iterate_overlapping_runs(run: Run, others: Sequence[Run]) -> Iterator[Run]:
+def iterate_overlapping_runs(run: LoggedRun, others: Sequence[LoggedRun]) -> Iterator[LoggedRun]:
     """Yield those of `others` that must deliver the same rows as `run` in some step."""
     for other in others:
         if len(run.steps) and len(other.steps) and other.schedule == run.schedule:
@@ -62,12 +62,12 @@ def compare_split_sequences(first: History, second: History) -> list[int] | None
     ]
 
 
-def _get_step_sizes(run: Run, steps: Column) -> Column:
+def _get_step_sizes(run: LoggedRun, steps: Column) -> Column:
     indices = np.searchsorted(run.steps, steps)
     return run.longest_log.batches.global_row_count.take(indices, mode="clip")
 
 
-def _hash_steps(run: Run, steps: Column) -> tuple[Column, Column]:
+def _hash_steps(run: LoggedRun, steps: Column) -> tuple[Column, Column]:
     """Hash each entry of `steps` with its step and its index in its split. Also return its step."""
     hashes, entry_steps = [np.empty(0, np.uint64)], [np.empty(0, np.int64)]
     for log_slice in iterate_slices(

@@ -6,14 +6,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactstream.verification.log_reader import Column
-from exactstream.verification.runs import Run
+from exactstream.testing.verification.log_reader import Column
+from exactstream.testing.verification.runs import LoggedRun
 
 
 class Span(NamedTuple):
     """Consecutive steps, as `run` logged them."""
 
-    run: Run
+    run: LoggedRun
     steps: range
 
     def select_batches(self, batch_column: Column) -> Column:
@@ -41,17 +41,17 @@ class History:
     unlogged_skipped_item_count: int = 0
 
     @property
-    def last_run(self) -> Run:
+    def last_run(self) -> LoggedRun:
         return self.spans[-1].run
 
 
-def build_history(run: Run, stop_step: int, all_runs: Sequence[Run]) -> History:
+def build_history(run: LoggedRun, stop_step: int, all_runs: Sequence[LoggedRun]) -> History:
     """Return the history of `run` before `stop_step`."""
     history = History([], run.has_finished and stop_step >= run.stop_step)
     if history.has_finished:
         for skipped in sorted(run.skipped_steps, key=lambda steps: steps.start):
             stop_step = skipped.stop if stop_step in skipped else stop_step
-    ancestor: Run | None = run
+    ancestor: LoggedRun | None = run
     while ancestor is not None:
         history.spans.insert(0, Span(ancestor, range(ancestor.start_step, stop_step)))
         stop_step = ancestor.start_step
@@ -71,8 +71,8 @@ def _iterate_skipped_steps(span: Span) -> Iterator[range]:
             start = steps.stop
 
 
-def _add_skipped_steps(history: History, skipped: Span, all_runs: Sequence[Run]) -> None:
-    logged: dict[int, Run] = {}
+def _add_skipped_steps(history: History, skipped: Span, all_runs: Sequence[LoggedRun]) -> None:
+    logged: dict[int, LoggedRun] = {}
     for run in all_runs:
         if run.schedule == skipped.run.schedule and run is not skipped.run:
             complete = range(skipped.steps.start, min(skipped.steps.stop, run.stop_step))

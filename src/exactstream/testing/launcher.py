@@ -8,7 +8,7 @@ import time
 from collections.abc import Sequence
 from typing import IO, Self
 
-from exactstream.cli.barrier import LISTENER_VARIABLE
+from exactstream.testing.barrier import LISTENER_VARIABLE
 
 # The watchdog leads the workers' process group. Its stdin is a pipe that only the launcher holds,
 # so `read` returns when the launcher exits for any reason, SIGKILL included. It ignores SIGHUP,

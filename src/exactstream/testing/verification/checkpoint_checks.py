@@ -9,15 +9,15 @@ from exactstream.checkpoint.history import History
 from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.records import RollbackRecord
 from exactstream.storage import Location, StorageOptions, open_store
-from exactstream.verification.events import (
+from exactstream.testing.events import (
     CheckpointFinished,
     CheckpointReference,
     CheckpointReleased,
     CheckpointRequested,
     create_checkpoint_reference,
 )
-from exactstream.verification.report import Violation, ViolationKind, report_values
-from exactstream.verification.runs import Run
+from exactstream.testing.verification.report import Violation, ViolationKind, report_values
+from exactstream.testing.verification.runs import LoggedRun
 
 
 @dataclass(frozen=True)
@@ -53,7 +53,9 @@ def read_stored_checkpoints(
     )
 
 
-def check_checkpoints(runs: Sequence[Run], stored: StoredCheckpoints | None) -> Iterator[Violation]:
+def check_checkpoints(
+    runs: Sequence[LoggedRun], stored: StoredCheckpoints | None
+) -> Iterator[Violation]:
     """Check the runs that wrote to the checkpoint location, in start order."""
     runs = [run for run in runs if run.number]
     committed_steps = {run.number: set(run.acknowledged_checkpoints) for run in runs}
@@ -73,7 +75,7 @@ def check_checkpoints(runs: Sequence[Run], stored: StoredCheckpoints | None) -> 
         )
 
 
-def _check_reports(run: Run, committed_steps: set[int]) -> Iterator[Violation]:
+def _check_reports(run: LoggedRun, committed_steps: set[int]) -> Iterator[Violation]:
     ready_ranks: defaultdict[int, set[int]] = defaultdict(set)
     refused_steps = set()
     for rank, log in run.logs.items():
@@ -96,7 +98,9 @@ def _check_reports(run: Run, committed_steps: set[int]) -> Iterator[Violation]:
     )
 
 
-def _check_resumes(runs: Sequence[Run], stored: StoredCheckpoints | None) -> Iterator[Violation]:
+def _check_resumes(
+    runs: Sequence[LoggedRun], stored: StoredCheckpoints | None
+) -> Iterator[Violation]:
     rollbacks = stored.rollbacks if stored else {}
     resumes = [(f"{run} resumed", float(run.number), run.resumed_checkpoint) for run in runs]
     if stored is not None:
@@ -121,7 +125,9 @@ def _get_id(checkpoint: CheckpointReference | None) -> str | None:
     return checkpoint.checkpoint_id if checkpoint else None
 
 
-def _is_latest_checkpoint(checkpoint: CheckpointReference | None, previous: Run | None) -> bool:
+def _is_latest_checkpoint(
+    checkpoint: CheckpointReference | None, previous: LoggedRun | None
+) -> bool:
     """A checkpoint later than the last acknowledged one is valid: its workers died unaware."""
     if previous is None:
         return True  # `check_run` reports a first run that resumed a checkpoint.

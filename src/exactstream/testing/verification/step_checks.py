@@ -4,13 +4,13 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from exactstream.verification.events import DataEnded, RunJoined
-from exactstream.verification.log_reader import Column, WorkerLog
-from exactstream.verification.report import Violation, ViolationKind, report_values
-from exactstream.verification.runs import Run
+from exactstream.testing.events import DataEnded, RunJoined
+from exactstream.testing.verification.log_reader import Column, WorkerLog
+from exactstream.testing.verification.report import Violation, ViolationKind, report_values
+from exactstream.testing.verification.runs import LoggedRun
 
 
-def check_run(run: Run) -> Iterator[Violation]:
+def check_run(run: LoggedRun) -> Iterator[Violation]:
     """Yield the violations that the logs of `run` show by themselves."""
     if run.resumed_checkpoint and run.parent is None:
         yield Violation(
@@ -22,7 +22,7 @@ def check_run(run: Run) -> Iterator[Violation]:
     yield from _check_step_sizes(run)
 
 
-def _check_ranks(run: Run) -> Iterator[Violation]:
+def _check_ranks(run: LoggedRun) -> Iterator[Violation]:
     rank_checks = [
         (
             ViolationKind.STEP_SEQUENCE,
@@ -40,13 +40,13 @@ def _check_ranks(run: Run) -> Iterator[Violation]:
         yield from report_values(kind, f"{run}: ranks that {description}", ranks)
 
 
-def _has_other_start(run: Run, log: WorkerLog) -> bool:
+def _has_other_start(run: LoggedRun, log: WorkerLog) -> bool:
     join = log.get_events(RunJoined)[0]
     expected = (run.resumed_checkpoint, run.world_size, run.split_count, run.settings)
     return (join.resumed_checkpoint, join.world_size, join.split_count, join.settings) != expected
 
 
-def _has_wrong_steps(run: Run, log: WorkerLog) -> bool:
+def _has_wrong_steps(run: LoggedRun, log: WorkerLog) -> bool:
     expected = run.start_step + np.arange(len(log.batches.step))
     for skipped in sorted(run.skipped_steps, key=lambda steps: steps.start):
         later = expected[np.searchsorted(expected, skipped.start) :]
@@ -54,11 +54,11 @@ def _has_wrong_steps(run: Run, log: WorkerLog) -> bool:
     return not np.array_equal(log.batches.step, expected)
 
 
-def _has_ended_early(run: Run, log: WorkerLog) -> bool:
+def _has_ended_early(run: LoggedRun, log: WorkerLog) -> bool:
     return bool(log.get_events(DataEnded)) and len(log.batches.step) < len(run.steps)
 
 
-def _has_other_step_fields(run: Run, log: WorkerLog) -> bool:
+def _has_other_step_fields(run: LoggedRun, log: WorkerLog) -> bool:
     batch_count = len(log.batches.step)
     return any(
         (getattr(log.batches, name) != getattr(run.longest_log.batches, name)[:batch_count]).any()
@@ -66,7 +66,7 @@ def _has_other_step_fields(run: Run, log: WorkerLog) -> bool:
     )
 
 
-def _has_wrong_item_counts(run: Run, log: WorkerLog) -> bool:
+def _has_wrong_item_counts(run: LoggedRun, log: WorkerLog) -> bool:
     item_counts = log.batches.row_count.astype(np.int64)
     if run.settings.sequence_length is None:
         return not np.array_equal(np.diff(log.entry_offsets), item_counts)
@@ -76,12 +76,12 @@ def _has_wrong_item_counts(run: Run, log: WorkerLog) -> bool:
     return not np.array_equal(token_counts, expected)
 
 
-def _has_foreign_splits(run: Run, log: WorkerLog) -> bool:
+def _has_foreign_splits(run: LoggedRun, log: WorkerLog) -> bool:
     owned = np.arange(log.get_events(RunJoined)[0].rank, run.split_count, run.world_size)
     return not np.isin(log.entries.split_ids, owned).all()
 
 
-def _check_step_sizes(run: Run) -> Iterator[Violation]:
+def _check_step_sizes(run: LoggedRun) -> Iterator[Violation]:
     totals, maxima = np.zeros((2, len(run.steps)), np.int64)
     for log in run.logs.values():
         row_counts = log.batches.row_count

@@ -1,87 +1,86 @@
 """The training loop of `consume`."""
 
-import argparse
-import logging
 import threading
 import time
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
+from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
 
-from exactstream import Checkpoint, Loader, PackingOptions
-from exactstream.cli import worker_events
-from exactstream.cli.barrier import Barrier, BarrierError
-from exactstream.cli.faults import Fault
-from exactstream.cli.loader_arguments import create_loader_options, create_sources
-from exactstream.cli.output import escape_text
+from exactstream.checkpoint.records import Checkpoint
 from exactstream.errors import CheckpointError, CheckpointOutcomeUnknownError, format_message
-from exactstream.importing import import_transform
-from exactstream.verification import events
+from exactstream.loader import Loader
+from exactstream.testing import consumer_events, events
+from exactstream.testing.barrier import Barrier, BarrierError
+from exactstream.testing.faults import Fault
 
 
-class _EscapingFormatter(logging.Formatter):
-    def format(self, record: logging.LogRecord) -> str:
-        return "\n".join(map(escape_text, super().format(record).split("\n")))
+@dataclass(frozen=True, kw_only=True)
+class ConsumerOptions:
+    """How a worker steps, saves and fails. Each field is an option of `exactstream consume`."""
+
+    log_directory: Path
+    step_seconds: float
+    stop_step: int | None
+    read_only: bool
+    has_checkpoint_location: bool
+    checkpoint_interval: int | None
+    wait_for_checkpoints: bool
+    with_final_checkpoint: bool
+    with_digests: bool
+    barrier_address: tuple[str, int] | None
+    barrier_timeout_seconds: float
+    faults: Sequence[Fault]
 
 
-def run_worker(arguments: argparse.Namespace) -> None:
-    """Consume batches until the data ends or `--stop-step`, and log every event."""
-    handler = logging.StreamHandler()
-    handler.setFormatter(_EscapingFormatter("%(levelname)s %(name)s[%(process)d]: %(message)s"))
-    logging.basicConfig(level=arguments.log_level.upper(), handlers=[handler])
-    settings = worker_events.create_run_settings(arguments, create_sources(arguments))
-    writer = events.EventWriter(arguments.log_directory)
-    writer.write_event(worker_events.create_start_event())
+def run_consumer(
+    create_loader: Callable[[], Loader], settings: events.LoggedSettings, options: ConsumerOptions
+) -> None:
+    """Consume batches until the data ends or `options.stop_step`, and log every event.
+
+    Args:
+        create_loader: Called once the log is open, so that its duration and errors are logged.
+        settings: The loader's arguments, as `verify` needs them.
+        options: The behavior of the loop.
+
+    Raises:
+        BarrierError: Another rank disconnected or did not finish its step in time.
+        ExactStreamError: The loader failed. Every exception is logged before it propagates.
+    """
+    writer = events.EventWriter(options.log_directory)
+    writer.write_event(consumer_events.create_start_event())
     loader = None
     try:
         with (
-            (loader := _create_loader(arguments)),
+            (loader := create_loader()),
             Barrier(
-                arguments.barrier, loader.rank, loader.world_size, arguments.barrier_timeout
+                options.barrier_address,
+                loader.rank,
+                loader.world_size,
+                options.barrier_timeout_seconds,
             ) as barrier,
         ):
-            _TrainingLoop(arguments, settings, loader, barrier, writer).run_steps()
+            _TrainingLoop(options, settings, loader, barrier, writer).run_steps()
     except BaseException as error:
         name, message = type(error).__name__, format_message(error)
         writer.write_event(events.ErrorRaised(error_type=name, message=message))
         raise
     finally:
-        writer.write_event(worker_events.create_exit_event(loader))
+        writer.write_event(consumer_events.create_exit_event(loader))
         writer.close()
-
-
-def _create_loader(arguments: argparse.Namespace) -> Loader:
-    length = arguments.sequence_length
-    return Loader(
-        create_sources(arguments) or arguments.index_location,
-        global_batch_size=arguments.global_batch_size,
-        seed=arguments.seed,
-        transform=import_transform(arguments.transform) if arguments.transform else None,
-        transform_version=arguments.transform_version,
-        checkpoint_location=arguments.checkpoint_location,
-        rank=arguments.rank,
-        world_size=arguments.world_size,
-        split_count=arguments.split_count,
-        epoch_count=arguments.epoch_count,
-        drop_last=arguments.drop_last,
-        prefetch_rows=arguments.prefetch_rows,
-        max_bad_row_fraction=arguments.max_bad_row_fraction,
-        read_only=arguments.read_only,
-        columns=arguments.columns,
-        packing=PackingOptions(length, arguments.separator_token_id) if length else None,
-        options=create_loader_options(arguments),
-    )
 
 
 class _TrainingLoop:
     def __init__(
         self,
-        arguments: argparse.Namespace,
-        settings: events.RunSettings,
+        options: ConsumerOptions,
+        settings: events.LoggedSettings,
         loader: Loader,
         barrier: Barrier,
         writer: events.EventWriter,
     ) -> None:
-        self._arguments = arguments
+        self._options = options
         self._settings = settings
         self._loader = loader
         self._barrier = barrier
@@ -93,23 +92,23 @@ class _TrainingLoop:
         self._outcome_logged = threading.Condition()
         self._faults: dict[tuple[str, int], Fault] = {
             (fault.point, fault.step): fault
-            for fault in arguments.inject_fault
+            for fault in options.faults
             if fault.rank in (None, loader.rank)
         }
 
     def run_steps(self) -> None:
-        arguments = self._arguments
+        options = self._options
         self._write_event(
-            worker_events.create_join_event(
-                self._loader, self._settings, read_only=arguments.read_only
+            consumer_events.create_join_event(
+                self._loader, self._settings, read_only=options.read_only
             )
         )
-        stop_step, interval = arguments.stop_step, arguments.checkpoint_interval
+        stop_step, interval = options.stop_step, options.checkpoint_interval
         try:
             while (stop_step is None or self._step_count < stop_step) and self._run_step():
                 if interval and self._step_count % interval == 0:
                     self._save_checkpoint()
-            if not arguments.no_final_checkpoint and self._step_count > self._requested_step:
+            if options.with_final_checkpoint and self._step_count > self._requested_step:
                 self._save_checkpoint()
         except BarrierError:
             self._wait_for_outcomes()
@@ -127,13 +126,13 @@ class _TrainingLoop:
             self._write_event(events.DataEnded())
             return False
         self._write_event(
-            worker_events.create_batch_event(
-                batch, wait_seconds, self._settings, with_digests=not self._arguments.no_digests
+            consumer_events.create_batch_event(
+                batch, wait_seconds, self._settings, with_digests=self._options.with_digests
             )
         )
         self._inject_fault("mid-step", batch.step)
-        if self._arguments.step_time:
-            time.sleep(self._arguments.step_time)
+        if self._options.step_seconds:
+            time.sleep(self._options.step_seconds)
         self._barrier.wait()
         return True
 
@@ -146,7 +145,7 @@ class _TrainingLoop:
         self._dropped_epoch_count = len(dropped)
 
     def _save_checkpoint(self) -> None:
-        if self._arguments.read_only or self._arguments.checkpoint_location is None:
+        if self._options.read_only or not self._options.has_checkpoint_location:
             return
         step = self._requested_step = self._step_count
         self._inject_fault("before-checkpoint", step)
@@ -168,7 +167,7 @@ class _TrainingLoop:
 
     def _wait_for_outcomes(self) -> None:
         """The loader's timeouts bound this wait."""
-        if self._arguments.wait_for_checkpoints:
+        if self._options.wait_for_checkpoints:
             with self._outcome_logged:
                 self._outcome_logged.wait_for(lambda: not self._pending_steps)
 

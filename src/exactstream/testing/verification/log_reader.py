@@ -12,14 +12,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from exactstream.errors import ConfigurationError, DataError
-from exactstream.verification.events import (
+from exactstream.testing.events import (
     LOG_FILE_PATTERN,
     LOG_FORMAT_VERSION,
     BatchReceived,
     Event,
     ProcessStarted,
 )
-from exactstream.verification.parallel import map_files
+from exactstream.testing.verification.parallel import map_files
 
 Column: TypeAlias = NDArray[Any]
 _EventT = TypeVar("_EventT")

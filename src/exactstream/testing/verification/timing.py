@@ -9,17 +9,17 @@ from collections import defaultdict
 import numpy as np
 from numpy.typing import ArrayLike
 
-from exactstream.verification.events import (
+from exactstream.testing.events import (
     CheckpointFinished,
     CheckpointReleased,
     CheckpointRequested,
     ProcessStarted,
 )
-from exactstream.verification.report import Distribution, RunTiming
-from exactstream.verification.runs import Run
+from exactstream.testing.verification.report import Distribution, RunTiming
+from exactstream.testing.verification.runs import LoggedRun
 
 
-def compute_timing(run: Run) -> RunTiming:
+def compute_timing(run: LoggedRun) -> RunTiming:
     """Summarize the steps that every rank received, and all checkpoints."""
     step_count = run.complete_step_count
     step_times, waits = np.zeros((2, step_count))
@@ -43,7 +43,7 @@ def compute_timing(run: Run) -> RunTiming:
     )
 
 
-def _compute_commit_seconds(run: Run) -> list[float]:
+def _compute_commit_seconds(run: LoggedRun) -> list[float]:
     request_times: defaultdict[int, list[float]] = defaultdict(list)
     saved_times: defaultdict[int, list[float]] = defaultdict(list)
     for log in run.logs.values():
