@@ -1,23 +1,34 @@
 """Saves and resumes a model together with its loader, with `torch.distributed.checkpoint`."""
 
-import os
-from collections.abc import Mapping
-from concurrent.futures import Future, wait
+import logging
+from collections.abc import Iterable, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from pathlib import Path
 from typing import Any, cast
 
 import torch
-from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
+from torch import distributed
+from torch.distributed.checkpoint.api import CheckpointException
 from torch.distributed.checkpoint.state_dict_loader import load
 from torch.distributed.checkpoint.state_dict_saver import async_save
 from torch.distributed.checkpoint.stateful import Stateful
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from exactstream.batch import Batch
 from exactstream.checkpoint.records import Checkpoint
 from exactstream.errors import ConfigurationError
+from exactstream.integrations.model_location import METADATA_KEY, ModelLocation, get_model_name
+from exactstream.integrations.model_state import ModelState, ModelStateLoadPlanner
+from exactstream.integrations.replica_keys import ReplicaSavePlanner
+from exactstream.integrations.scheduler_tracker import SchedulerTracker
 from exactstream.loader import Loader
-from exactstream.storage import Location
+from exactstream.processes import raise_descriptor_limit
+from exactstream.storage import Location, Store
 
-_METADATA_KEY = "model_checkpoint"
+_SPARE_DESCRIPTOR_COUNT = 1024
+
+logger = logging.getLogger(__name__)
 
 
 class DistributedCheckpointer:
@@ -28,92 +39,188 @@ class DistributedCheckpointer:
     is complete, so a kill at any moment resumes both from the same step.
 
     Args:
+        model: The model, or this process's pipeline stage or list of stages.
+        optimizer: One optimizer of the model's parameters, or a list of them.
         model_location: A directory that all processes share, or a URL that fsspec supports.
         extra_state: Further objects to save and load, such as a learning rate scheduler.
         check_optimizer_step: Whether to refuse a checkpoint after a batch that no optimizer step
             has followed. Turn it off if the loop skips steps on purpose, as `GradScaler` does.
+        delete_expired_models: Whether each save also deletes the models whose loader checkpoints
+            have expired through `retained_checkpoint_count` or were never committed.
+
+    Raises:
+        ConfigurationError: The loader has returned a batch, resumes from a checkpoint that names
+            no model, or has no checkpoint although `model_location` holds another job's models.
     """
 
     def __init__(
         self,
         loader: Loader,
-        model: torch.nn.Module,
-        optimizer: torch.optim.Optimizer,
+        model: torch.nn.Module | Iterable[torch.nn.Module],
+        optimizer: Optimizer | Iterable[Optimizer],
         model_location: Location,
         *,
         extra_state: Mapping[str, Stateful] | None = None,
         check_optimizer_step: bool = True,
+        # It bounds storage. It is off because old models are often kept for evaluation; turn it
+        # on if they are needed only to resume. See journal/model-checkpoints.md.
+        delete_expired_models: bool = False,
     ) -> None:
         if loader.get_metrics().startup_seconds is not None:
             raise ConfigurationError("create the DistributedCheckpointer before the first batch")
         loader.state_dict()  # Raises now, not at the first save, if the loader cannot save.
         self._loader = loader
-        self._model = model
-        self._optimizer = optimizer
-        self._model_location = os.fspath(model_location).rstrip("/")
-        self._extra_state = {f"extra/{name}": value for name, value in (extra_state or {}).items()}
         self._check_optimizer_step = check_optimizer_step
-        self._trained_step_count = 0
+        self._delete_expired_models = delete_expired_models
         self._save_count = 0
         self._upload: Future[Any] | None = None
-        self._process_group = None
-        if torch.distributed.is_initialized():
-            # The upload thread's collectives must not interleave with those of training.
-            self._process_group = torch.distributed.new_group(backend="gloo")
+        self._is_collecting_state = False
+        self._process_group = _create_process_group()
+        store = cast(Store, loader._configuration.checkpoint_store)
+        self._location = ModelLocation(model_location, store)
+        self._writer_id, self._positions = self._join_processes()
+
+        extra_state = extra_state or {}
+        self._trackers = {
+            f"scheduler_tracker/{name}": SchedulerTracker(value)
+            for name, value in extra_state.items()
+            if isinstance(value, LRScheduler) and not isinstance(value, ReduceLROnPlateau)
+        }
+        self._state = ModelState(
+            model if isinstance(model, torch.nn.Module) else torch.nn.ModuleList(model),
+            [optimizer] if isinstance(optimizer, Optimizer) else list(optimizer),
+            {**{f"extra/{name}": value for name, value in extra_state.items()}, **self._trackers},
+        )
         if checkpoint := loader.resumed_checkpoint:
             self._load_model(checkpoint)
-        optimizer.register_step_post_hook(self._record_optimizer_step)
+        self._trained_step_counts = dict.fromkeys(self._state.optimizers, 0)
+        for observed_optimizer in self._state.optimizers:
+            observed_optimizer.register_step_pre_hook(self._update_trackers)
+            observed_optimizer.register_step_post_hook(self._record_optimizer_step)
 
     def save_checkpoint(self, batch: Batch) -> Future[Checkpoint]:
         """Save the model and the loader. Every process calls this with its last trained batch.
 
-        It blocks until the previous upload has ended and the model's state is copied.
+        It blocks until the previous upload has ended and the model's state is copied. A scheduler
+        that steps after every optimizer step may do so before or after this call.
+
+        Returns:
+            The future of `Loader.save_checkpoint`. It fails if any process's upload fails.
+
+        Raises:
+            ConfigurationError: An optimizer has not yet applied the gradients of `batch`.
         """
-        if self._check_optimizer_step and self._trained_step_count <= batch.step:
+        if self._check_optimizer_step and not self._is_applied(batch):
             raise ConfigurationError(
                 f"optimizer.step() has not run since the loader returned step {batch.step}, so a "
-                "resume would lose that step's rows. Save directly after optimizer.step()"
+                "resume would lose that step's rows. Save after the step of every optimizer"
             )
         if self._upload:
             wait([self._upload])  # The process group's timeout ends this wait.
-        # No other run or call uses this name, so a saved model is never overwritten.
         self._save_count += 1
-        name = f"{batch.step + 1:08d}-{self._loader.run_number}-{self._save_count}"
+        run_number = self._loader.run_number
+        name = f"{batch.step + 1:08d}-{run_number}-{self._save_count}-{self._writer_id}"
+        self._upload = self._start_upload(name)
+        if self._delete_expired_models and self._is_first_process:
+            executor = ThreadPoolExecutor(1, "exactstream-model-retention")
+            self._upload = executor.submit(self._delete_models_during, self._upload)
+            executor.shutdown(wait=False)
+        return self._loader.save_checkpoint(
+            {METADATA_KEY: name}, after_batch=batch, commit_after=self._upload
+        )
+
+    @property
+    def _is_first_process(self) -> bool:
+        return self._process_group is None or distributed.get_rank() == 0
+
+    def _join_processes(self) -> tuple[str, list[tuple[int, int]]]:
+        """Return the run's writer ID and each process's `(rank, replica_index)`."""
+        result: str | Exception = ""
+        if self._is_first_process:
+            try:
+                if self._loader.resumed_checkpoint is None:
+                    self._location.check_unused()
+                result = self._location.register_writer()
+            except Exception as error:  # Every process raises it.
+                result = error
+        reports: list[Any] = [(result, (self._loader.rank, self._loader.replica_index))]
+        if self._process_group:
+            reports *= distributed.get_world_size()
+            distributed.all_gather_object(reports, reports[0], self._process_group)
+        if isinstance(result := reports[0][0], Exception):
+            raise result
+        return result, [position for _, position in reports]
+
+    def _start_upload(self, name: str) -> Future[Any]:
+        self._is_collecting_state = True  # PyTorch steps an optimizer that has no state.
+        try:
+            values: Any = self._state.collect_values()
+        finally:
+            self._is_collecting_state = False
         upload = async_save(
-            self._collect_state(),
-            checkpoint_id=f"{self._model_location}/{name}",
+            values,
+            checkpoint_id=self._location.get_path(name),
+            planner=ReplicaSavePlanner(values, self._positions, self._process_group),
             process_group=self._process_group,
             no_dist=self._process_group is None,
         )
-        self._upload = cast(Future[Any], upload)
-        return self._loader.save_checkpoint(
-            {_METADATA_KEY: name}, after_batch=batch, commit_after=self._upload
-        )
+        return cast(Future[Any], upload)
 
-    def _collect_state(self) -> dict[str, Any]:
-        model_state, optimizer_state = get_state_dict(self._model, self._optimizer)
-        return {"model": model_state, "optimizer": optimizer_state, **self._extra_state}
+    def _delete_models_during(self, upload: Future[Any]) -> None:
+        """Run as part of `commit_after`, so that the loader's store is still open."""
+        try:
+            self._location.delete_unreferenced_models()
+        except Exception as error:  # The next save tries again.
+            logger.warning("Deleting expired model checkpoints failed: %s", error)
+        upload.result()
 
     def _load_model(self, checkpoint: Checkpoint) -> None:
-        metadata = checkpoint.metadata
-        if not isinstance(metadata, dict) or _METADATA_KEY not in metadata:
+        if (name := get_model_name(checkpoint)) is None:
             raise ConfigurationError(
                 f"the loader resumes at step {checkpoint.step} from a checkpoint that names no "
-                f"model checkpoint: expected metadata with {_METADATA_KEY!r}, got {metadata!r}"
+                f"model checkpoint: expected metadata with {METADATA_KEY!r}, "
+                f"got {checkpoint.metadata!r}"
             )
-        state = self._collect_state()
-        load(
-            state,
-            checkpoint_id=f"{self._model_location}/{metadata[_METADATA_KEY]}",
-            process_group=self._process_group,
-            no_dist=self._process_group is None,
-        )
-        set_state_dict(
-            self._model,
-            self._optimizer,
-            model_state_dict=state["model"],
-            optim_state_dict=state["optimizer"],
+        planner = ModelStateLoadPlanner(self._state, self._positions)
+        try:
+            load(
+                {},
+                checkpoint_id=self._location.get_path(name),
+                planner=planner,
+                process_group=self._process_group,
+                no_dist=self._process_group is None,
+            )
+        except CheckpointException as error:
+            for cause, _ in error.failures.values():
+                if isinstance(cause, ConfigurationError):
+                    raise cause from None
+            raise
+        planner.apply_values()
+
+    def _is_applied(self, batch: Batch) -> bool:
+        """Return whether an optimizer stepped after `batch`, and no other holds gradients."""
+        idle = [key for key, count in self._trained_step_counts.items() if count <= batch.step]
+        groups = (group for optimizer in idle for group in optimizer.param_groups)
+        gradients = (parameter.grad for group in groups for parameter in group["params"])
+        return len(idle) < len(self._trained_step_counts) and not any(
+            gradient is not None and gradient.any() for gradient in gradients
         )
 
-    def _record_optimizer_step(self, *_: object) -> None:
-        self._trained_step_count = self._loader.get_metrics().step
+    def _update_trackers(self, optimizer: Optimizer, *_: object) -> None:
+        for tracker in self._trackers.values():
+            if tracker.optimizer is optimizer and not self._is_collecting_state:
+                tracker.record_optimizer_step()
+
+    def _record_optimizer_step(self, optimizer: Optimizer, *_: object) -> None:
+        if not self._is_collecting_state:
+            self._trained_step_counts[optimizer] = self._loader.get_metrics().step
+
+
+def _create_process_group() -> distributed.ProcessGroup | None:
+    """Return a group for the upload thread, whose collectives must not mix with training's."""
+    if not distributed.is_initialized():
+        return None
+    # Gloo connects every pair of processes.
+    open_count = len(list(Path("/dev/fd").iterdir()))
+    raise_descriptor_limit(open_count + distributed.get_world_size() + _SPARE_DESCRIPTOR_COUNT)
+    return cast(distributed.ProcessGroup, distributed.new_group(backend="gloo"))

@@ -1,26 +1,38 @@
 """A Hugging Face `Trainer` that takes one global batch of a loader for each optimizer step."""
 
 import copy
-import json
-import os
+import logging
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, nullcontext, suppress
+from contextlib import ExitStack, nullcontext
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import torch
 from transformers import Trainer
-from transformers.trainer import TRAINER_STATE_NAME
+from transformers.trainer_jit_checkpoint import JITCheckpointCallback
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, SaveStrategy
 
 from exactstream.batch import Batch
-from exactstream.errors import ConfigurationError
-from exactstream.integrations.trainer_state import SavedState, open_training_loader
+from exactstream.errors import ConfigurationError, RolledBackError
+from exactstream.integrations.huggingface_checkpoints import (
+    STATE_KEY,
+    delete_trainer_checkpoint,
+    find_last_checkpoint,
+    list_trainer_checkpoints,
+)
+from exactstream.integrations.trainer_state import (
+    DiscardedModelError,
+    SavedState,
+    open_training_loader,
+)
 from exactstream.loader import Loader
 
-_STATE_KEY = "exactstream"
+__all__ = ["LoaderTrainer", "find_last_checkpoint"]
+
 _IGNORED_LABEL = -100
+
+logger = logging.getLogger(__name__)
 
 
 class _WeightedInputs(NamedTuple):
@@ -39,16 +51,26 @@ class _StepInputs(dict[str, torch.Tensor]):
                 self[name] = torch.cat([part.flatten() for part in parts])
 
 
-def find_last_checkpoint(output_directory: str | os.PathLike[str]) -> str | None:
-    """Return the newest complete checkpoint of a `Trainer`, or None if there is none.
+class _PreemptionCallback(JITCheckpointCallback):
+    """Defers the checkpoint of `enable_jit_checkpoint` to the end of a step that all ranks share.
 
-    `resume_from_checkpoint=True` would also choose one that a kill left half written.
+    The base class saves in the middle of a step, and on each rank when its own timer expires.
     """
-    paths = {}
-    for path in Path(output_directory).glob(f"{PREFIX_CHECKPOINT_DIR}-*/{TRAINER_STATE_NAME}"):
-        with suppress(json.JSONDecodeError):  # Rank 0 writes this file last, and not atomically.
-            paths[json.loads(path.read_bytes())["global_step"]] = str(path.parent)
-    return paths[max(paths)] if paths else None
+
+    def __init__(self, manager: Any, should_stop: Callable[[bool], bool]) -> None:
+        self.trainer, self.jit_manager = manager.trainer, manager
+        self._should_stop = should_stop
+
+    def on_step_end(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
+        assert self.jit_manager
+        if self._should_stop(self.jit_manager.is_checkpoint_requested):
+            self.jit_manager.is_checkpoint_requested = control.should_evaluate = False
+            control.should_save = control.should_training_stop = True
+
+    def _ignore_event(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
+        pass
+
+    on_step_begin = on_pre_optimizer_step = on_epoch_end = _ignore_event
 
 
 class LoaderTrainer(Trainer):
@@ -79,17 +101,44 @@ class LoaderTrainer(Trainer):
         self._loader: Loader | None = None
         self._cleanup = ExitStack()
         self._loss_weight = 1.0
+        self._applied_batch: Batch | None = None  # As of the fetch of `current_batch`.
+        self._global_step_at_fetch = 0
+        self._initial_loader_state: dict[str, Any] = {}
+        self._saved_directory: Path | None = None
+        if callback := self.pop_callback(JITCheckpointCallback):
+            manager = cast(JITCheckpointCallback, callback).jit_manager
+            self.add_callback(_PreemptionCallback(manager, self._should_stop))
         # An instance attribute also wraps a subclass's method that does not call super().
         self.compute_loss = partial(self._compute_weighted_loss, self.compute_loss)  # type: ignore[method-assign]
 
-    def train(self, *args: Any, **kwargs: Any) -> Any:
+    def train(self, resume_from_checkpoint: Any = None, *args: Any, **kwargs: Any) -> Any:
+        """Train like `Trainer.train`. Every process calls this.
+
+        Args:
+            resume_from_checkpoint: A checkpoint directory, or True for the last complete one. If
+                a rollback discarded the last one, the rollback's target or its newest successor
+                is loaded instead.
+
+        Raises:
+            RolledBackError: A rollback discarded the checkpoint, and it is not replaced.
+        """
         with self._cleanup:
-            return super().train(*args, **kwargs)
+            self._loader = self.current_batch = self._applied_batch = None
+            directory = self._select_checkpoint(resume_from_checkpoint)
+            self._saved_directory = Path(directory).resolve() if directory else None
+            return super().train(directory, *args, **kwargs)
 
     def get_train_dataloader(self) -> Any:
         # Accelerate neither reads ahead nor shards, because `get_batch_samples` bypasses it.
-        self._cleanup.close()  # `auto_find_batch_size` starts over within one `train` call.
-        self._loader = None
+        if self.current_batch:  # `auto_find_batch_size` starts over within one `train` call.
+            if self.is_in_train and self._get_applied_batch():
+                raise ConfigurationError(
+                    f"auto_find_batch_size ran out of memory at step {self.state.global_step}, and "
+                    "would train the updated model on the same rows again. Restart the job with "
+                    f"a per_device_train_batch_size of at most {self._train_batch_size}"
+                )
+            self._cleanup.close()
+            self._loader = self.current_batch = None
         return iter(())
 
     def get_batch_samples(
@@ -98,7 +147,8 @@ class LoaderTrainer(Trainer):
         if (batch := self._fetch_batch()) is None:
             self._stop_training()
             return [], None
-        self.current_batch = batch
+        self._applied_batch, self.current_batch = self._get_applied_batch(), batch
+        self._global_step_at_fetch = self.state.global_step
         microbatches = list(self._collate_microbatches(batch))
         counted = (inputs if weight else _ignore_labels(inputs) for inputs, weight in microbatches)
         _, label_count = super().get_batch_samples(counted, len(microbatches), device)
@@ -115,7 +165,9 @@ class LoaderTrainer(Trainer):
         always_synchronizes = self.is_deepspeed_enabled or self.is_fsdp_enabled
         losses = []
         for index, (microbatch, weight) in enumerate(inputs.microbatches, start=1):
-            synchronizes = always_synchronizes or index == len(inputs.microbatches)
+            is_last = index == len(inputs.microbatches)
+            synchronizes = always_synchronizes or is_last
+            self.accelerator.sync_gradients = is_last  # DeepSpeed steps in `backward` if it is set.
             self._loss_weight = float(weight > 0) if is_normalized else weight
             try:
                 with nullcontext() if synchronizes else self.accelerator.no_sync(model):
@@ -124,11 +176,68 @@ class LoaderTrainer(Trainer):
                 self._loss_weight = 1.0
         return torch.stack(losses).sum()
 
-    def _save_checkpoint(self, *args: Any, **kwargs: Any) -> None:
-        self._stored_states[_STATE_KEY] = SavedState(
-            global_step=self.state.global_step, loader=self._get_loader().state_dict()
+    def _save_checkpoint(self, model: torch.nn.Module, trial: Any) -> None:
+        name = f"{PREFIX_CHECKPOINT_DIR}-{self.state.global_step}"
+        directory = Path(self._get_output_dir(trial), name).resolve()
+        if directory == self._saved_directory:
+            return  # It holds this state, and a kill during a second write would destroy it.
+        batch = self._get_applied_batch()
+        if self.is_deepspeed_enabled and batch is not self.current_batch:
+            raise ConfigurationError(
+                "DeepSpeed updates the weights before global_step advances, so a checkpoint within "
+                "a step would repeat its rows. Set control.should_save in a callback instead"
+            )
+        loader = self._get_loader()
+        # The commit comes first, so that a superseded run raises before it deletes anything.
+        state = loader.state_dict(after_batch=batch) if batch else self._initial_loader_state
+        self._stored_states[STATE_KEY] = SavedState(
+            global_step=self.state.global_step, loader=state
         )
-        super()._save_checkpoint(*args, **kwargs)
+        if self.args.should_save:
+            delete_trainer_checkpoint(directory)
+        self.accelerator.wait_for_everyone()
+        super()._save_checkpoint(model, trial)
+        self._saved_directory = directory
+
+    def _save_rng_state(self, output_dir: str) -> None:
+        """Write a rank's last file. All must finish before rank 0 marks the directory complete."""
+        super()._save_rng_state(output_dir)
+        self.accelerator.wait_for_everyone()
+
+    def _get_applied_batch(self) -> Batch | None:
+        """Return this run's last batch that an optimizer step has applied."""
+        is_applied = self.state.global_step > self._global_step_at_fetch
+        return self.current_batch if is_applied else self._applied_batch
+
+    def _should_stop(self, is_requested: bool) -> bool:
+        assert self.current_batch
+        if is_requested:
+            self._get_loader().request_stop()
+        return self._get_loader().should_stop(self.current_batch)
+
+    def _select_checkpoint(self, requested: Any) -> str | None:
+        """Return the directory to resume from. Loading its state first reveals a rollback."""
+        output_directory = str(self.args.output_dir)
+        if requested is True and not (requested := find_last_checkpoint(output_directory)):
+            raise ConfigurationError(f"{output_directory} has no complete checkpoint to resume")
+        if not requested:
+            return None
+        path = Path(requested).resolve()
+        checkpoints = {c.directory: c for c in list_trainer_checkpoints(path.parent)}
+        try:
+            if checkpoint := checkpoints.get(str(path)):
+                self._open_loader(checkpoint.state, checkpoint.global_step)
+        except DiscardedModelError as error:
+            by_id = {c.state["loader"]["checkpoint_id"]: c for c in checkpoints.values() if c.state}
+            if not (candidates := [by_id[key] for key in error.loadable_ids if key in by_id]):
+                raise
+            directory = candidates[0].directory
+            if str(path) != list(checkpoints)[-1]:
+                message = f"pass resume_from_checkpoint={directory!r}: {error}"
+                raise RolledBackError(message) from None
+            logger.warning("A rollback discarded %s. Resuming from %s", path, directory)
+            return directory
+        return str(requested)
 
     @property
     def _stored_states(self) -> Any:
@@ -150,13 +259,14 @@ class LoaderTrainer(Trainer):
 
     def _get_loader(self) -> Loader:
         """Open the loader on first use, when `Trainer` has restored its state."""
-        if self._loader is None:
-            state = self._stored_states.get(_STATE_KEY)
-            self._loader = open_training_loader(
-                self._create_loader, state, self.state.global_step, self.args.world_size
-            )
-            self._cleanup.push(self._loader)
-        return self._loader
+        state = self._stored_states.get(STATE_KEY)
+        return self._loader or self._open_loader(state, self.state.global_step)
+
+    def _open_loader(self, state: SavedState | None, global_step: int) -> Loader:
+        loader = open_training_loader(self._create_loader, state, global_step, self.args.world_size)
+        self._loader = self._cleanup.push(loader)
+        self._initial_loader_state = loader.state_dict()
+        return loader
 
     def _fetch_batch(self) -> Batch | None:
         # After resuming at `max_steps`, `Trainer` would run one more step.
@@ -165,7 +275,7 @@ class LoaderTrainer(Trainer):
 
     def _stop_training(self) -> None:
         self.control.should_training_stop = True
-        saved_step = self._stored_states.get(_STATE_KEY, {}).get("global_step")
+        saved_step = self._stored_states.get(STATE_KEY, {}).get("global_step")
         if self.args.save_strategy == SaveStrategy.STEPS and saved_step != self.state.global_step:
             self.control.should_save = True
 

@@ -1,17 +1,23 @@
 """A Lightning data module whose checkpoints record exactly the batches that were trained on."""
 
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from typing import Any, cast
+from zipfile import BadZipFile, ZipFile
 
 import torch
+from fsspec.core import url_to_fs  # type: ignore[import-untyped]
 from lightning.pytorch import LightningDataModule, Trainer
 
 from exactstream.batch import Batch
-from exactstream.errors import ConfigurationError
-from exactstream.integrations.trainer_state import SavedState, open_training_loader
+from exactstream.errors import ConfigurationError, RolledBackError
+from exactstream.integrations.trainer_state import (
+    DiscardedModelError,
+    SavedState,
+    open_training_loader,
+)
 from exactstream.loader import Loader
 
 _MAX_UNSTARTED_BATCH_COUNT = 2  # Lightning fetches the next batch before it starts the current one.
@@ -150,12 +156,21 @@ class LoaderDataModule(LightningDataModule):
 
     def _iterate_training_epoch(self) -> Iterator[Batch]:
         if self._progress is None:
-            loader = open_training_loader(
-                self._create_loader, self._state, self.trainer.global_step, self.trainer.world_size
-            )
+            loader = self._open_training_loader()
             self._training_cleanup.push(loader)
             self._progress = _TrainingProgress(loader, self.trainer)
         return self._progress.iterate_epoch()
+
+    def _open_training_loader(self) -> Loader:
+        trainer = self.trainer
+        try:
+            return open_training_loader(
+                self._create_loader, self._state, trainer.global_step, trainer.world_size
+            )
+        except DiscardedModelError as error:
+            if path := _find_checkpoint_file(trainer, error.loadable_ids):
+                raise RolledBackError(f"pass ckpt_path={path!r} to Trainer.fit: {error}") from None
+            raise
 
     def _iterate_validation_pass(self, create_loader: Callable[[], Loader]) -> Iterator[Batch]:
         self._validation_cleanup.close()  # `limit_val_batches` leaves the previous pass unfinished.
@@ -166,3 +181,23 @@ class LoaderDataModule(LightningDataModule):
         self._progress = None
         for cleanup in (self._validation_cleanup, self._training_cleanup):
             cleanup.__exit__(type(error) if error else None, error, None)
+
+
+def _find_checkpoint_file(trainer: Trainer, checkpoint_ids: Sequence[str]) -> str | None:
+    """Return the file that holds the first of these loader checkpoints that any file holds."""
+    if not (directory := getattr(trainer.checkpoint_callback, "dirpath", None)):
+        return None
+    file_system, root = url_to_fs(directory)
+    paths: dict[str, str] = {}
+    for path in sorted(file_system.glob(f"{root}/*.ckpt")):
+        # Searching the archive's pickle avoids reading tensors and unpickling anything.
+        with (
+            suppress(OSError, BadZipFile),
+            file_system.open(path) as file,
+            ZipFile(file) as archive,
+        ):
+            data = b"".join(archive.read(n) for n in archive.namelist() if n.endswith("/data.pkl"))
+            for checkpoint_id in checkpoint_ids:
+                if checkpoint_id.encode() in data:
+                    paths.setdefault(checkpoint_id, f"{directory}/{path.rpartition('/')[2]}")
+    return next((paths[key] for key in checkpoint_ids if key in paths), None)

@@ -1,8 +1,11 @@
 """Loader arguments for PyTorch: the position in a device mesh, and pinned memory."""
 
 import copy
-from collections.abc import Callable, MutableMapping
+import ctypes
+from collections.abc import Callable, Iterator, MutableMapping
+from contextlib import contextmanager
 from dataclasses import replace
+from functools import cache
 from typing import Any, TypedDict
 
 import torch
@@ -10,6 +13,8 @@ from torch.distributed.device_mesh import DeviceMesh
 
 from exactstream.batch import MicrobatchCollator
 from exactstream.errors import ConfigurationError
+
+_RELAXED_CAPTURE_MODE = 2  # CU_STREAM_CAPTURE_MODE_RELAXED
 
 
 class MeshPosition(TypedDict):
@@ -53,6 +58,7 @@ def pin_results(collate: Callable[[list[Any]], Any]) -> Callable[[list[Any]], An
     """Return a `collate` function that also copies the result's tensors to pinned memory.
 
     Call this after selecting the process's device. Without an accelerator it returns `collate`.
+    The training thread may capture CUDA graphs while the loader's thread pins memory.
     """
     if isinstance(collate, MicrobatchCollator):
         return replace(collate, collate=pin_results(collate.collate))
@@ -63,9 +69,34 @@ def pin_results(collate: Callable[[list[Any]], Any]) -> Callable[[list[Any]], An
     def collate_and_pin(rows: list[Any]) -> Any:
         # The current device is thread-local, and pinning would create a context on device 0.
         torch.accelerator.set_device_index(device_index)
-        return _pin_tensors(collate(rows))
+        collated = collate(rows)
+        with _relax_capture_mode():
+            return _pin_tensors(collated)
 
     return collate_and_pin
+
+
+@contextmanager
+def _relax_capture_mode() -> Iterator[None]:
+    """Exempt this thread from the checks of another thread's graph capture.
+
+    In the default mode, a pinned allocation or an event query in any thread fails that capture.
+    """
+    exchange_mode = _load_capture_mode_function()
+    mode = ctypes.c_int(_RELAXED_CAPTURE_MODE)
+    exchange_mode(ctypes.byref(mode))
+    try:
+        yield
+    finally:
+        exchange_mode(ctypes.byref(mode))
+
+
+@cache
+def _load_capture_mode_function() -> Callable[[Any], object]:
+    """Return the driver function that swaps a thread's capture mode. PyTorch has no binding."""
+    if torch.version.cuda and torch.cuda.is_available():
+        return ctypes.CDLL("libcuda.so.1").cuThreadExchangeStreamCaptureMode
+    return lambda mode: None
 
 
 def _pin_tensors(value: Any) -> Any:
