@@ -7,6 +7,17 @@ from types import ModuleType
 from exactstream.coordination.transport.rendezvous import Rendezvous
 from exactstream.errors import ConfigurationError
 
+# Rank and world size. Schedulers come last, since MPI's processes inherit the batch script's.
+_LAUNCHER_VARIABLES = (
+    ("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"),  # Open MPI.
+    ("MV2_COMM_WORLD_RANK", "MV2_COMM_WORLD_SIZE"),  # MVAPICH.
+    ("PMI_RANK", "PMI_SIZE"),  # MPICH and Intel MPI.
+    ("FLUX_TASK_RANK", "FLUX_JOB_SIZE"),
+    ("SLURM_PROCID", "SLURM_STEP_NUM_TASKS"),
+    ("SLURM_PROCID", "SLURM_NTASKS"),
+)
+_RANK_ONLY_VARIABLES = ("PMIX_RANK", "PALS_RANKID", "ALPS_APP_PE", "LOCAL_RANK")
+
 
 def _find_torch_distributed() -> ModuleType | None:
     module = sys.modules.get("torch.distributed")
@@ -28,10 +39,29 @@ def detect_rank() -> tuple[int, int]:
         return distributed.get_rank(), distributed.get_world_size()
     if "RANK" in os.environ or os.environ.get("WORLD_SIZE", "1") != "1":
         return _read_integer("RANK"), _read_integer("WORLD_SIZE")
-    for size_name in ("SLURM_STEP_NUM_TASKS", "SLURM_NTASKS"):
-        if "SLURM_PROCID" in os.environ and size_name in os.environ:
-            return _read_integer("SLURM_PROCID"), _read_integer(size_name)
+    for rank_name, size_name in _LAUNCHER_VARIABLES:
+        if rank_name in os.environ and size_name in os.environ:
+            return _read_integer(rank_name), _read_integer(size_name)
+    for name in (*dict(_LAUNCHER_VARIABLES), *_RANK_ONLY_VARIABLES):
+        if os.environ.get(name, "") not in ("", "0", "-1"):
+            raise ConfigurationError(
+                f"the environment has {name}={os.environ[name]!r} but no world size. Pass rank "
+                "and world_size to Loader, or call torch.distributed.init_process_group first"
+            )
     return 0, 1
+
+
+def find_process_group_size() -> int | None:
+    """Return the size of the default `torch.distributed` process group, if there is one."""
+    distributed = _find_torch_distributed()
+    return int(distributed.get_world_size()) if distributed else None
+
+
+def count_data_loader_workers() -> int:
+    """Return `num_workers` inside a worker process of a PyTorch `DataLoader`, and otherwise 0."""
+    module = sys.modules.get("torch.utils.data")
+    worker_info = module.get_worker_info() if module else None
+    return int(worker_info.num_workers) if worker_info else 0
 
 
 def detect_run_id() -> str:
