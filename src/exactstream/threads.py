@@ -4,17 +4,22 @@
 job alive. It also refuses tasks in `atexit` handlers, where an unclosed loader commits checkpoints.
 """
 
+import math
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import closing, suppress
 from functools import partial
-from queue import SimpleQueue
+from queue import Empty, SimpleQueue
 from typing import Any, TypeVar
 
 T = TypeVar("T")
 Argument = TypeVar("Argument")
+_Task = tuple[Callable[[], Any], Future[Any]]
+_Inbox = SimpleQueue[_Task | None]  # One thread's next task. None ends the thread.
+
+IDLE_TIMEOUT_SECONDS = 10.0
 
 
 def map_requests(
@@ -71,45 +76,109 @@ def iterate_requests(
 
 
 class DaemonThreadPool:
-    """Runs tasks in submission order."""
+    """Starts tasks in submission order, in the most recently idle thread or else in a new one.
 
-    def __init__(self, thread_count: int, name: str) -> None:
-        self._unstarted_count = thread_count
+    Args:
+        thread_count: The most threads. They stay until `close`. With None, every task starts at
+            once, and a thread ends after `IDLE_TIMEOUT_SECONDS` without a task.
+        name: The suffix of the threads' name.
+    """
+
+    def __init__(self, thread_count: int | None, name: str) -> None:
+        self._unstarted_count = math.inf if thread_count is None else thread_count
+        self._idle_timeout_seconds = IDLE_TIMEOUT_SECONDS if thread_count is None else None
         self._name = f"exactstream-{name}"
         self._is_closed = False
-        self._tasks: SimpleQueue[tuple[Callable[[], Any], Future[Any]] | None] = SimpleQueue()
+        self._lock = threading.RLock()  # A finalizer or signal handler may call `close`.
+        self._waiting_tasks: deque[_Task] = deque()
+        self._idle_inboxes: list[_Inbox] = []
 
     def submit_task(self, function: Callable[[], T]) -> Future[T]:
+        """Return the future of `function()`, which is cancelled if the pool is closed.
+
+        Raises:
+            RuntimeError: A new thread is needed and cannot be started.
+        """
         future: Future[T] = Future()
-        self._tasks.put((function, future))
-        if self._is_closed:
-            future.cancel()
-        else:
-            self.start_thread()
+        task = (function, future)
+        with self._lock:
+            if self._is_closed:
+                future.cancel()
+                return future
+            if self._idle_inboxes:
+                self._idle_inboxes.pop().put(task)
+                return future
+            if self._unstarted_count <= 0:
+                self._waiting_tasks.append(task)
+                return future
+            self._unstarted_count -= 1
+        self._create_thread().put(task)
         return future
 
     def start_thread(self) -> None:
-        """Start one more thread, unless all have started."""
-        if self._unstarted_count > 0:
+        """Start one more thread before a task needs it, unless all have started."""
+        with self._lock:
+            if self._unstarted_count <= 0:
+                return
             self._unstarted_count -= 1
-            threading.Thread(target=self._run_tasks, name=self._name, daemon=True).start()
+        self._assign_next_task(self._create_thread())
 
     def close(self) -> None:
         """Cancel the queued tasks. Running ones finish in the background."""
-        self._is_closed = True
-        self._tasks.put(None)
+        with self._lock:
+            self._is_closed = True
+            while self._idle_inboxes:
+                self._idle_inboxes.pop().put(None)
 
-    def _run_tasks(self) -> None:
-        while task := self._tasks.get():
-            self._run_task(*task)
+    def _create_thread(self) -> _Inbox:
+        """Start a thread that the caller has subtracted from `_unstarted_count`."""
+        inbox: _Inbox = SimpleQueue()
+        run_tasks = partial(self._run_tasks, inbox)
+        try:
+            threading.Thread(target=run_tasks, name=self._name, daemon=True).start()
+        except RuntimeError:
+            with self._lock:
+                self._unstarted_count += 1
+            raise
+        return inbox
+
+    def _assign_next_task(self, inbox: _Inbox) -> None:
+        with self._lock:
+            if self._waiting_tasks:
+                inbox.put(self._waiting_tasks.popleft())
+            elif self._is_closed:
+                inbox.put(None)
+            else:
+                self._idle_inboxes.append(inbox)
+
+    def _run_tasks(self, inbox: _Inbox) -> None:
+        while task := self._wait_for_task(inbox):
+            self._run_task(inbox, *task)
             del task  # An idle thread must not keep the last result in memory.
-        self._tasks.put(None)
 
-    def _run_task(self, function: Callable[[], T], future: Future[T]) -> None:
+    def _wait_for_task(self, inbox: _Inbox) -> _Task | None:
+        """Return the thread's next task, or None if the thread should end."""
+        try:
+            return inbox.get(timeout=self._idle_timeout_seconds)
+        except Empty:
+            with self._lock:
+                if inbox not in self._idle_inboxes:  # A task arrived just after the timeout.
+                    return inbox.get()
+                self._idle_inboxes.remove(inbox)
+                return None
+
+    def _run_task(self, inbox: _Inbox, function: Callable[[], T], future: Future[T]) -> None:
         if self._is_closed:
             future.cancel()
-        if future.set_running_or_notify_cancel():
+        if not future.set_running_or_notify_cancel():
+            self._assign_next_task(inbox)
+            return
+        try:
             try:
-                future.set_result(function())
-            except BaseException as error:
-                future.set_exception(error)
+                result = function()
+            finally:  # Before the caller resumes, so that its next task finds this thread idle.
+                self._assign_next_task(inbox)
+        except BaseException as error:
+            future.set_exception(error)
+        else:
+            future.set_result(result)

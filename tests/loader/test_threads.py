@@ -1,8 +1,11 @@
 import threading
+from contextlib import closing
+from functools import partial
 
 import pytest
 
-from exactstream.threads import iterate_requests, map_requests
+from exactstream.threads import DaemonThreadPool, iterate_requests, map_requests
+from tests.support.loader_jobs import wait_until
 
 
 def test_requests_run_concurrently_and_keep_their_order():
@@ -42,3 +45,39 @@ def test_read_ahead_yields_the_results_before_an_error():
     assert [next(results), next(results)] == [1, 2]
     with pytest.raises(IndexError):
         next(results)
+
+
+def test_bounded_pool_keeps_submission_order_and_cancels_queued_tasks_on_close():
+    pool, values = DaemonThreadPool(1, "test"), []
+    is_started, is_released = threading.Event(), threading.Event()
+    for value in range(100):
+        pool.submit_task(partial(values.append, value))
+    running = pool.submit_task(lambda: is_started.set() or is_released.wait(120))
+    queued = pool.submit_task(values.clear)
+    assert is_started.wait(120)
+    pool.close()
+    is_released.set()
+    assert running.result()
+    wait_until(queued.cancelled)
+    assert pool.submit_task(values.clear).cancelled()
+    assert values == list(range(100))
+
+
+def test_unbounded_pool_reuses_an_idle_thread():
+    with closing(DaemonThreadPool(None, "test")) as pool:
+        threads = {pool.submit_task(threading.current_thread).result() for _ in range(100)}
+    (thread,) = threads
+    wait_until(lambda: not thread.is_alive())
+
+
+def test_unbounded_pool_starts_every_task_and_ends_idle_threads(monkeypatch):
+    monkeypatch.setattr("exactstream.threads.IDLE_TIMEOUT_SECONDS", 0.5)
+    pool, barrier = DaemonThreadPool(None, "test"), threading.Barrier(40)
+
+    def get_thread():
+        barrier.wait(timeout=120)
+        return threading.current_thread()
+
+    threads = [future.result() for future in [pool.submit_task(get_thread) for _ in range(40)]]
+    wait_until(lambda: not any(thread.is_alive() for thread in threads))
+    assert pool.submit_task(lambda: 1).result() == 1

@@ -20,7 +20,7 @@ from exactstream.storage.hedging import (
     HedgePolicy,
     RequestRunner,
 )
-from exactstream.storage.thread_pool import RequestThreadPool
+from exactstream.threads import DaemonThreadPool
 from tests.support.minio import ACCESS_KEY, Bucket, find_free_port
 
 DATA = random.Random(0).randbytes(10_000)
@@ -179,7 +179,9 @@ def test_failed_hedge_ends_the_wait_for_a_dead_connection():
             return is_finished.wait()
         raise GenericError("Connection refused")
 
-    runner = RequestRunner(RequestThreadPool(), HedgePolicy(), threading.Event(), lambda: None)
+    runner = RequestRunner(
+        DaemonThreadPool(None, "test"), HedgePolicy(), threading.Event(), lambda: None
+    )
     with pytest.raises(GenericError, match="refused"):
         runner.run_hedged(hang_then_refuse, 0)
     is_finished.set()
@@ -228,7 +230,9 @@ def test_deferred_operation_sends_no_hedge():
     policy, hedges = HedgePolicy(), []
     policy.record_latency(0.001, 0)
     policy.defer_other_operations(time.monotonic() + UNREACHED_TIMEOUT_SECONDS)
-    runner = RequestRunner(RequestThreadPool(), policy, threading.Event(), lambda: hedges.append(1))
+    runner = RequestRunner(
+        DaemonThreadPool(None, "test"), policy, threading.Event(), lambda: hedges.append(1)
+    )
     runner.run_hedged(lambda: time.sleep(0.3), 0)
     assert hedges == []
 

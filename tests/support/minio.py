@@ -20,6 +20,7 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 from exactstream.storage import StorageOptions
 
@@ -36,12 +37,21 @@ SUPERVISOR_SCRIPT = (
 )
 
 
+class Keys(NamedTuple):
+    access_key: str
+    secret_key: str
+
+
+DEFAULT_KEYS = Keys(ACCESS_KEY, SECRET_KEY)
+
+
 @dataclass(frozen=True)
 class Bucket:
     """A bucket and the settings that reach it through `port`."""
 
     name: str
     port: int
+    keys: Keys = DEFAULT_KEYS
 
     @property
     def url(self) -> str:
@@ -56,32 +66,36 @@ class Bucket:
         """The variables to add to the environment of a subprocess."""
         return {
             "AWS_ENDPOINT_URL": self.endpoint,
-            "AWS_ACCESS_KEY_ID": ACCESS_KEY,
-            "AWS_SECRET_ACCESS_KEY": SECRET_KEY,
+            "AWS_ACCESS_KEY_ID": self.keys.access_key,
+            "AWS_SECRET_ACCESS_KEY": self.keys.secret_key,
             "AWS_REGION": REGION,
             "AWS_EC2_METADATA_DISABLED": "true",
         }
 
-    def get_options(self, **options) -> StorageOptions:
-        config = {
+    @property
+    def config(self) -> dict[str, str]:
+        return {
             "endpoint": self.endpoint,
-            "access_key_id": ACCESS_KEY,
-            "secret_access_key": SECRET_KEY,
+            "access_key_id": self.keys.access_key,
+            "secret_access_key": self.keys.secret_key,
             "region": REGION,
         }
-        return StorageOptions(config=config | options.pop("config", {}), **options)
+
+    def get_options(self, **options) -> StorageOptions:
+        return StorageOptions(config=self.config | options.pop("config", {}), **options)
 
 
 @dataclass(frozen=True)
 class MinioServer:
     port: int
+    keys: Keys = DEFAULT_KEYS
 
     def create_bucket(self, name: str | None = None) -> Bucket:
         name = name or f"test-{secrets.token_hex(8)}"
         status = self.send_request("PUT", f"/{name}")
         if status != 200:
             raise RuntimeError(f"creating bucket {name} returned HTTP {status}")
-        return Bucket(name, self.port)
+        return Bucket(name, self.port, self.keys)
 
     def delete_bucket(self, bucket: Bucket) -> None:
         self.send_request("DELETE", f"/{bucket.name}", {"x-minio-force-delete": "true"})
@@ -92,12 +106,14 @@ class MinioServer:
         """Send a signed request, and return its status. obstore has no bucket API."""
         host = f"127.0.0.1:{self.port}"
         with closing(http.client.HTTPConnection(host, timeout=60)) as connection:
-            headers = sign_request(method, host, path, body) | (headers or {})
+            headers = sign_request(method, host, path, body, self.keys) | (headers or {})
             connection.request(method, path, body, headers)
             return connection.getresponse().status
 
 
-def sign_request(method: str, host: str, path: str, body: bytes = b"") -> dict[str, str]:
+def sign_request(
+    method: str, host: str, path: str, body: bytes = b"", keys: Keys = DEFAULT_KEYS
+) -> dict[str, str]:
     """Return the AWS Signature Version 4 headers of a request with at most one query parameter."""
     timestamp = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
     body_hash = hashlib.sha256(body).hexdigest()
@@ -108,11 +124,11 @@ def sign_request(method: str, host: str, path: str, body: bytes = b"") -> dict[s
     request = "\n".join([method, path, query, header_lines, header_names, body_hash])
     scope = f"{timestamp[:8]}/{REGION}/s3/aws4_request"
     request_hash = hashlib.sha256(request.encode()).hexdigest()
-    signature = f"AWS4{SECRET_KEY}".encode()
+    signature = f"AWS4{keys.secret_key}".encode()
     for message in [*scope.split("/"), f"AWS4-HMAC-SHA256\n{timestamp}\n{scope}\n{request_hash}"]:
         signature = hmac.digest(signature, message.encode(), "sha256")
     headers["authorization"] = (
-        f"AWS4-HMAC-SHA256 Credential={ACCESS_KEY}/{scope}, "
+        f"AWS4-HMAC-SHA256 Credential={keys.access_key}/{scope}, "
         f"SignedHeaders={header_names}, Signature={signature.hex()}"
     )
     return headers
@@ -132,13 +148,16 @@ def find_free_port() -> int:
 
 @contextmanager
 def run_minio_server(
-    data_directory: Path | None = None, *, environment: dict[str, str] | None = None
+    data_directory: Path | None = None,
+    *,
+    environment: dict[str, str] | None = None,
+    keys: Keys = DEFAULT_KEYS,
 ) -> Iterator[MinioServer]:
     """Run a server on a free port. Without `data_directory`, its data is deleted afterwards."""
     with tempfile.TemporaryDirectory(prefix="exactstream-minio-") as directory:
         data_directory = data_directory or Path(directory, "data")
         for _ in range(5):  # Another process can take the port before the server binds it.
-            server = MinioServer(find_free_port())
+            server = MinioServer(find_free_port(), keys)
             with start_process(server, data_directory, Path(directory), environment) as process:
                 if wait_until_ready(server, process):
                     yield server
@@ -150,8 +169,8 @@ def start_process(server, data_directory, home_directory, environment) -> subpro
     settings = {
         "HOME": str(home_directory),
         "PATH": os.defpath,
-        "MINIO_ROOT_USER": ACCESS_KEY,
-        "MINIO_ROOT_PASSWORD": SECRET_KEY,
+        "MINIO_ROOT_USER": server.keys.access_key,
+        "MINIO_ROOT_PASSWORD": server.keys.secret_key,
         "MINIO_UPDATE": "off",
         "MINIO_BROWSER": "off",
         "MINIO_CALLHOME_ENABLE": "off",

@@ -7,10 +7,13 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol, TypeAlias
 
 from exactstream.errors import ConfigurationError, DataError
+from exactstream.storage.urls import parse_url
 from exactstream.validation import check_number
 
 Location: TypeAlias = str | os.PathLike[str]
 """A directory path, or a URL such as `s3://bucket/prefix`."""
+
+Config: TypeAlias = dict[str, str | bool]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -24,18 +27,47 @@ class StorageOptions:
         hedge_requests: Whether a slow request to an object store is sent again concurrently.
         config: obstore settings such as `endpoint`, `region` and `access_key_id`. They take
             precedence over environment variables.
+        location_configs: Maps URL prefixes to settings that replace `config` for the locations
+            under them. The longest prefix applies. The TOML file that `EXACTSTREAM_STORAGE_CONFIG`
+            names adds further entries.
+
+    Raises:
+        ConfigurationError: A timeout is out of range, or `location_configs` does not map URLs to
+            settings.
+
+    Example:
+        StorageOptions(location_configs={"s3://checkpoints": {"profile": "on-premises"}})
     """
 
     retry_timeout_seconds: float = 600.0
     request_timeout_seconds: float = 30.0
     hedge_requests: bool = True
     config: Mapping[str, str | bool] = field(default_factory=dict, repr=False, hash=False)
+    location_configs: Mapping[str, Mapping[str, str | bool]] = field(
+        default_factory=dict, repr=False, hash=False
+    )
 
     def __post_init__(self) -> None:
         if self.retry_timeout_seconds != math.inf:
             check_number("retry_timeout_seconds", self.retry_timeout_seconds, 0)
         check_number("request_timeout_seconds", self.request_timeout_seconds, 0.001)
         object.__setattr__(self, "config", dict(self.config))
+        location_configs = check_location_configs("location_configs", self.location_configs)
+        object.__setattr__(self, "location_configs", location_configs)
+
+
+def check_location_configs(name: str, value: object) -> dict[str, Config]:
+    """Return a copy of `value`, or raise `ConfigurationError` unless it maps URLs to settings."""
+    if not isinstance(value, Mapping) or not all(
+        isinstance(url, str) and "://" in url and isinstance(config, Mapping)
+        for url, config in value.items()
+    ):
+        raise ConfigurationError(
+            f'{name} must map each URL prefix, such as "s3://bucket", to a table of settings'
+        )
+    for url in value:
+        parse_url(url)
+    return {url: dict(config) for url, config in value.items()}
 
 
 class ObjectInfo(NamedTuple):
@@ -81,6 +113,14 @@ class Store(Protocol):
     @property
     def is_remote(self) -> bool:
         """Whether each operation is an HTTP request."""
+
+    @property
+    def has_high_latency(self) -> bool:
+        """Whether callers should read concurrently.
+
+        True for an object store, for a network or FUSE mount, and for any other file system while
+        its reads are slow. It can change, and is cheap enough to check before each read.
+        """
 
     @property
     def statistics(self) -> StorageStatistics:

@@ -3,20 +3,25 @@
 import os
 import re
 import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
 from datetime import timedelta
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import TYPE_CHECKING, Any, TypeAlias, cast
 
 from obstore.store import AzureStore, GCSStore, HTTPStore, MemoryStore, S3Store
 
 from exactstream.errors import ConfigurationError, StorageError
-from exactstream.storage.base import StorageOptions
-from exactstream.storage.client_errors import describe_error
+from exactstream.storage import client_errors
+from exactstream.storage.aws_profile import ProfileCredentialProvider
+from exactstream.storage.azure_config import resolve_azure_config
+from exactstream.storage.base import Config, StorageOptions
 from exactstream.storage.hedging import HedgePolicy
 from exactstream.storage.retry import MAX_BACKOFF_SECONDS
-from exactstream.storage.s3_config import Config, resolve_s3_config
-from exactstream.storage.thread_pool import RequestThreadPool
+from exactstream.storage.s3_config import S3Settings
 from exactstream.storage.urls import StoreUrl
+from exactstream.threads import DaemonThreadPool
 
 if TYPE_CHECKING:
     from obstore.store import RetryConfig
@@ -30,51 +35,129 @@ _RUNTIME_THREAD_COUNT = 1
 _TOTAL_TIMEOUT_MULTIPLIER = 20
 # obstore repeats a request without signing it again, and signatures expire.
 _MAX_PART_RETRY_SECONDS = 180
+_MIN_RENEWAL_INTERVAL_SECONDS = 1.0
 
 _client_lock = threading.Lock()
 _runtime_process_id: int | None = None
 
 
 class Client:
-    """The connections, threads and latency history for one bucket or host."""
+    """The connections, credentials, threads and latency history for one bucket or host.
+
+    Attributes:
+        backend: Sends each request once. `renew_credentials` replaces it.
+        multi_request_backend: Retries each request itself, so that a failure does not restart a
+            multipart upload or a listing.
+        has_succeeded: Set by a store once the server has accepted a request. From then on, the
+            endpoint and the credential source are known to be configured correctly.
+    """
 
     def __init__(self, url: StoreUrl, options: StorageOptions) -> None:
         self._url = url
         self._options = options
-        self.secrets = [
+        self._environment = _get_environment()
+        self._secrets = [
             value
-            for name, value in (*options.config.items(), *_get_environment())
+            for name, value in (*options.config.items(), *self._environment)
             if isinstance(value, str) and value and re.search(_SECRET_NAME_PATTERN, name)
         ]
+        self._s3_settings: S3Settings | None = None
+        self._next_renewal_time = 0.0
+        self.has_succeeded = False
         self.hedge_policy = HedgePolicy()
-        self.thread_pool = RequestThreadPool()
-        self.backend = self._create_backend({"max_retries": 0})
-        # This one retries each request itself, so that a failure does not restart a multipart
-        # upload or a listing. Both are created now, so that they read the same environment.
-        timeout_seconds = min(options.retry_timeout_seconds, _MAX_PART_RETRY_SECONDS)
-        self.multi_request_backend = self._create_backend(
-            {
-                "max_retries": 10,
-                "retry_timeout": timedelta(seconds=timeout_seconds),
-                "backoff": {"max_backoff": timedelta(seconds=MAX_BACKOFF_SECONDS)},
-            }
+        self.thread_pool = DaemonThreadPool(None, "request")
+        try:
+            self._create_backend = self._resolve_settings()
+            self._create_backends()
+        except ConfigurationError:
+            raise
+        except Exception as error:
+            cause = self.describe_error(error)
+        else:
+            return
+        raise ConfigurationError(f"cannot configure a client for {url.root}: {cause}")
+
+    def is_transient_error(self, error: Exception) -> bool:
+        """Return whether a request that raised `error` should be retried."""
+        if client_errors.is_transient_error(error):
+            return True
+        if self._s3_settings and client_errors.is_expired_credential_error(error):
+            return not self._s3_settings.has_fixed_keys
+        return self.has_succeeded and (
+            client_errors.is_credential_source_error(error, self._url.bucket)
+            or (self._url.service != "http" and client_errors.is_rejected_credential_error(error))
+            or (self._url.service != "http" and client_errors.is_gateway_error(error))
         )
 
-    def _create_backend(self, retry_config: "RetryConfig") -> Backend:
-        timeout_milliseconds = max(1, round(1000 * self._options.request_timeout_seconds))
+    def describe_error(self, error: Exception) -> str:
+        """Return the cause of `error` in one line without credentials."""
+        if self._url.service == "gcs" and (explanation := client_errors.explain_gcs_error(error)):
+            return explanation
+        description = client_errors.describe_error(error, self._secrets)
+        if client_errors.is_credential_source_error(error, self._url.bucket):
+            return f"fetching credentials failed: {description}"
+        has_fixed_keys = self._s3_settings and self._s3_settings.has_fixed_keys
+        if has_fixed_keys and client_errors.is_expired_credential_error(error):
+            return (
+                f"{description}; keys in the environment or in config cannot be renewed: "
+                "use a role or an AWS profile"
+            )
+        return description
+
+    def renew_credentials(self) -> None:
+        """Discard cached credentials. A store calls this before it retries a rejected request."""
+        if time.monotonic() < self._next_renewal_time:
+            return
+        self._next_renewal_time = time.monotonic() + _MIN_RENEWAL_INTERVAL_SECONDS
+        provider = self._s3_settings and self._s3_settings.credential_provider
+        if isinstance(provider, ProfileCredentialProvider):
+            provider.discard_credentials()
+        elif _get_environment() == self._environment:  # Other variables may name another server.
+            with suppress(Exception):  # A key file is being replaced. The next retry reads it.
+                self._create_backends()
+
+    def _create_backends(self) -> None:
+        timeout_seconds = min(self._options.retry_timeout_seconds, _MAX_PART_RETRY_SECONDS)
+        retry_config: RetryConfig = {
+            "max_retries": 10,
+            "retry_timeout": timedelta(seconds=timeout_seconds),
+            "backoff": {"max_backoff": timedelta(seconds=MAX_BACKOFF_SECONDS)},
+        }
+        self.backend = self._create_backend(retry_config={"max_retries": 0})
+        self.multi_request_backend = self._create_backend(retry_config=retry_config)
+
+    def _resolve_settings(self) -> Callable[..., Backend]:
+        """Return obstore's constructor, with every argument bound except `retry_config`."""
+        url, timeout_seconds = self._url, self._options.request_timeout_seconds
+        timeout_milliseconds = max(1, round(1000 * timeout_seconds))
         config: Config = {
             "allow_http": True,
             "read_timeout": f"{timeout_milliseconds}ms",
             "timeout": f"{_TOTAL_TIMEOUT_MULTIPLIER * timeout_milliseconds}ms",
             **self._options.config,
         }
-        try:
-            return _create_service_backend(self._url, config, retry_config)
-        except ConfigurationError:
-            raise
-        except Exception as error:
-            cause = describe_error(error, self.secrets)
-        raise ConfigurationError(f"cannot configure a client for {self._url.root}: {cause}")
+        # obstore declares its settings as TypedDicts, and validates the keys at run time.
+        # Its from_url constructors panic on HTTP client settings in `config`.
+        if url.service == "s3":
+            self._s3_settings = settings = S3Settings(url.bucket, config, timeout_seconds)
+            return partial(
+                S3Store,
+                url.bucket,
+                config=cast(Any, settings.config),
+                credential_provider=settings.credential_provider,
+            )
+        if url.service == "http":
+            token = str(config.pop("bearer_token", ""))
+            headers = _build_authorization_header(url.user_info, token)
+            return partial(
+                HTTPStore,
+                f"{url.root}?{url.query}" if url.query else url.root,
+                client_options=cast(Any, {**config, "default_headers": headers}),
+            )
+        if url.service == "gcs":
+            return partial(GCSStore, url.bucket, config=cast(Any, config))
+        container, _, host = url.bucket.partition("@")
+        return partial(AzureStore, container, config=cast(Any, resolve_azure_config(host, config)))
 
 
 def get_client(url: StoreUrl, options: StorageOptions) -> Client:
@@ -112,33 +195,6 @@ def _start_runtime() -> None:
             MemoryStore().list_with_delimiter()
         finally:
             del os.environ["TOKIO_WORKER_THREADS"]
-
-
-def _create_service_backend(url: StoreUrl, config: Config, retry_config: "RetryConfig") -> Backend:
-    # obstore declares its settings as TypedDicts, and validates the keys at run time.
-    # Its from_url constructors panic on HTTP client settings in `config`.
-    bucket = url.root.partition("://")[2]
-    if url.service == "s3":
-        config, provider = resolve_s3_config(config)
-        return S3Store(
-            bucket,
-            config=cast(Any, config),
-            retry_config=retry_config,
-            credential_provider=provider,
-        )
-    if url.service == "http":
-        headers = _build_authorization_header(url.user_info, str(config.pop("bearer_token", "")))
-        return HTTPStore(
-            f"{url.root}?{url.query}" if url.query else url.root,
-            client_options=cast(Any, {**config, "default_headers": headers}),
-            retry_config=retry_config,
-        )
-    if url.service == "gcs":
-        return GCSStore(bucket, config=cast(Any, config), retry_config=retry_config)
-    container, _, host = bucket.partition("@")
-    if host:
-        config["account_name"] = host.partition(".")[0]
-    return AzureStore(container, config=cast(Any, config), retry_config=retry_config)
 
 
 def _build_authorization_header(user_info: str, bearer_token: str) -> dict[str, str]:

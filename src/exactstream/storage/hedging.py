@@ -6,14 +6,17 @@ The constants were chosen from the measurements in journal/hedged-requests.md.
 import math
 import threading
 import time
+import weakref
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import suppress
+from functools import partial
 from queue import Empty, Queue
 
 from exactstream.storage.client_errors import is_transient_error
 from exactstream.storage.retry import Result, TransientError
-from exactstream.storage.thread_pool import Outcome, RequestThreadPool
+from exactstream.threads import DaemonThreadPool
 
 MAX_HEDGE_COUNT = 3
 # Before the first answer, a slow request and an overloaded server look alike, and all workers
@@ -85,7 +88,7 @@ class RequestRunner:
 
     def __init__(
         self,
-        thread_pool: RequestThreadPool,
+        thread_pool: DaemonThreadPool,
         policy: HedgePolicy,
         closed: threading.Event,
         count_hedge: Callable[[], None],
@@ -96,17 +99,18 @@ class RequestRunner:
         self._count_hedge = count_hedge
 
     def run_once(self, request: Callable[[], Result]) -> Result:
-        outcomes: Queue[Outcome[Result]] = Queue()
-        self._thread_pool.submit_task(request, outcomes)
-        while (outcome := self._wait_for_outcome(outcomes, math.inf)) is None:
+        """Return or raise the answer. Raises `TransientError` if the store is closed first."""
+        completed: Queue[Future[Result]] = Queue()
+        self._start_request(request, completed)
+        while (future := self._wait_for_request(completed, math.inf)) is None:
             pass
-        return outcome.get_result()
+        return future.result()
 
     def run_hedged(self, request: Callable[[], Result], byte_count: int) -> Result:
         """Return or raise the first answer. `request` must be safe to apply twice, or late."""
-        outcomes: Queue[Outcome[Result]] = Queue()
+        completed: Queue[Future[Result]] = Queue()
         start_time = time.monotonic()
-        self._thread_pool.submit_task(request, outcomes)
+        start_times = {self._start_request(request, completed): start_time}
         hedge_count = 0
         can_hedge = True
 
@@ -116,42 +120,73 @@ class RequestRunner:
             return max(start_time + delay, earliest_time) - time.monotonic()
 
         while True:
-            outcome = self._wait_for_outcome(outcomes, get_remaining_delay())
-            if outcome is None:
+            future = self._wait_for_request(completed, get_remaining_delay())
+            if future is None:
                 if get_remaining_delay() <= 0 and (can_hedge := self._policy.reserve_hedge()):
                     if not hedge_count:
                         self._policy.defer_other_operations(time.monotonic())
                     hedge_count += 1
                     self._count_hedge()
                     with suppress(RuntimeError):  # No thread can start; the first request goes on.
-                        self._thread_pool.submit_task(request, outcomes)
-            elif outcome.error is None or not is_transient_error(outcome.error):
-                self._policy.record_latency(outcome.elapsed_seconds, byte_count)
-                return outcome.get_result()
+                        start_times[self._start_request(request, completed)] = time.monotonic()
+            elif _has_answer(future):
+                self._policy.record_latency(time.monotonic() - start_times[future], byte_count)
+                return future.result()
             else:
-                return self._wait_for_answer(outcomes, hedge_count, outcome).get_result()
+                return self._wait_for_answer(completed, hedge_count, future).result()
+
+    def _start_request(
+        self, request: Callable[[], Result], completed: Queue[Future[Result]]
+    ) -> Future[Result]:
+        """Start `request`. Its future is put in `completed`, unless the caller has returned."""
+        # A strong reference would form a cycle that keeps the body of a losing hedge in memory.
+        queue_reference = weakref.ref(completed)
+
+        def report_completion(future: Future[Result]) -> None:
+            if (queue := queue_reference()) is not None:
+                queue.put(future)
+
+        future = self._thread_pool.submit_task(partial(_convert_panic, request))
+        future.add_done_callback(report_completion)
+        return future
 
     def _wait_for_answer(
-        self, outcomes: Queue[Outcome[Result]], pending_count: int, failure: Outcome[Result]
-    ) -> Outcome[Result]:
+        self, completed: Queue[Future[Result]], pending_count: int, failure: Future[Result]
+    ) -> Future[Result]:
         """Return an answer that follows `failure` promptly, or else `failure`.
 
         The pending requests may be on connections to a host that lost power, which never close.
         """
         deadline = time.monotonic() + WAIT_AFTER_FAILURE_SECONDS
         while pending_count and time.monotonic() < deadline:
-            if outcome := self._wait_for_outcome(outcomes, deadline - time.monotonic()):
-                if outcome.error is None or not is_transient_error(outcome.error):
-                    return outcome
+            if future := self._wait_for_request(completed, deadline - time.monotonic()):
+                if _has_answer(future):
+                    return future
                 pending_count -= 1
         return failure
 
-    def _wait_for_outcome(
-        self, outcomes: Queue[Outcome[Result]], timeout_seconds: float
-    ) -> Outcome[Result] | None:
+    def _wait_for_request(
+        self, completed: Queue[Future[Result]], timeout_seconds: float
+    ) -> Future[Result] | None:
         if self._closed.is_set():
             raise TransientError("the store is closed")
         try:
-            return outcomes.get(timeout=max(0.001, min(timeout_seconds, CLOSE_POLL_SECONDS)))
+            return completed.get(timeout=max(0.001, min(timeout_seconds, CLOSE_POLL_SECONDS)))
         except Empty:
             return None
+
+
+def _has_answer(future: Future[Result]) -> bool:
+    """Return whether a completed request has a result, or an error that a hedge would repeat."""
+    error = future.exception()
+    return not (isinstance(error, Exception) and is_transient_error(error))
+
+
+def _convert_panic(request: Callable[[], Result]) -> Result:
+    """Call `request`, and raise a Rust panic, which is not an `Exception`, as `RuntimeError`."""
+    try:
+        return request()
+    except Exception:
+        raise
+    except BaseException as panic:
+        raise RuntimeError(f"{type(panic).__name__}: {panic}") from None

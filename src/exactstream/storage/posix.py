@@ -3,8 +3,10 @@
 import errno
 import os
 import stat
+import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from functools import cached_property
 from typing import BinaryIO
 
 from exactstream.storage.base import (
@@ -14,6 +16,7 @@ from exactstream.storage.base import (
     check_object_size,
 )
 from exactstream.storage.durable_file import TEMPORARY_PREFIX, publish_file, sync_ancestors
+from exactstream.storage.mounts import Mount, ReadLatencyMonitor
 from exactstream.storage.retry import Result, RetryingStore, TransientError
 
 _TRANSIENT_ERROR_NUMBERS = frozenset(
@@ -34,6 +37,8 @@ _TRANSIENT_ERROR_NUMBERS = frozenset(
         errno.ESHUTDOWN,
         errno.ESTALE,
         errno.ETIMEDOUT,
+        # Linux only. NFS gives EKEYEXPIRED until an expired Kerberos ticket is renewed.
+        *(getattr(errno, name, errno.EIO) for name in ("EKEYEXPIRED", "EREMOTEIO")),
     }
 )
 
@@ -46,6 +51,15 @@ class PosixStore(RetryingStore):
     def __init__(self, directory: str, options: StorageOptions) -> None:
         super().__init__(directory, options)
         self._is_location_durable = False
+        self._latency_monitor = ReadLatencyMonitor()
+
+    @property
+    def has_high_latency(self) -> bool:
+        return self._mount.is_network or self._latency_monitor.is_slow
+
+    @cached_property
+    def _mount(self) -> Mount:
+        return Mount(self.location)
 
     def read_object(self, name: str) -> bytes:
         def read_file(path: str) -> bytes:
@@ -58,10 +72,9 @@ class PosixStore(RetryingStore):
 
     def get_object_size(self, name: str) -> int:
         def get_file_size(path: str) -> int:
-            status = os.stat(path)
-            if stat.S_ISDIR(status.st_mode):
-                raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR))
-            return status.st_size
+            # Unlike stat(), open() makes an NFS client revalidate its cached attributes.
+            with open(path, "rb", buffering=0, opener=_open_file) as file:
+                return os.fstat(file.fileno()).st_size
 
         return self._run_on_path("read", name, get_file_size)
 
@@ -88,7 +101,10 @@ class PosixStore(RetryingStore):
 
         def list_files() -> list[ObjectVersion]:
             self._count_request()
-            return sorted(_walk_directory(directory, f"{prefix}/" if prefix else "", ()))
+            mount = self._mount
+            files = sorted(_walk_directory(directory, f"{prefix}/" if prefix else "", ()))
+            _check_mounted(mount)
+            return files
 
         return self._run_with_retries("list", prefix, list_files)
 
@@ -97,9 +113,11 @@ class PosixStore(RetryingStore):
             self._run_on_path("delete", name, self._delete_file)
 
     def _read_range(self, name: str, start: int, stop: int, object_size: int | None) -> bytes:
+        start_time = time.perf_counter()
         data = self._run_on_path(
             "read", name, lambda path: _read_file_range(path, start, stop, object_size)
         )
+        self._latency_monitor.record_read(time.perf_counter() - start_time, len(data))
         self._count_bytes_read(len(data))
         return data
 
@@ -115,6 +133,7 @@ class PosixStore(RetryingStore):
     ) -> bool:
         def write_file(path: str) -> bool:
             directory = os.path.dirname(path)
+            _check_mounted(self._mount)
             try:
                 os.makedirs(directory, exist_ok=True)
                 is_published = publish_file(path, write_content, replace=replace)
@@ -139,7 +158,14 @@ class PosixStore(RetryingStore):
 
         def run_attempt() -> Result:
             self._count_request()
-            return operation(path)
+            mount = self._mount  # Found at the first operation, so that a later unmount is noticed.
+            try:
+                return operation(path)
+            except FileNotFoundError:
+                _check_mounted(mount)
+                if verb != "read":
+                    raise
+            return operation(path)  # The file system may have been mounted just before the check.
 
         return self._run_with_retries(verb, name, run_attempt)
 
@@ -154,6 +180,14 @@ class PosixStore(RetryingStore):
         if isinstance(path, str) and _has_broken_link(path):
             return f"{path} leads through a broken symbolic link"
         return str(error)
+
+
+def _check_mounted(mount: Mount) -> None:
+    """Keep a missing file system from being taken for an empty location."""
+    if not mount.is_mounted():
+        raise TransientError(
+            f"no file system is mounted at {mount.path}; mount it, or remove it from /etc/fstab"
+        )
 
 
 def _open_file(path: str, flags: int) -> int:

@@ -4,7 +4,6 @@ import os
 from collections.abc import Callable, Iterable
 from functools import partial
 from itertools import pairwise
-from queue import Queue
 from typing import TYPE_CHECKING
 
 from obstore.exceptions import AlreadyExistsError, GenericError
@@ -16,10 +15,10 @@ from exactstream.storage.base import (
     check_object_name,
     check_object_size,
 )
-from exactstream.storage.client import get_client
+from exactstream.storage.client import Backend, get_client
 from exactstream.storage.hedging import RequestRunner
+from exactstream.storage.location_config import select_location_options
 from exactstream.storage.retry import Result, RetryingStore, TransientError
-from exactstream.storage.thread_pool import Outcome
 from exactstream.storage.urls import parse_url
 
 if TYPE_CHECKING:
@@ -41,18 +40,23 @@ class RemoteStore(RetryingStore):
     """Implements `Store` with obstore."""
 
     is_remote = True
+    has_high_latency = True
 
     def __init__(self, url: str, options: StorageOptions) -> None:
         self._url = parse_url(url)
+        options = select_location_options(self._url, options)
         super().__init__(self._url.location, options)
         self._client = get_client(self._url, options)
-        self._backend = self._client.backend
         self._runner = RequestRunner(
             self._client.thread_pool,
             self._client.hedge_policy,
             self._closed,
             partial(self._count_request, is_hedge=True),
         )
+
+    @property
+    def _backend(self) -> Backend:
+        return self._client.backend
 
     def read_object(self, name: str) -> bytes:
         key = self._get_key(name)
@@ -72,14 +76,7 @@ class RemoteStore(RetryingStore):
         return self._run_with_retries("read", name, run_attempt)
 
     def get_object_size(self, name: str) -> int:
-        key = self._get_key(name)
-
-        def request_size() -> int:
-            try:
-                return self._backend.head(key)["size"]
-            except FileNotFoundError:  # Only the body of a GET tells what is missing.
-                return self._backend.get(key).meta["size"]
-
+        request_size = partial(self._request_size, self._get_key(name))
         return self._run_request("read", name, request_size, hedge_bytes=0)
 
     def write_object(self, name: str, data: bytes) -> None:
@@ -138,12 +135,19 @@ class RemoteStore(RetryingStore):
             return self._read_part(name, start, stop, object_size)
         # Cloud stores limit the throughput of each connection.
         offsets = [start + (stop - start) * index // part_count for index in range(part_count + 1)]
-        queues: list[Queue[Outcome[bytes]]] = []
-        for part_start, part_stop in pairwise(offsets):
-            queues.append(Queue())
-            read_part = partial(self._read_part, name, part_start, part_stop, object_size)
-            self._client.thread_pool.submit_task(read_part, queues[-1])
-        return b"".join([queue.get().get_result() for queue in queues])
+        futures = [
+            self._client.thread_pool.submit_task(partial(self._read_part, name, *part, object_size))
+            for part in pairwise(offsets)
+        ]
+        return b"".join([future.result() for future in futures])
+
+    def _request_size(self, key: str) -> int:
+        try:
+            return self._backend.head(key)["size"]
+        except Exception as error:
+            if client_errors.get_http_status(error) not in (400, 403, 404):
+                raise
+        return self._backend.get(key).meta["size"]  # Only the body of a GET has the error code.
 
     def _read_part(self, name: str, start: int, stop: int, object_size: int | None) -> bytes:
         key, path = self._get_key(name), f"{self.location}/{name}"
@@ -153,7 +157,7 @@ class RemoteStore(RetryingStore):
                 response = self._backend.get(key, options={"range": (start, stop)})
             except GenericError as error:
                 if client_errors.is_range_error(error):
-                    check_object_size(path, self._backend.head(key)["size"], stop, object_size)
+                    check_object_size(path, self._request_size(key), stop, object_size)
                 raise
             check_object_size(path, response.meta["size"], stop, object_size)
             return self._read_body(response)
@@ -206,9 +210,19 @@ class RemoteStore(RetryingStore):
     def _send_request(self, request: Callable[[], Result], hedge_bytes: int | None) -> Result:
         """Run one attempt. `hedge_bytes` is its transfer size, or None if it must not be hedged."""
         self._count_request()
-        if hedge_bytes is None or not self._options.hedge_requests:
-            return self._runner.run_once(request)
-        return self._runner.run_hedged(request, hedge_bytes)
+        try:
+            if hedge_bytes is None or not self._options.hedge_requests:
+                result = self._runner.run_once(request)
+            else:
+                result = self._runner.run_hedged(request, hedge_bytes)
+        except Exception as error:
+            if client_errors.is_absent_object_error(error):
+                self._client.has_succeeded = True
+            elif client_errors.is_rejected_credential_error(error):
+                self._client.renew_credentials()
+            raise
+        self._client.has_succeeded = True
+        return result
 
     def _is_absent(self, name: str, error: Exception) -> bool:
         if self._url.service == "http":
@@ -216,10 +230,10 @@ class RemoteStore(RetryingStore):
         return client_errors.is_absent_object_error(error)
 
     def _is_transient(self, error: Exception) -> bool:
-        return client_errors.is_transient_error(error)
+        return self._client.is_transient_error(error)
 
     def _describe_error(self, error: Exception) -> str:
-        return client_errors.describe_error(error, self._client.secrets)
+        return self._client.describe_error(error)
 
 
 def _remove_directory_markers(objects: list[ObjectVersion]) -> list[ObjectVersion]:

@@ -1,19 +1,24 @@
-"""The AWS settings that obstore does not read itself: profiles and AWS_EC2_METADATA_DISABLED."""
+"""S3 settings from their three sources. Precedence: `config`, the environment, the profile."""
 
 import os
+import re
 from collections.abc import Mapping
 from typing import TYPE_CHECKING
 
 from exactstream.errors import ConfigurationError
+from exactstream.storage.aws_profile import (
+    AwsProfile,
+    ProfileCredentialProvider,
+    create_static_provider,
+)
+from exactstream.storage.base import Config
 
 if TYPE_CHECKING:
-    from obstore.store import S3Credential, S3CredentialProvider
-
-Config = dict[str, str | bool]
+    from obstore.store import S3CredentialProvider
 
 _ENDPOINT_KEYS = ("endpoint_url_s3", "endpoint_url", "endpoint")
-_STATIC_KEYS = ("access_key_id", "secret_access_key", "session_token")
-_DYNAMIC_PROFILE_KEYS = ("role_arn", "sso_session", "sso_start_url", "credential_process")
+_REGION_KEYS = ("region", "default_region")
+_VIRTUAL_HOSTED_KEY = "virtual_hosted_style_request"
 # obstore uses a source only if all of its keys are set, and otherwise asks the metadata service.
 _WEB_IDENTITY_KEYS = {"web_identity_token_file", "role_arn"}
 _CONTAINER_KEY_SETS = (
@@ -22,106 +27,110 @@ _CONTAINER_KEY_SETS = (
 )
 
 
-def resolve_s3_config(explicit: Config) -> tuple[Config, "S3CredentialProvider | None"]:
-    """Return obstore's arguments. Precedence: `explicit`, the environment, then the profile."""
-    config = {key.lower().removeprefix("aws_"): value for key, value in explicit.items()}
-    environment = {
-        name[4:].lower(): value
-        for name, value in os.environ.items()
-        if name.startswith("AWS_") and value
-    }
-    settings: Config = {**environment, **config}
-    is_profile_explicit = bool(config.pop("profile", None))
-    profile_name = str(settings.get("profile", "default"))
-    profile = _read_profile(profile_name)
+class S3Settings:
+    """The arguments of obstore's `S3Store` for one bucket.
 
-    if "region" in profile and settings.keys().isdisjoint(("region", "default_region")):
-        config["region"] = profile["region"]
-    endpoint = _find_endpoint(config) or _find_endpoint(environment) or _find_endpoint(profile)
-    config = {key: value for key, value in config.items() if key not in _ENDPOINT_KEYS}
-    if endpoint:
-        config["aws_endpoint_url_s3"] = endpoint
-    if endpoint.startswith("http://") and "access_key_id" in settings:
-        config.setdefault("disable_system_certificates", True)  # Loading them takes 7 ms.
+    Attributes:
+        config: obstore's settings.
+        credential_provider: None if obstore finds the credentials itself.
+        has_fixed_keys: Whether the credentials are literal values that nothing can renew.
 
-    is_anonymous = str(settings.get("skip_signature")).lower() in ("true", "1", "yes", "y", "on")
-    if is_anonymous:
-        return config, None
-    if "access_key_id" in config:
-        return config, _create_static_provider(config)
-    has_credentials = "access_key_id" in settings or settings.keys() >= _WEB_IDENTITY_KEYS
-    if is_profile_explicit or not has_credentials:
-        if not profile.keys().isdisjoint(_DYNAMIC_PROFILE_KEYS):
-            return config, _create_boto3_provider(profile_name)
-        if "aws_access_key_id" in profile:
-            config |= {key: value for key in _STATIC_KEYS if (value := profile.get(f"aws_{key}"))}
-            return config, _create_static_provider(config)
-    has_credentials |= any(settings.keys() >= keys for keys in _CONTAINER_KEY_SETS)
-    if not has_credentials and environment.get("ec2_metadata_disabled", "").lower() == "true":
-        raise ConfigurationError(
-            "no AWS credentials found: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or "
-            "AWS_PROFILE, or AWS_SKIP_SIGNATURE=true for a public bucket"
+    Raises:
+        ConfigurationError: The endpoint or profile is invalid, or no credential source is enabled.
+    """
+
+    def __init__(self, bucket: str, explicit: Config, timeout_seconds: float) -> None:
+        config = {key.lower().removeprefix("aws_"): value for key, value in explicit.items()}
+        environment = {
+            name[4:].lower(): value
+            for name, value in os.environ.items()
+            if name.startswith("AWS_") and value
+        }
+        profile = AwsProfile(
+            _find_value(("profile", "default_profile"), config, environment) or "default"
         )
-    return config, None
+        has_explicit_profile = bool(config.pop("profile", None)) and profile.has_credentials
+        if has_explicit_profile or "access_key_id" in config:
+            config.setdefault("skip_signature", False)  # The variable is meant for other buckets.
+        settings: Config = {**environment, **config}
+
+        self.config = {key: config[key] for key in config.keys() - {*_ENDPOINT_KEYS, *_REGION_KEYS}}
+        if region := _find_value(_REGION_KEYS, config, environment) or profile.region:
+            self.config["region"] = region
+        self.config |= _resolve_endpoint(bucket, config, environment, profile)
+
+        self.credential_provider: S3CredentialProvider | None = None
+        self.has_fixed_keys = "access_key_id" in settings
+        has_credentials = self.has_fixed_keys or settings.keys() >= _WEB_IDENTITY_KEYS
+        if _is_true(settings.get("skip_signature")):
+            return
+        if "access_key_id" in config:
+            self.credential_provider = _exclude_environment_token(config)
+        elif has_explicit_profile or (profile.has_credentials and not has_credentials):
+            self.credential_provider = ProfileCredentialProvider(profile, region, timeout_seconds)
+            self.has_fixed_keys = False
+        elif _is_true(environment.get("ec2_metadata_disabled")) and not (
+            has_credentials or any(settings.keys() >= keys for keys in _CONTAINER_KEY_SETS)
+        ):
+            raise ConfigurationError(
+                "no AWS credentials found: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or "
+                "AWS_PROFILE, or AWS_SKIP_SIGNATURE=true for a public bucket"
+            )
 
 
-def _create_static_provider(config: Config) -> "S3CredentialProvider | None":
+def _resolve_endpoint(
+    bucket: str, config: Config, environment: Mapping[str, str], profile: AwsProfile
+) -> Config:
+    """Return the settings that make every request name `bucket`, in its host or in its path."""
+    ignore_setting = environment.get(
+        "ignore_configured_endpoint_urls", profile.ignore_configured_endpoint_urls
+    )
+    endpoint = _find_value(_ENDPOINT_KEYS, config)
+    if not endpoint and not _is_true(ignore_setting):
+        endpoint = _find_value(_ENDPOINT_KEYS, environment) or profile.endpoint
+    style_setting = _find_value((_VIRTUAL_HOSTED_KEY,), config, environment)
+    is_virtual = _is_true(style_setting) if style_setting else profile.addressing_style == "virtual"
+    scheme, _, address = endpoint.partition("://")
+    # A wildcard certificate covers one label only.
+    is_host_label = bool(
+        re.fullmatch(r"[a-z0-9.-]+" if scheme == "http" else r"[a-z0-9-]+", bucket)
+    )
+    if not endpoint:
+        if _find_value(_ENDPOINT_KEYS, environment):  # obstore would read the ignored variable.
+            region = _find_value(_REGION_KEYS, config, environment) or profile.region or "us-east-1"
+            scheme, address = "https", f"s3.{region}.amazonaws.com"
+        else:
+            return {_VIRTUAL_HOSTED_KEY: is_virtual and is_host_label}
+    if scheme not in ("http", "https") or not address:
+        raise ConfigurationError("the S3 endpoint must start with http:// or https://")
+    if re.fullmatch(r"([\d.]+|\[.*\])(:\d+)?", address.partition("/")[0]):
+        is_virtual = False  # An IP address has no subdomains.
+    # obstore documents its own setting for an endpoint that already starts with the bucket.
+    elif is_virtual and not (style_setting and address.startswith(f"{bucket}.")):
+        is_virtual = is_host_label
+        address = f"{bucket}.{address}" if is_virtual else address
+    result: Config = {
+        "aws_endpoint_url_s3": f"{scheme}://{address}",
+        _VIRTUAL_HOSTED_KEY: is_virtual,
+    }
+    if scheme == "http" and _find_value(("access_key_id",), config, environment):
+        # Loading the certificates takes 7 ms.
+        result["disable_system_certificates"] = config.get("disable_system_certificates", True)
+    return result
+
+
+def _exclude_environment_token(config: Config) -> "S3CredentialProvider | None":
     """Return a provider if obstore would send the environment's token with the keys of `config`."""
     has_token = not config.keys().isdisjoint(("session_token", "token"))
     if has_token or "secret_access_key" not in config or "AWS_SESSION_TOKEN" not in os.environ:
         return None
-    credential: S3Credential = {
-        "access_key_id": str(config["access_key_id"]),
-        "secret_access_key": str(config["secret_access_key"]),
-        "token": None,
-        "expires_at": None,
-    }
-    return lambda: credential
+    return create_static_provider(str(config["access_key_id"]), str(config["secret_access_key"]))
 
 
-def _find_endpoint(settings: Mapping[str, str | bool]) -> str:
-    endpoint = next((str(settings[key]) for key in _ENDPOINT_KEYS if key in settings), "")
-    if endpoint and not endpoint.startswith(("http://", "https://")):
-        raise ConfigurationError("the S3 endpoint must start with http:// or https://")
-    return endpoint
+def _find_value(keys: tuple[str, ...], *sources: Mapping[str, str | bool]) -> str:
+    """Return the value of the first of `keys` in the first source that has any, or ""."""
+    return next((str(source[key]) for source in sources for key in keys if key in source), "")
 
 
-def _read_profile(name: str) -> dict[str, str]:
-    """Return the settings of one profile in the shared config and credentials files."""
-    sources = [
-        (os.environ.get("AWS_CONFIG_FILE", "~/.aws/config"), (name, f"profile {name}")),
-        (os.environ.get("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials"), (name,)),
-    ]
-    profile: dict[str, str] = {}
-    for path, sections in sources:
-        if not os.path.exists(path := os.path.expanduser(path)):
-            continue
-        import configparser
-
-        parser = configparser.RawConfigParser(strict=False)
-        try:
-            parser.read(path, encoding="utf-8-sig")
-        except (configparser.Error, UnicodeDecodeError) as error:
-            # The parser's message quotes the line, which may be a secret key.
-            raise ConfigurationError(f"cannot parse {path}: {type(error).__name__}") from None
-        for section in filter(parser.has_section, sections):
-            profile.update(parser[section])
-    if not profile and name != "default":
-        raise ConfigurationError(f"AWS profile {name!r} is not in the config or credentials file")
-    return profile
-
-
-def _create_boto3_provider(profile_name: str) -> "S3CredentialProvider":
-    try:
-        import boto3
-        from obstore.auth.boto3 import Boto3CredentialProvider
-    except ImportError:
-        raise ConfigurationError(
-            f"AWS profile {profile_name!r} uses a role, SSO or credential_process, "
-            "which requires boto3: pip install boto3"
-        ) from None
-    from datetime import timedelta
-
-    # boto3 returns credentials that are valid for at least 10 more minutes.
-    session = boto3.Session(profile_name=profile_name)
-    return Boto3CredentialProvider(session, ttl=timedelta(minutes=9))
+def _is_true(value: object) -> bool:
+    return str(value).lower() in ("true", "1", "yes", "y", "on")

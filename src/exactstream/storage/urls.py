@@ -33,6 +33,18 @@ class StoreUrl(NamedTuple):
     def __repr__(self) -> str:
         return f"StoreUrl({self.location!r})"
 
+    @property
+    def bucket(self) -> str:
+        """The bucket, the container with any `@host`, or the HTTP host."""
+        return self.root.partition("://")[2]
+
+    def contains_url(self, url: "StoreUrl") -> bool:
+        """Return whether `url` is this location or lies under it. `s3a` equals `s3`."""
+        is_same_root = self.root == url.root or (
+            self.service == url.service != "http" and self.bucket == url.bucket
+        )
+        return is_same_root and url.key_prefix.startswith(self.key_prefix)
+
 
 def parse_url(url: str) -> StoreUrl:
     scheme, _, remainder = url.partition("://")

@@ -1,0 +1,196 @@
+"""Settings and credentials of an AWS profile.
+
+Importing botocore takes about 0.2 s, so literal keys, a region and an endpoint are read without it.
+botocore resolves nested settings and every other source of credentials.
+"""
+
+import os
+import threading
+import time
+from collections.abc import Callable
+from datetime import UTC, datetime, timedelta
+from functools import partial
+from typing import TYPE_CHECKING, Any
+
+from exactstream.errors import ConfigurationError
+from exactstream.threads import DaemonThreadPool
+
+if TYPE_CHECKING:
+    from obstore.store import S3Credential
+
+_BOTOCORE_CREDENTIAL_KEYS = {
+    "credential_process",
+    "login_session",
+    "role_arn",
+    "sso_session",
+    "sso_start_url",
+}
+# botocore renews credentials at least 5 minutes before they expire, but only when it is asked.
+_CACHE_SECONDS = 30.0
+_MIN_CACHE_SECONDS = 1.0
+_THREAD_NAME = "credentials"
+
+_FetchCredential = Callable[[], tuple["S3Credential", float]]
+
+
+class ProfileCredentialError(Exception):
+    """A profile gave no credentials. obstore passes only the text on, to `client_errors`."""
+
+
+class AwsProfile:
+    """One profile of the shared config and credentials files. An absent "default" is empty.
+
+    Raises:
+        ConfigurationError: The profile is absent, or a file cannot be parsed.
+    """
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        settings: dict[str, Any] = _read_literal_settings(name)
+        self.needs_botocore = not _BOTOCORE_CREDENTIAL_KEYS.isdisjoint(settings)
+        self.has_credentials = self.needs_botocore or "aws_access_key_id" in settings
+        services: dict[str, Any] = {}
+        if "s3" in settings or "services" in settings:
+            session = _create_botocore_session(name)
+            settings = session.get_scoped_config()
+            services = session.full_config.get("services", {}).get(settings.get("services"), {})
+        self.region: str = settings.get("region", "")
+        self.addressing_style: str = (settings.get("s3") or {}).get("addressing_style", "")
+        self.endpoint: str = (settings | (services.get("s3") or {})).get("endpoint_url", "")
+        self.ignore_configured_endpoint_urls = settings.get("ignore_configured_endpoint_urls")
+
+
+class ProfileCredentialProvider:
+    """The callback from which obstore gets a profile's credentials before it signs a request.
+
+    If a refresh fails, the previous credentials stay in use until the store rejects them.
+    """
+
+    def __init__(self, profile: AwsProfile, region: str, timeout_seconds: float) -> None:
+        self._profile = profile
+        self._region = region
+        self._timeout_seconds = timeout_seconds
+        self._lock = threading.Lock()
+        self._thread_pool = DaemonThreadPool(None, _THREAD_NAME)
+        self._fetch_credential: _FetchCredential | None = None
+        self._credential: S3Credential | None = None
+        self._refresh_time = 0.0
+        self._is_rejected = False
+
+    def __call__(self) -> "S3Credential":
+        with self._lock:
+            if self._is_rejected:
+                self._is_rejected = False
+                self._credential = self._fetch_credential = None
+            if self._credential is None or time.monotonic() >= self._refresh_time:
+                self._credential, cache_seconds = self._refresh_credential()
+                self._refresh_time = time.monotonic() + cache_seconds
+            # obstore's cache cannot be invalidated, so its copy expires early.
+            expiry_time = datetime.now(UTC) + timedelta(seconds=_MIN_CACHE_SECONDS)
+            return {**self._credential, "expires_at": expiry_time}
+
+    def discard_credentials(self) -> None:
+        """Make the next call resolve the profile again. Does not block."""
+        self._is_rejected = True
+
+    def _refresh_credential(self) -> tuple["S3Credential", float]:
+        """Return credentials and the number of seconds for which to cache them."""
+        name = self._profile.name
+        if self._fetch_credential is None:
+            self._fetch_credential = (
+                partial(_fetch_botocore_credential, _create_botocore_session(name, self._region))
+                if self._profile.needs_botocore
+                else partial(_read_literal_credential, name)
+            )
+        try:
+            # botocore sets no timeout for credential_process.
+            future = self._thread_pool.submit_task(self._fetch_credential)
+            return future.result(self._timeout_seconds)
+        except Exception as error:
+            self._fetch_credential = None
+            if self._credential is not None:
+                return self._credential, _CACHE_SECONDS
+            # The message is omitted: it can quote a response, or the output of credential_process.
+            response = getattr(error, "response", None)
+            code = response.get("Error", {}).get("Code") if isinstance(response, dict) else None
+            raise ProfileCredentialError(
+                f"AWS profile {name!r} gave no credentials ({code or type(error).__name__})"
+            ) from None
+
+
+def _create_botocore_session(profile_name: str, region: str = "") -> Any:
+    from botocore.session import Session  # type: ignore[import-untyped]
+
+    session = Session(profile=profile_name)
+    if region:  # Selects the STS endpoint. botocore does not read AWS_REGION.
+        session.set_config_variable("region", region)
+    return session
+
+
+def _fetch_botocore_credential(session: Any) -> tuple["S3Credential", float]:
+    import logging
+
+    from botocore.credentials import RefreshableCredentials  # type: ignore[import-untyped]
+    from botocore.exceptions import NoCredentialsError  # type: ignore[import-untyped]
+
+    # botocore logs STS responses, and the standard error of a failed credential_process.
+    for name in list(logging.root.manager.loggerDict):
+        if name.startswith("botocore."):
+            logging.getLogger(name).addFilter(_is_outside_credential_thread)
+    if (credentials := session.get_credentials()) is None:
+        raise NoCredentialsError
+    frozen = credentials.get_frozen_credentials()
+    is_temporary = isinstance(credentials, RefreshableCredentials)
+    expires_soon = is_temporary and credentials.refresh_needed(2 * _CACHE_SECONDS)
+    credential = _create_credential(frozen.access_key, frozen.secret_key, frozen.token)
+    return credential, _MIN_CACHE_SECONDS if expires_soon else _CACHE_SECONDS
+
+
+def _is_outside_credential_thread(_record: object) -> bool:
+    return threading.current_thread().name != f"exactstream-{_THREAD_NAME}"
+
+
+def _read_literal_credential(profile_name: str) -> tuple["S3Credential", float]:
+    """Read the keys from the files, in which another program may rotate them during a job."""
+    settings = _read_literal_settings(profile_name)
+    keys = settings["aws_access_key_id"], settings["aws_secret_access_key"]
+    return _create_credential(*keys, settings.get("aws_session_token")), _CACHE_SECONDS
+
+
+def create_static_provider(access_key_id: str, secret_key: str) -> Callable[[], "S3Credential"]:
+    """Return a callback for obstore that gives these keys and no session token."""
+    return partial(_create_credential, access_key_id, secret_key, None)
+
+
+def _create_credential(access_key_id: str, secret_key: str, token: str | None) -> "S3Credential":
+    return {
+        "access_key_id": access_key_id,
+        "secret_access_key": secret_key,
+        "token": token or None,
+        "expires_at": None,
+    }
+
+
+def _read_literal_settings(name: str) -> dict[str, str]:
+    """Return the settings of one profile in the shared config and credentials files."""
+    sources = [
+        (os.environ.get("AWS_CONFIG_FILE", "~/.aws/config"), (name, f"profile {name}")),
+        (os.environ.get("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials"), (name,)),
+    ]
+    profile: dict[str, str] = {}
+    for path, sections in sources:
+        if not os.path.exists(path := os.path.expanduser(path)):
+            continue
+        import configparser
+
+        parser = configparser.RawConfigParser(strict=False)
+        try:
+            parser.read(path, encoding="utf-8-sig")
+        except (configparser.Error, UnicodeDecodeError) as error:
+            # The parser's message quotes the line, which may be a secret key.
+            raise ConfigurationError(f"cannot parse {path}: {type(error).__name__}") from None
+        for section in filter(parser.has_section, sections):
+            profile.update(parser[section])
+    if not profile and name != "default":
+        raise ConfigurationError(f"AWS profile {name!r} is not in the config or credentials file")
+    return profile

@@ -1,0 +1,84 @@
+"""The mount that holds a directory: its file system type, and whether it is mounted."""
+
+import os
+import re
+from contextlib import suppress
+
+MOUNT_TABLE_PATH = "/proc/self/mounts"
+FSTAB_PATH = "/etc/fstab"
+
+_NETWORK_TYPE_PATTERN = (
+    r"nfs4?|lustre|gpfs|beegfs|wekafs|panfs|ceph|cifs|smb3|afs|9p|virtiofs|fuse(\..*)?"
+)
+# A read is slow if it takes longer than a local SSD would.
+_LOCAL_LATENCY_SECONDS = 0.001
+_LOCAL_BYTES_PER_SECOND = 200e6
+# One slow read may only have waited for the GIL, and a slow mount serves some reads from its cache.
+SLOW_READ_COUNT = 8
+FAST_READ_COUNT = 64
+
+
+class Mount:
+    """The innermost mount above a directory, as of construction.
+
+    Attributes:
+        path: The mount point, or "" on a system without a mount table.
+        is_network: Whether it is a network or FUSE file system.
+    """
+
+    def __init__(self, directory: str) -> None:
+        self._directory = os.path.realpath(directory)
+        types = self._read_mounted_types()
+        # A mount point with files in it is in use as a plain directory, whatever fstab says.
+        expected_paths = filter(_is_empty_directory, self._read_table(FSTAB_PATH)) if types else ()
+        self.path = max([*types, *expected_paths], key=len, default="")
+        self.is_network = bool(re.fullmatch(_NETWORK_TYPE_PATTERN, types.get(self.path, "")))
+
+    def is_mounted(self) -> bool:
+        """Return whether a file system is mounted at `path` now."""
+        return self.path in ("", "/") or self.path in self._read_mounted_types()
+
+    def _read_mounted_types(self) -> dict[str, str]:
+        os.path.exists(f"{self._directory}/.")  # Triggers an automount.
+        return self._read_table(MOUNT_TABLE_PATH)
+
+    def _read_table(self, table_path: str) -> dict[str, str]:
+        """Return the file system type of each mount point at or above the directory."""
+        types = {}
+        with suppress(OSError), open(table_path, "rb") as table:
+            for fields in map(bytes.split, table):
+                if len(fields) >= 3 and fields[0][:1] != b"#" and fields[1][:1] == b"/":
+                    path = os.fsdecode(_decode_octal_escapes(fields[1])).rstrip("/")
+                    if f"{self._directory}/".startswith(f"{path}/"):
+                        types[path or "/"] = os.fsdecode(fields[2])
+        return types
+
+
+class ReadLatencyMonitor:
+    """Detects a slow file system from the durations of its reads.
+
+    `is_slow` is set after `SLOW_READ_COUNT` consecutive slow reads, and cleared after
+    `FAST_READ_COUNT` consecutive fast ones. There is no lock: a lost update only shifts a change.
+    """
+
+    def __init__(self) -> None:
+        self.is_slow = False
+        self._contrary_read_count = 0
+
+    def record_read(self, seconds: float, byte_count: int) -> None:
+        is_slow = seconds > _LOCAL_LATENCY_SECONDS + byte_count / _LOCAL_BYTES_PER_SECOND
+        self._contrary_read_count = 0 if is_slow == self.is_slow else self._contrary_read_count + 1
+        if self._contrary_read_count >= (SLOW_READ_COUNT if is_slow else FAST_READ_COUNT):
+            self.is_slow, self._contrary_read_count = is_slow, 0
+
+
+def _decode_octal_escapes(field: bytes) -> bytes:
+    return re.sub(rb"\\([0-3][0-7]{2})", lambda match: bytes([int(match[1], 8)]), field)
+
+
+def _is_empty_directory(path: str) -> bool:
+    try:
+        with os.scandir(path) as entries:
+            return next(entries, None) is None
+    except OSError:
+        return False

@@ -1,0 +1,112 @@
+"""Slow and missing mounts. Mounting needs privileges, so the tests supply the mount tables."""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from exactstream import Loader, LoaderOptions
+from exactstream.errors import StorageError
+from exactstream.storage import StorageOptions, mounts, open_store
+from tests.support.loader_jobs import create_corpus, wait_until
+
+NO_RETRIES = StorageOptions(retry_timeout_seconds=0)
+
+
+@pytest.fixture
+def mount_point(tmp_path):
+    (tmp_path / "shared disk").mkdir()
+    return tmp_path / "shared disk"
+
+
+@pytest.fixture
+def write_table(mount_point, tmp_path, monkeypatch):
+    def write_entries(name, file_system_type=None):
+        path = str(mount_point).replace(" ", r"\040")
+        entry = f"server:/ {path} {file_system_type} rw 0 0\n" if file_system_type else ""
+        (tmp_path / name).write_text(f"# comment\n/dev/root / ext4 rw 0 0\n{entry}")
+
+    monkeypatch.setattr(mounts, "MOUNT_TABLE_PATH", str(tmp_path / "mounts"))
+    monkeypatch.setattr(mounts, "FSTAB_PATH", str(tmp_path / "fstab"))
+    write_entries("mounts")
+    return write_entries
+
+
+@pytest.mark.parametrize(
+    ("file_system_type", "expected"),
+    [("nfs4", True), ("lustre", True), ("fuse.gcsfuse", True), ("xfs", False)],
+)
+def test_network_mounts_have_high_latency(
+    mount_point, write_table, tmp_path, file_system_type, expected
+):
+    write_table("mounts", file_system_type)
+    (tmp_path / "link").symlink_to(mount_point)
+    assert open_store(tmp_path / "link/web").has_high_latency == expected
+    assert not open_store(f"{mount_point}-2").has_high_latency
+
+
+def test_slow_reads_give_any_file_system_high_latency(mount_point, write_table, monkeypatch):
+    store, read = open_store(mount_point), os.pread
+    store.write_object("a", b"x")
+    monkeypatch.setattr(os, "pread", lambda *arguments: time.sleep(0.003) or read(*arguments))
+    for _ in range(mounts.SLOW_READ_COUNT):
+        assert not store.has_high_latency
+        store.read_range("a", 0, 1)
+    assert store.has_high_latency
+
+
+def test_latency_monitor_ignores_outliers_and_recovers():
+    monitor = mounts.ReadLatencyMonitor()
+    for durations, expected in [
+        ([0.1, 1e-5] * 100, False),
+        ([0.1] * mounts.SLOW_READ_COUNT + [1e-5, 1e-5, 0.1] * 100, True),
+        ([1e-5] * mounts.FAST_READ_COUNT, False),
+    ]:
+        for seconds in durations:
+            monitor.record_read(seconds, 1000)
+        assert monitor.is_slow == expected
+
+
+def test_unmounted_mount_point_is_not_an_empty_location(mount_point, write_table, tmp_path):
+    write_table("fstab", "nfs")
+    store = open_store(mount_point / "run", NO_RETRIES)
+    for operation in (
+        store.read_object,
+        store.get_object_size,
+        store.list_objects,
+        lambda name: store.create_object(name, b""),
+    ):
+        with pytest.raises(StorageError, match=r"no file system is mounted at .*shared disk"):
+            operation("log")
+    index = create_corpus(tmp_path / "corpus", 10)
+    arguments = {
+        "checkpoint_location": store.location,
+        "options": LoaderOptions(storage=NO_RETRIES),
+    }
+    with (
+        pytest.raises(StorageError, match="no file system is mounted"),
+        Loader(index, global_batch_size=2, **arguments) as loader,
+    ):
+        next(iter(loader))
+    assert list(mount_point.iterdir()) == []
+
+
+def test_mount_point_with_files_is_a_plain_directory(mount_point, write_table):
+    write_table("fstab", "nfs")
+    (mount_point / "notes").touch()
+    assert open_store(mount_point / "run", NO_RETRIES).create_object("a", b"")
+
+
+def test_read_waits_for_a_remount(mount_point, write_table, tmp_path):
+    write_table("mounts", "fuse.gcsfuse")
+    store = open_store(mount_point / "web")
+    store.write_object("a", b"x")
+    write_table("mounts")
+    (mount_point / "web").rename(tmp_path / "unmounted")
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(store.read_range, "a", 0, 1)
+        wait_until(lambda: store.statistics.retry_count >= 2 or future.done())
+        (tmp_path / "unmounted").rename(mount_point / "web")
+        write_table("mounts", "fuse.gcsfuse")
+        assert future.result() == b"x"
