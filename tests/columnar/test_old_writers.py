@@ -57,3 +57,13 @@ def test_unaffected_files_of_those_writers_are_read_in_place(tmp_path, table, cr
     path.write_bytes(write_parquet(table, path, created_by, data_page_version="1.0")[1])
     summary, _ = assert_round_trip(path, table.to_pylist())
     assert summary.sidecar_byte_count == 0
+
+
+def test_footer_whose_row_count_parquet_rs_left_at_0(tmp_path, table):
+    path, table = tmp_path / "data.parquet", table.slice(0, 50)
+    _, data = write_parquet(table, path, b"parquet-rs version 0.4.2")
+    field = b"\x16" + encode_varint(len(table) << 1) + b"\x19\x1c"  # The row groups follow it.
+    assert data.count(field) == 1
+    path.write_bytes(data.replace(field, b"\x16\x00\x19\x1c"))
+    assert pq.read_metadata(path).num_rows == 0
+    assert_round_trip(path, table.to_pylist())

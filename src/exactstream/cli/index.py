@@ -27,13 +27,22 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("index_location", help="directory or URL that receives the index")
     selection = parser.add_mutually_exclusive_group()
     selection.add_argument(
-        "--pattern", help="glob such as '**/*.jsonl.zst' (default: all known extensions)"
+        "--pattern",
+        action="append",
+        metavar="GLOB",
+        help="files to index, such as '**/*.jsonl.zst'; repeatable (default: all known formats)",
     )
     selection.add_argument(
         "--paths-from",
         type=Path,
         metavar="FILE",
         help="file with one relative path per line, instead of a listing (required for HTTP)",
+    )
+    parser.add_argument(
+        "--exclude",
+        action="append",
+        metavar="GLOB",
+        help="files or directories to leave out, such as '**/test*'; repeatable",
     )
     parser.add_argument(
         "--allow-damaged", action="store_true", help="keep the complete rows of damaged files"
@@ -82,6 +91,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             arguments.data_location,
             arguments.index_location,
             pattern=arguments.pattern,
+            exclude=arguments.exclude,
             paths=paths,
             allow_damaged=arguments.allow_damaged,
             block_bytes=arguments.block_bytes,
@@ -143,11 +153,12 @@ def _print_summary(summary: IndexSummary) -> None:
             f"({summary.sidecar_byte_count / summary.data_byte_count:.1%} of the data)"
         )
     print_line(f"Fingerprint: {summary.fingerprint}")
-    if summary.ignored_paths:
-        print_line(f"Ignored files: {len(summary.ignored_paths):,}")
-        for path in summary.ignored_paths[:_MAX_LISTED_IGNORED_PATHS]:
-            print_line(f"  {path}")
-        if len(summary.ignored_paths) > _MAX_LISTED_IGNORED_PATHS:
+    if ignored_files := summary.ignored_files:
+        total_size = format_bytes(sum(ignored.size for ignored in ignored_files))
+        print_line(f"Ignored files: {len(ignored_files):,} ({total_size}), largest first")
+        for ignored in ignored_files[:_MAX_LISTED_IGNORED_PATHS]:
+            print_line(f"  {ignored.path} ({format_bytes(ignored.size)}): {ignored.reason}")
+        if len(ignored_files) > _MAX_LISTED_IGNORED_PATHS:
             print_line("  ... (--json lists all)")
     if summary.damaged_files:
         print_line(f"Damaged files: {len(summary.damaged_files):,}")

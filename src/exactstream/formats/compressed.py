@@ -13,6 +13,9 @@ import zstandard
 from exactstream.formats.base import Block, DamagedFileError, FileScan, Payload
 from exactstream.formats.json_rows import AT_HEADER, LineLayout
 
+PADDING_BYTES = b"\0 \t\r\n"
+"""What block devices and shell scripts append to a compressed file. It holds no rows."""
+
 _MAX_ZSTD_WINDOW_BYTES = 1 << 31
 
 

@@ -15,6 +15,9 @@ from exactstream.errors import DataError
 from exactstream.formats.base import Block, BlockRows, Extent, IntArray, Payload, ReadOptions
 
 MAX_NESTING_DEPTH = 200  # jiter's fixed limit, which does not depend on the caller's stack.
+# A decoded value takes up to 70 times the memory of its text. These keep a row below about 2 GiB.
+MAX_CONTAINER_COUNT = 1 << 22
+MAX_VALUE_COUNT = 1 << 25
 AT_HEADER = -1
 BYTE_ORDER_MARK = b"\xef\xbb\xbf"
 WHITESPACE = b" \t\r\n"
@@ -22,6 +25,8 @@ WHITESPACE = b" \t\r\n"
 Row = dict[str, Any]
 
 _NON_STRUCTURAL_BYTES = bytes(set(range(256)) - set(b'"[]{}'))
+_MAX_UNCHECKED_LINE_BYTES = 2 * MAX_CONTAINER_COUNT
+_COUNTING_CHUNK_BYTES = 1 << 20
 _ROW_TYPES = frozenset([dict])
 _LONG_LINE_BYTES = 2000  # Above this, one memchr call per line is faster than a NumPy comparison.
 
@@ -60,8 +65,34 @@ def split_lines(text: bytes, needs_stripping: bool = True) -> list[bytes]:
     return [line for line in unmarked_lines if line.strip(WHITESPACE)]
 
 
+def check_value_counts(line: bytes) -> None:
+    """Raise `ValueError` if `line` exceeds `MAX_CONTAINER_COUNT` or `MAX_VALUE_COUNT`."""
+    if len(line) <= _MAX_UNCHECKED_LINE_BYTES:
+        return
+    codes = np.frombuffer(_remove_escapes(line), np.uint8)
+    container_count = comma_count = 0
+    starts_in_string = False
+    for start in range(0, len(codes), _COUNTING_CHUNK_BYTES):
+        chunk = codes[start : start + _COUNTING_CHUNK_BYTES]
+        is_in_string = np.logical_xor.accumulate(chunk == ord('"')) ^ starts_in_string
+        starts_in_string = bool(is_in_string[-1])
+        syntax = chunk[~is_in_string].tobytes()
+        container_count += syntax.count(b"{") + syntax.count(b"[")
+        comma_count += syntax.count(b",")
+        if container_count > MAX_CONTAINER_COUNT:
+            raise ValueError(f"the row has more than {MAX_CONTAINER_COUNT} objects and arrays")
+        if comma_count >= MAX_VALUE_COUNT:
+            raise ValueError(f"the row has more than {MAX_VALUE_COUNT} values")
+
+
+def _remove_escapes(line: bytes) -> bytes:
+    """Return `line` such that each remaining quote starts or ends a string."""
+    return line.replace(b"\\\\", b"").replace(b'\\"', b"")
+
+
 def decode_line(line: bytes) -> Row:
     """Return the JSON object in `line`, or raise `ValueError`."""
+    check_value_counts(line)
     try:
         value = from_json(line)
     except ValueError:
@@ -85,8 +116,7 @@ def _parse_integer(digits: str) -> Any:
 
 
 def _is_too_deep(line: bytes) -> bool:
-    unescaped = line.replace(b"\\\\", b"").replace(b'\\"', b"")
-    structure = unescaped.translate(None, _NON_STRUCTURAL_BYTES)
+    structure = _remove_escapes(line).translate(None, _NON_STRUCTURAL_BYTES)
     if len(structure) <= MAX_NESTING_DEPTH:
         return False
     codes = np.frombuffer(structure, np.int8)
@@ -148,7 +178,7 @@ def _find_line_offsets(text: bytes, expected_line_count: int) -> IntArray:
 class _JsonRows:
     """Copies a line only just before decoding it, so that the decoder finds it in the CPU cache."""
 
-    __slots__ = ("_options", "_starts", "_stops", "_text")
+    __slots__ = ("_has_long_line", "_options", "_starts", "_stops", "_text")
 
     def __init__(
         self, text: bytes, starts: memoryview, stops: memoryview, options: ReadOptions | None
@@ -156,17 +186,23 @@ class _JsonRows:
         self._text = text
         self._starts = starts
         self._stops = stops
+        self._has_long_line = (
+            len(text) > _MAX_UNCHECKED_LINE_BYTES
+            and np.subtract(stops, starts).max(initial=0) > _MAX_UNCHECKED_LINE_BYTES
+        )
         self._options = options
 
     def decode_rows(self, start: int, stop: int) -> tuple[list[Any], dict[int, Exception]]:
         text, starts, stops = self._text, self._starts[start:stop], self._stops[start:stop]
         errors: dict[int, Exception] = {}
-        try:
-            bounds = zip(starts.tolist(), stops.tolist(), strict=True)
-            rows = [from_json(text[first:last]) for first, last in bounds]
-            is_clean = _ROW_TYPES.issuperset(map(type, rows))
-        except ValueError:
-            is_clean = False
+        is_clean = False
+        if not self._has_long_line:
+            try:
+                bounds = zip(starts.tolist(), stops.tolist(), strict=True)
+                rows = [from_json(text[first:last]) for first, last in bounds]
+                is_clean = _ROW_TYPES.issuperset(map(type, rows))
+            except ValueError:
+                pass
         if not is_clean:
             rows = [None] * len(starts)
             for index in range(len(starts)):

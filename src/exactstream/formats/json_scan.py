@@ -21,6 +21,16 @@ ScannedBlock = tuple[BlockRecord, bytes]
 
 _STRIPPED_BYTES = frozenset(WHITESPACE + BYTE_ORDER_MARK[:1])
 
+# Containers can hold lines verbatim, so valid rows do not prove that a file is JSON Lines.
+_CONTAINER_SIGNATURES = (
+    (rb"(?s).{257}ustar(\x00|  \x00)", "it is a tar archive; unpack it"),
+    (
+        rb"BZh[1-9]|\xfd7zXZ|\x04\x22\x4d\x18|PK\x03\x04",
+        "its compression is neither gzip nor zstd; decompress it",
+    ),
+    (rb"\x1f\x8b\x08|\x28\xb5\x2f\xfd", "it was compressed twice; decompress it once"),
+    (rb"PAR1\x15|ARROW1\x00", "it is a compressed Parquet or Arrow file; decompress it"),
+)
 # What a file without any valid row is, by the first pattern that matches its first row.
 _OTHER_FORMATS = (
     (rb"\xff\xfe|\xfe\xff|\{\x00|\x00\{", "it is encoded as UTF-16 or UTF-32, expected UTF-8"),
@@ -29,7 +39,7 @@ _OTHER_FORMATS = (
     (rb"\{\Z", "it is JSON that is indented over several lines"),
     (rb"\{.*\}\s*\{", "its objects are not separated by line feeds"),
     (rb"version https://git-lfs", "it is a Git LFS pointer"),
-    (rb"BZh|\xfd7zXZ|\x04\x22\x4d\x18|PK\x03\x04", "its compression is neither gzip nor zstd"),
+    (rb"(?s).{0,3}\x00", "it is binary data, such as an Arrow stream from before version 0.15"),
     (rb"[^{]", "no line is a JSON object"),
 )
 
@@ -65,6 +75,13 @@ def _is_valid_row(line: bytes) -> bool:
     return True
 
 
+def check_container_signature(text: bytes) -> None:
+    """Raise `DamagedFileError` if a file's first `text` starts an archive or compressed data."""
+    for pattern, description in _CONTAINER_SIGNATURES:
+        if re.match(pattern, text):
+            raise DamagedFileError(f"unsupported content: {description}")
+
+
 def check_json_lines(blocks: Iterable[ScannedBlock]) -> Iterator[BlockRecord]:
     """Yield the records that have rows, unless the file is in another format.
 
@@ -76,6 +93,8 @@ def check_json_lines(blocks: Iterable[ScannedBlock]) -> Iterator[BlockRecord]:
     blocks = (block for block in blocks if block[0].row_count)
     try:
         for record, text in blocks:
+            if not withheld_records:
+                check_container_signature(text)
             lines = split_lines(text)
             if not withheld_records and _is_valid_row(lines[0]):
                 del lines, text

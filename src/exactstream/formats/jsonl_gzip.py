@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 import io
 from collections import deque
 from collections.abc import Iterator
@@ -18,7 +19,14 @@ from exactstream.formats.base import (
     FileScan,
     ReadOptions,
 )
-from exactstream.formats.compressed import Chunk, Codec, CorruptStreamError, SeekPoint, trim_window
+from exactstream.formats.compressed import (
+    PADDING_BYTES,
+    Chunk,
+    Codec,
+    CorruptStreamError,
+    SeekPoint,
+    trim_window,
+)
 from exactstream.formats.compressed_scan import scan_compressed_file
 from exactstream.formats.json_rows import AT_HEADER, JsonLinesDecoder
 
@@ -120,7 +128,7 @@ def _is_partial_header(data: bytes) -> bool:
 
 
 class _MemberReader:
-    """Inflates consecutive members, between which zeros may stand."""
+    """Inflates consecutive members, between which zeros or whitespace may stand."""
 
     def __init__(self) -> None:
         self.inflater: isal_zlib.Decompress | None = None  # None between members.
@@ -149,9 +157,11 @@ class _MemberReader:
         """Consume `data` up to the end of the current member."""
         member_data = data
         if self.inflater is None:
-            member_data = self.header = (self.header + data).lstrip(b"\0")
+            member_data = self.header = (self.header + data).lstrip(PADDING_BYTES)
             if _is_partial_header(member_data):
                 return Chunk(data)
+            if not member_data.startswith(_MAGIC):
+                raise _InflateError(f"the trailing bytes {member_data[:8]!r} are no gzip member")
             self.inflater, self.header = isal_zlib.decompressobj(_GZIP_WBITS), b""
         text = self.inflater.decompress(member_data)
         return Chunk(data[: len(data) - len(self.inflater.unused_data)], text)
@@ -226,17 +236,28 @@ class _FileReader:
         return bytes(memoryview(self._buffer)[start : start + size])
 
 
+@cache
+def _build_invalid_suffix() -> bytes:
+    """Return pseudorandom bytes, which end any deflate block and are then invalid.
+
+    rapidgzip raises silently for invalid data, but prints a message if its input ends in a block.
+    One block can exceed `_SEARCH_BYTES`: `igzip -0` writes a whole file as one.
+    """
+    return hashlib.shake_128().digest(1 << 20)
+
+
 def _find_boundaries(data: bytes, start: _Boundary, spacing_bytes: int) -> Iterator[_Boundary]:
     """Yield boundaries about `spacing_bytes` apart in `data`, which begins at `start`."""
     import rapidgzip
 
     if start.bit_offset == AT_HEADER:
-        stream = data.lstrip(b"\0")
+        stream = data.lstrip(PADDING_BYTES)
     else:
         stream = _SEARCH_PREFIX + _pad_data(data, start.bit_offset)
-    # rapidgzip consumes spacing_bytes at a time, and prints a message if it runs out of data.
+    # rapidgzip consumes spacing_bytes at a time.
     max_offset = len(stream) - (2 * spacing_bytes if len(data) == _SEARCH_BYTES else 0)
-    with rapidgzip.RapidgzipFile(io.BytesIO(stream), 1, chunk_size=spacing_bytes) as file:
+    suffix = _build_invalid_suffix() if len(data) == _SEARCH_BYTES else b""
+    with rapidgzip.RapidgzipFile(io.BytesIO(stream + suffix), 1, chunk_size=spacing_bytes) as file:
         with suppress(ValueError, RuntimeError):  # The sequential pass reports any damage.
             for _ in range(_MAX_POINTS_PER_SEARCH):
                 if (
@@ -247,7 +268,9 @@ def _find_boundaries(data: bytes, start: _Boundary, spacing_bytes: int) -> Itera
         text_offsets = file.available_block_offsets()
     previous_text_offset = prefix_size = 0 if start.bit_offset == AT_HEADER else _WINDOW_BYTES
     for bit_count, text_offset in sorted(text_offsets.items()):
-        if text_offset - previous_text_offset >= spacing_bytes // 3:
+        if text_offset - previous_text_offset >= spacing_bytes // 3 and bit_count <= 8 * len(
+            stream
+        ):
             previous_text_offset = text_offset
             offset = start.offset + len(data) - len(stream) + bit_count // 8
             yield _Boundary(offset, bit_count % 8, start.text_offset + text_offset - prefix_size)

@@ -21,6 +21,7 @@ from exactstream.formats.base import (
     ReadOptions,
 )
 from exactstream.formats.compressed import (
+    PADDING_BYTES,
     Chunk,
     Codec,
     CorruptStreamError,
@@ -39,6 +40,7 @@ _LITERALS_WITH_TREE, _LITERALS_WITHOUT_TREE = 2, 3
 _LITERALS_SIZE_BITS = (10, 10, 14, 18)  # By size format. Only format 0 has a single stream.
 _MAX_TREE_BYTES = 128  # A seek point's window starts with the Huffman tree, padded to this size.
 _CHECKSUM_BYTES = 4
+_MAX_PADDING_BYTES = 512  # More zeros than this may stand for frames that were never written.
 _TRIAL_BLOCK_COUNT = 4
 
 # Levels 1 to 8 use at most this window. Storing a larger one costs too much per seek point.
@@ -112,7 +114,10 @@ def _read_chunks(scan: FileScan) -> Iterator[Chunk | SeekPoint]:
     text_offset = 0
     try:
         while stream.tell() < scan.size:
-            header = _read_exactly(stream, 5)
+            if (header := stream.read(1)) in PADDING_BYTES and stream.tell() > 1:
+                _skip_trailing_padding(stream)
+                return
+            header += _read_exactly(stream, 4)
             if int.from_bytes(header[:4], "little") in _SKIPPABLE_MAGIC_NUMBERS:
                 yield from _read_skippable_frame(stream, header)
                 continue
@@ -129,6 +134,12 @@ def _read_chunks(scan: FileScan) -> Iterator[Chunk | SeekPoint]:
             raise MemoryError(str(error)) from error
         message = f"invalid zstd data before byte {stream.tell()}: {error}"
         raise CorruptStreamError(message) from error
+
+
+def _skip_trailing_padding(stream: BinaryIO) -> None:
+    padding = stream.read(_MAX_PADDING_BYTES)
+    if len(padding) == _MAX_PADDING_BYTES or padding.strip(PADDING_BYTES):
+        raise zstandard.ZstdError("expected a frame header, got zero bytes or whitespace")
 
 
 def _read_exactly(stream: BinaryIO, size: int) -> bytes:

@@ -28,12 +28,21 @@ def find_format_by_extension(path: str) -> str | None:
     return match.lastgroup if match else None
 
 
+def remove_extension(path: str) -> str:
+    """Return `path` without the extension of a format or `.json`, or unchanged if it has none."""
+    match = _EXTENSION.search(path) or re.search(r"\.json\Z", path, re.IGNORECASE)
+    return path[: match.start()] if match else path
+
+
+def find_format_by_magic(head: bytes) -> str | None:
+    """Return the name of the format whose files start as `head` does."""
+    head = head[:MAGIC_BYTE_COUNT]
+    return next((name for name, (magic, _) in _FORMATS.items() if re.match(magic, head)), None)
+
+
 def detect_format(path: str, head: bytes) -> str:
     """Return the format of a file that starts with `head`. Magic bytes override the extension."""
-    for name, (magic, _) in _FORMATS.items():
-        if re.match(magic, head):
-            return name
-    return find_format_by_extension(path) or "jsonl"
+    return find_format_by_magic(head) or find_format_by_extension(path) or "jsonl"
 
 
 def load_format(name: str) -> Format:

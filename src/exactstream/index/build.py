@@ -8,15 +8,17 @@ from collections.abc import Callable, Sequence
 from contextlib import closing
 from dataclasses import dataclass
 
+from exactstream.errors import ConfigurationError
 from exactstream.formats.registry import find_format_by_extension
 from exactstream.index import distributed
 from exactstream.index.file_table import IndexedFile, ScanOptions, decode_file_table
 from exactstream.index.layout import get_file_table_name
-from exactstream.index.listing import DataFile, select_data_files
+from exactstream.index.listing import DataFile, list_data_files
 from exactstream.index.publish import BuildPlan, publish_index
 from exactstream.index.reader import read_root
 from exactstream.index.scan import ScanTask, compute_key, plan_tasks, run_task
 from exactstream.index.scan_pool import ScanLocations, run_tasks_in_processes
+from exactstream.index.selection import IgnoredFile, SelectionRequest
 from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.validation import check_integer, check_number, check_optional_count, check_rank
 
@@ -31,6 +33,7 @@ _MAX_IN_PLACE_BLOCK_BYTES = 12 << 20
 _BLOCK_BYTES_LIMIT = 256 << 20
 _TYPICAL_COMPRESSION_RATIOS = {"jsonl_gzip": 3, "jsonl_zstd": 3, "parquet": 2}
 _MIN_TASK_COUNT_FOR_PROCESSES = 4  # Fewer tasks finish sooner than a process starts.
+_MAX_LOGGED_IGNORED_FILES = 5
 
 ReportProgress = Callable[[int, int], object]
 
@@ -43,7 +46,8 @@ class IndexSummary:
         data_byte_count: The size of the data files.
         table_byte_count: The size of the block tables.
         sidecar_byte_count: The size of the seekable copies and decompression windows.
-        ignored_paths: The files under the data location that are not in the index.
+        ignored_paths: The sorted paths under the data location that are not in the index.
+        ignored_files: The same files with their sizes and the reasons, largest first.
         damaged_files: The files of which only the complete rows are in the index.
     """
 
@@ -58,6 +62,7 @@ class IndexSummary:
     table_byte_count: int
     sidecar_byte_count: int
     ignored_paths: list[str]
+    ignored_files: list[IgnoredFile]
     damaged_files: list[IndexedFile]
 
 
@@ -65,7 +70,8 @@ def build_index(
     data_location: Location,
     index_location: Location,
     *,
-    pattern: str | None = None,
+    pattern: str | Sequence[str] | None = None,
+    exclude: str | Sequence[str] | None = None,
     paths: Sequence[str] | None = None,
     allow_damaged: bool = False,
     block_bytes: int | None = None,
@@ -82,11 +88,14 @@ def build_index(
     """Index a corpus, atomically replacing any index at `index_location`.
 
     The data location is only read. After an interruption, the next call skips the finished files.
+    A job whose checkpoint names the replaced index continues on it; a new job gets the new index.
 
     Args:
         data_location: The directory or URL of the data files.
         index_location: The directory or URL that receives the index.
-        pattern: A glob such as `**/*.jsonl.zst`. The default selects all known extensions.
+        pattern: One or more globs such as `**/*.jsonl.zst`. The default selects all files in a
+            known format, and refuses a directory that also has test splits, annotations or copies.
+        exclude: One or more globs of files or directories to leave out, such as `**/test*`.
         paths: The files' relative paths, instead of a listing. HTTP requires them.
         allow_damaged: Whether to keep the complete rows of damaged files instead of raising.
         block_bytes: The target decoded size of a block. The default is 256 KiB, or less for a
@@ -101,7 +110,8 @@ def build_index(
         report_progress: Called with this rank's scanned and total byte counts.
 
     Raises:
-        ConfigurationError: An argument is invalid, or no file is selected.
+        ConfigurationError: An argument is invalid, no file is selected, or the selection is
+            ambiguous. The message then ends with a command that resolves it.
         DataError: A file is damaged or unsupported, or the corpus has no rows.
         CoordinationError: Other ranks did not finish in time.
     """
@@ -114,7 +124,15 @@ def build_index(
         closing(open_store(data_location, storage_options)) as data_store,
         closing(open_store(index_location, storage_options)) as index_store,
     ):
-        files, ignored_paths = select_data_files(data_store, pattern, paths)
+        request = SelectionRequest(
+            _check_globs("pattern", pattern),
+            _check_globs("exclude", exclude),
+            index_store.location,
+            storage_options,
+        )
+        files, ignored_files = list_data_files(data_store, request, paths)
+        if rank == 0:
+            _log_ignored_files(ignored_files)
         options = _choose_scan_options(files, block_bytes, always_copy)
         key = compute_key(data_store.location, files, options, allow_damaged)
         tasks = plan_tasks(files, options)
@@ -125,10 +143,18 @@ def build_index(
             _publish_and_clean_up(plan, index_store)
         else:
             _run_rank(plan, scanner, rank, world_size, timeout_seconds)
-        summary = _read_summary(index_store, ignored_paths)
-    if report_progress is None and rank == 0:
-        _log_omissions(summary, pattern)
+        summary = _read_summary(index_store, ignored_files)
+    if rank == 0:
+        for file in summary.damaged_files:
+            logger.warning("kept %d rows of damaged %r: %r", file.row_count, file.path, file.damage)
     return summary
+
+
+def _check_globs(name: str, value: str | Sequence[str] | None) -> Sequence[str]:
+    globs = [] if value is None else [value] if isinstance(value, str) else value
+    if not isinstance(globs, Sequence) or not all(isinstance(item, str) and item for item in globs):
+        raise ConfigurationError(f"{name} must be a glob or a list of globs, got {value!r}")
+    return globs
 
 
 def _choose_scan_options(
@@ -208,7 +234,7 @@ def _publish_and_clean_up(plan: BuildPlan, store: Store) -> None:
     store.delete_objects(distributed.list_scan_results(store))
 
 
-def _read_summary(store: Store, ignored_paths: list[str]) -> IndexSummary:
+def _read_summary(store: Store, ignored_files: list[IgnoredFile]) -> IndexSummary:
     root = read_root(store)
     name = get_file_table_name(root.fingerprint)
     files = decode_file_table(store.read_object(name), f"{store.location}/{name}").files
@@ -223,13 +249,21 @@ def _read_summary(store: Store, ignored_paths: list[str]) -> IndexSummary:
         decoded_byte_count=root.decoded_byte_count,
         table_byte_count=root.table_byte_count,
         sidecar_byte_count=root.sidecar_byte_count,
-        ignored_paths=ignored_paths,
+        ignored_paths=sorted(file.path for file in ignored_files),
+        ignored_files=ignored_files,
         damaged_files=[file for file in files if file.damage],
     )
 
 
-def _log_omissions(summary: IndexSummary, pattern: str | None) -> None:
-    if (paths := summary.ignored_paths) and pattern is None:
-        logger.warning("%d files are not indexed, such as %r", len(paths), paths[:5])
-    for file in summary.damaged_files:
-        logger.warning("kept %d rows of damaged %r: %r", file.row_count, file.path, file.damage)
+def _log_ignored_files(files: Sequence[IgnoredFile]) -> None:
+    """Warn before the scan, which can take hours."""
+    if files:
+        logger.warning(
+            "%d files (%d bytes) are not indexed. The largest: %s",
+            len(files),
+            sum(file.size for file in files),
+            ", ".join(
+                f"{file.path!r} ({file.size} bytes, {file.reason})"
+                for file in files[:_MAX_LOGGED_IGNORED_FILES]
+            ),
+        )

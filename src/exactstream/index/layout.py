@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 import struct
 from collections.abc import Sequence
 from typing import TypeVar
@@ -16,6 +17,9 @@ from exactstream.formats.base import Buffer, FileRecord, IntArray
 
 FORMAT_VERSION = 1
 ROOT_NAME = "exactstream-index"
+INDEX_OBJECT_PATH = re.compile(
+    rf"(^|/)({ROOT_NAME}|(tables|sidecars|scans)/[0-9a-f]{{32}}(/files|/root|/blocks-\d+)?)\Z"
+)
 
 _MAGIC = b"XSIX"
 _HEADER = struct.Struct("<4sIQQ")  # Magic, version, body size, body checksum.
@@ -64,6 +68,10 @@ def get_table_name(fingerprint: str, table_number: int) -> str:
 
 def get_file_table_name(fingerprint: str) -> str:
     return f"tables/{fingerprint}/files"
+
+
+def get_replaced_root_name(fingerprint: str) -> str:
+    return f"tables/{fingerprint}/root"
 
 
 def get_page_seed(fingerprint: str, page_number: int) -> int:

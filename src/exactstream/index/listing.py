@@ -1,25 +1,16 @@
-"""Selects the data files of a corpus."""
+"""Describes the files to index: their sizes, their versions and which are links to one file."""
 
 from __future__ import annotations
 
 import os
 import re
 from collections.abc import Sequence
-from fnmatch import fnmatchcase
 from typing import NamedTuple
 
 from exactstream.errors import ConfigurationError
-from exactstream.formats.registry import find_format_by_extension
-from exactstream.index.layout import ROOT_NAME
+from exactstream.index.selection import IgnoredFile, SelectionRequest, select_files
 from exactstream.storage import ObjectVersion, Store
 from exactstream.threads import map_requests
-
-_HIDDEN_PREFIXES = (".", "_")
-# Hugging Face datasets writes the results of `map` and `filter` to cache files beside the data.
-_AUXILIARY_PATH = re.compile(r"(^|/)([._]|cache-[0-9a-f]{16}[^/]*\.arrow\Z)")
-_INDEX_OBJECT_PATH = re.compile(
-    rf"(^|/)({ROOT_NAME}|(tables|sidecars|scans)/[0-9a-f]{{32}}(/files|/blocks-\d+)?)\Z"
-)
 
 
 class DataFile(NamedTuple):
@@ -36,54 +27,18 @@ class DataFile(NamedTuple):
     source_path: str
 
 
-def is_data_path(path: str, pattern: str | None) -> bool:
-    """Return whether `path` matches the glob `pattern` or, without one, has a known extension."""
-    if pattern is None:
-        return not _AUXILIARY_PATH.search(path) and find_format_by_extension(path) is not None
-    is_match = _match_parts(path.split("/"), pattern.removeprefix("./").split("/"))
-    return is_match and not _INDEX_OBJECT_PATH.search(path)
-
-
-def _match_parts(parts: Sequence[str], patterns: Sequence[str]) -> bool:
-    if not parts or not patterns:
-        return not parts and not patterns
-    is_hidden = parts[0].startswith(_HIDDEN_PREFIXES)
-    if patterns[0] == "**":
-        return _match_parts(parts, patterns[1:] or ["*"]) or (
-            not is_hidden and _match_parts(parts[1:], patterns)
-        )
-    if is_hidden and not patterns[0].startswith(_HIDDEN_PREFIXES):
-        return False
-    stem, separator, extension = parts[0].partition(".")
-    is_match = fnmatchcase(parts[0], patterns[0]) or fnmatchcase(
-        stem + separator + extension.lower(), patterns[0]
-    )
-    return is_match and _match_parts(parts[1:], patterns[1:])
-
-
-def select_data_files(
-    store: Store, pattern: str | None, paths: Sequence[str] | None
-) -> tuple[list[DataFile], list[str]]:
-    """Return the data files sorted by path, and the paths of all other files."""
-    ignored_paths = []
-    if paths is not None:
-        if pattern is not None or isinstance(paths, str):
-            raise ConfigurationError("paths must be a list of relative paths, without a pattern")
-        entries = _look_up_paths(store, sorted(set(paths)))
-    else:
-        entries = []
-        for entry in store.list_object_versions():
-            if is_data_path(entry.name, pattern):
-                entries.append(entry)
-            elif not _INDEX_OBJECT_PATH.search(entry.name):
-                ignored_paths.append(entry.name)
-    if not entries:
-        rule = "has a known extension" if pattern is None else f"matches pattern={pattern!r}"
-        examples = f", such as {', '.join(ignored_paths[:3])}" if ignored_paths else ""
+def list_data_files(
+    store: Store, request: SelectionRequest, paths: Sequence[str] | None
+) -> tuple[list[DataFile], list[IgnoredFile]]:
+    """Return the data files sorted by path, and all other files. `paths` replaces the selection."""
+    if paths is None:
+        entries, ignored_files = select_files(store, request)
+        return _create_data_files(store, entries), ignored_files
+    if request.patterns or request.exclusions or isinstance(paths, str) or not paths:
         raise ConfigurationError(
-            f"no file under {store.location} {rule}; it has {len(ignored_paths)} files{examples}"
+            "paths must be a non-empty list of relative paths, without pattern or exclude"
         )
-    return _create_data_files(store, entries), ignored_paths
+    return _create_data_files(store, _look_up_paths(store, sorted(set(paths)))), []
 
 
 def _look_up_paths(store: Store, paths: list[str]) -> list[ObjectVersion]:

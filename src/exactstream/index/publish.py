@@ -62,8 +62,20 @@ def publish_index(plan: BuildPlan, store: Store) -> layout.Root:
     _write_pages(_iterate_pages(_iterate_scanned_files(plan, store), blocks_per_page), root, store)
     file_table = encode_file_table(FileTable(plan.options, files))
     store.write_object(layout.get_file_table_name(root.fingerprint), file_table)
+    _keep_replaced_root(store, root.fingerprint)
     store.write_object(layout.ROOT_NAME, layout.encode_object(root))
     return root
+
+
+def _keep_replaced_root(store: Store, new_fingerprint: str) -> None:
+    """Copy the published root beside its tables, for the jobs whose checkpoints name it."""
+    try:
+        data = store.read_object(layout.ROOT_NAME)
+        fingerprint = layout.decode_object(data, layout.Root, layout.ROOT_NAME).fingerprint
+    except (FileNotFoundError, DataError):
+        return  # This is the first build, or it repairs a damaged root.
+    if fingerprint != new_fingerprint:
+        store.write_object(layout.get_replaced_root_name(fingerprint), data)
 
 
 def _check_files(files: Sequence[IndexedFile], plan: BuildPlan, store: Store) -> None:
@@ -77,8 +89,8 @@ def _check_files(files: Sequence[IndexedFile], plan: BuildPlan, store: Store) ->
             lines[_MAX_LISTED_DAMAGED_FILES:] = [f"  and {omitted_count} more"]
         raise DataError(
             f"{len(reasons)} of {len(files)} files under {plan.data_location} are damaged. Repair "
-            "them, or keep their complete rows with allow_damaged (--allow-damaged):\n"
-            + "\n".join(lines)
+            "them, leave them out with exclude (--exclude), or keep their complete rows with "
+            "allow_damaged (--allow-damaged):\n" + "\n".join(lines)
         )
     if not any(file.row_count for file in files):
         raise DataError(f"the data files under {plan.data_location} have no rows")

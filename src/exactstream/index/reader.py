@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
+import threading
 from bisect import bisect_right
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import closing
 from functools import cached_property
 from itertools import accumulate
@@ -34,15 +35,21 @@ def open_index(
 ) -> Index:
     """Open an index with one read. `data_location` overrides the location that it records."""
     index_store = open_store(index_location, storage_options)
+
+    def open_data_store(root: layout.Root) -> Store:
+        if data_location is not None:
+            return open_store(data_location, storage_options)
+        return open_store(
+            _locate_data(root, index_store.location, storage_options), storage_options
+        )
+
     try:
         root = read_root(index_store)
-        if data_location is None:
-            data_location = _locate_data(root, index_store.location, storage_options)
-        data_store = open_store(data_location, storage_options)
+        data_store = open_data_store(root)
     except BaseException:
         index_store.close()
         raise
-    return Index(root, index_store, data_store, read_options or ReadOptions())
+    return Index(root, index_store, data_store, read_options or ReadOptions(), open_data_store)
 
 
 def read_root(store: Store) -> layout.Root:
@@ -70,11 +77,16 @@ def _locate_data(root: layout.Root, index_location: str, options: StorageOptions
     new_parent = index_location.removesuffix(index_suffix)
     moved_location = new_parent + root.data_location.removeprefix(old_parent) or "/"
     with closing(open_store(moved_location, options)) as store:
-        try:
-            store.get_object_size(root.first_path)
-        except FileNotFoundError:
-            return root.data_location  # The index has moved alone.
-    return moved_location
+        # Without the data there, the index has moved alone.
+        return moved_location if _has_object(store, root.first_path) else root.data_location
+
+
+def _has_object(store: Store, name: str) -> bool:
+    try:
+        store.get_object_size(name)
+    except FileNotFoundError:
+        return False
+    return True
 
 
 class _Decoders(dict[str, BlockDecoder]):
@@ -101,11 +113,16 @@ class Index:
     """
 
     def __init__(
-        self, root: layout.Root, index_store: Store, data_store: Store, read_options: ReadOptions
+        self,
+        root: layout.Root,
+        index_store: Store,
+        data_store: Store,
+        read_options: ReadOptions,
+        open_data_store: Callable[[layout.Root], Store],
     ) -> None:
         self.location = index_store.location
         self.data_location = data_store.location
-        self.stores = (index_store, data_store)
+        self.stores = [index_store, data_store]
         self.is_remote = index_store.is_remote or data_store.is_remote
         self.fingerprint = root.fingerprint
         self.row_count = root.row_count
@@ -117,6 +134,11 @@ class Index:
         self.segment_row_offsets = _compute_offsets(self.segment_row_counts)
         self._root = root
         self._index_store = index_store
+        self._data_store = data_store
+        self._read_options = read_options
+        self._open_data_store = open_data_store
+        self._replaced_indexes: dict[str, Index] = {}
+        self._replaced_indexes_lock = threading.Lock()
         self._page_offsets = _compute_offsets(layout.unpack_integers(root.page_sizes))
         self._inline_table = root.inline_table and zstandard.decompress(root.inline_table)
         self._pages: dict[int, LoadedPage] = {}
@@ -133,6 +155,34 @@ class Index:
         """Close the stores, which interrupts reads that are being retried."""
         for store in self.stores:
             store.close()
+
+    def find_build(self, fingerprint: str) -> Index | None:
+        """Return the index with `fingerprint` that was built in this location, or None.
+
+        For this index's own fingerprint, there is no I/O. An index that a later build replaced is
+        read once, and is closed together with this one.
+        """
+        if fingerprint == self.fingerprint:
+            return self
+        with self._replaced_indexes_lock:
+            if fingerprint not in self._replaced_indexes:
+                name = layout.get_replaced_root_name(fingerprint)
+                try:
+                    data = self._index_store.read_object(name)
+                except FileNotFoundError:
+                    return None
+                root = layout.decode_object(data, layout.Root, f"{self.location}/{name}")
+                self._replaced_indexes[fingerprint] = self._open_replaced_index(root)
+            return self._replaced_indexes[fingerprint]
+
+    def _open_replaced_index(self, root: layout.Root) -> Index:
+        data_store = self._data_store
+        if root.data_location != self._root.data_location:
+            self.stores.append(recorded_store := self._open_data_store(root))
+            # Otherwise the corpus has moved, and was indexed again in its new location.
+            if _has_object(recorded_store, root.first_path):
+                data_store = recorded_store
+        return Index(root, self._index_store, data_store, self._read_options, self._open_data_store)
 
     def read_segment(self, segment_id: int) -> Segment:
         """Return a segment's block table, with at most one ranged read."""

@@ -13,12 +13,8 @@ import xxhash
 
 from exactstream.errors import DataError
 from exactstream.formats.base import Buffer, DamagedFileError, Extent, FileScan
-from exactstream.formats.registry import (
-    MAGIC_BYTE_COUNT,
-    detect_format,
-    find_format_by_extension,
-    load_format,
-)
+from exactstream.formats.failed_downloads import MAX_ERROR_BODY_BYTES, describe_failed_download
+from exactstream.formats.registry import detect_format, load_format
 from exactstream.index.file_table import ScanOptions
 from exactstream.index.layout import FORMAT_VERSION, decode_object, encode_object
 from exactstream.index.listing import DataFile
@@ -144,9 +140,7 @@ def _scan_file(
     report_bytes: ReportBytes,
 ) -> ScannedFile:
     if file.size == 0:
-        if find_format_by_extension(file.path) in ("parquet", "arrow"):
-            return ScannedFile(damage="it has 0 bytes, but even a file without rows has a schema")
-        return ScannedFile()
+        return ScannedFile(damage=describe_failed_download(file.path, 0, b""))
     full_path = f"{data_store.location}/{file.path}"
     with ExitStack() as resources:
         sidecar = _Sidecar(resources)
@@ -203,7 +197,10 @@ class _ProgressReader(io.BufferedReader):
 
 
 def _collect_blocks(path: str, scan: FileScan) -> ScannedFile:
-    result = ScannedFile(detect_format(path, scan.stream.read(MAGIC_BYTE_COUNT)))
+    head = scan.stream.read(MAX_ERROR_BODY_BYTES)
+    if damage := describe_failed_download(path, scan.size, head):
+        return ScannedFile(damage=damage)
+    result = ScannedFile(detect_format(path, head))
     scan.stream.seek(0)
     records = bytearray()
     try:

@@ -42,6 +42,13 @@ def _normalize_node(data_type: pa.DataType) -> pa.DataType:
         return pa.int64()
     if pa.types.is_timestamp(data_type) and data_type.tz:
         return pa.timestamp(data_type.unit, "+00:00")
+    return _replace_view_type(data_type)
+
+
+def _replace_view_type(data_type: pa.DataType) -> pa.DataType:
+    if pa.types.is_dictionary(data_type):
+        value_type = _replace_view_type(data_type.value_type)
+        return pa.dictionary(data_type.index_type, value_type, data_type.ordered)
     if pa.types.is_string_view(data_type):
         return pa.large_string()
     return pa.large_binary() if pa.types.is_binary_view(data_type) else data_type
@@ -61,7 +68,12 @@ def normalize_schema(schema: pa.Schema) -> pa.Schema:
 
 def cast_array(array: pa.Array, data_type: pa.DataType) -> pa.Array:
     """Cast without UTF-8 validation, and without importing pyarrow.compute for an equal type."""
-    return array if array.type == data_type else array.cast(data_type, safe=False)
+    if array.type == data_type:
+        return array
+    # pyarrow cannot decode a dictionary of views, which is how Polars stores Categorical and Enum.
+    if (type_without_views := _map_type(array.type, _replace_view_type)) != array.type:
+        array = array.cast(type_without_views, safe=False)
+    return array.cast(data_type, safe=False)
 
 
 def _remove_value_constraints(data_type: pa.DataType) -> pa.DataType:

@@ -49,6 +49,8 @@ def scan_arrow(scan: FileScan) -> Iterator[BlockRecord]:
     source = SourceFile(scan)
     with source.report_damage(_FORMAT_NAME):
         schema, batches = _open_batches(source)
+        if not schema.names and not any(map(len, batches)):
+            return
         builder = BlockBuilder(scan, schema, [])
     pending: list[pa.RecordBatch] = []  # Batches that are too small to be blocks.
     pending_size = 0

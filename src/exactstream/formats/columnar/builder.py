@@ -14,6 +14,9 @@ from exactstream.formats.columnar import arrays
 from exactstream.formats.columnar.layout import BufferColumn, ColumnKind, ShardSchema, StoredColumn
 
 SEQUENCE_KINDS = (ColumnKind.STRING, ColumnKind.BINARY, ColumnKind.NUMBER_LIST)
+MAX_IN_PLACE_ROW_COUNT = 1 << 20
+"""Each reader of a block permutes its rows, even if they are nulls that take no bytes."""
+
 _BUFFER_ALIGNMENT = 16
 _MIN_COMPRESSED_BYTES = 512
 

@@ -121,7 +121,8 @@ def read_footer(source: SourceFile) -> tuple[Footer, bytes]:
     data = source.read_range(source.size - 8 - footer_size, footer_size)
     footer = msgspec.convert(ThriftReader(data).read_struct(), Footer)
     row_count = sum(row_group.row_count for row_group in footer.row_groups)
-    if row_count != footer.row_count:
+    # Old releases of parquet-rs leave the total at 0. Scanning verifies each row group's count.
+    if footer.row_count not in (0, row_count):
         raise ValueError(f"its row groups declare {row_count} rows, expected {footer.row_count}")
     return footer, data
 

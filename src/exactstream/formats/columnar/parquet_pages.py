@@ -7,7 +7,7 @@ import pyarrow as pa
 
 from exactstream.formats.base import create_extent
 from exactstream.formats.columnar import parquet_metadata as metadata
-from exactstream.formats.columnar.builder import BlockBuilder, ColumnRecord
+from exactstream.formats.columnar.builder import MAX_IN_PLACE_ROW_COUNT, BlockBuilder, ColumnRecord
 from exactstream.formats.columnar.layout import PageChunk, PageColumn
 from exactstream.formats.columnar.parquet_chunks import ChunkReader, iterate_batches
 from exactstream.formats.columnar.parquet_metadata import Page
@@ -63,8 +63,11 @@ class PageScanner:
                 continue
             block.pages += row_pages
             block.row_count += len(array)
-            block.decoded_size += array.nbytes
-            if block.decoded_size > self.builder.max_block_bytes:
+            block.decoded_size += max(array.nbytes, len(array))  # Nulls take no bytes.
+            if (
+                block.decoded_size > self.builder.max_block_bytes
+                or block.row_count > MAX_IN_PLACE_ROW_COUNT
+            ):
                 return
         if block.pages:
             yield block.row_count, self._create_column(block)

@@ -7,7 +7,12 @@ import pyarrow as pa
 
 from exactstream.formats.base import BlockRecord, FileScan, create_extent
 from exactstream.formats.columnar import parquet_metadata as metadata
-from exactstream.formats.columnar.builder import BlockBuilder, ColumnRecord, create_block
+from exactstream.formats.columnar.builder import (
+    MAX_IN_PLACE_ROW_COUNT,
+    BlockBuilder,
+    ColumnRecord,
+    create_block,
+)
 from exactstream.formats.columnar.layout import PageChunk, PageColumn
 from exactstream.formats.columnar.parquet_chunks import (
     ChunkReader,
@@ -27,7 +32,9 @@ _MIN_SHARE = 0.5
 def scan_parquet(scan: FileScan) -> Iterator[BlockRecord]:
     source = SourceFile(scan)
     with source.report_damage("Parquet"):
-        yield from _ParquetScanner(scan, source).iterate_blocks()
+        footer, footer_bytes = metadata.read_footer(source)
+        if footer.schema[1:] or any(group.row_count for group in footer.row_groups):
+            yield from _ParquetScanner(scan, source, footer, footer_bytes).iterate_blocks()
 
 
 class _RowCursor:
@@ -48,9 +55,10 @@ class _RowCursor:
 
 
 class _ParquetScanner:
-    def __init__(self, scan: FileScan, source: SourceFile) -> None:
+    def __init__(
+        self, scan: FileScan, source: SourceFile, footer: metadata.Footer, footer_bytes: bytes
+    ) -> None:
         self._source = source
-        footer, footer_bytes = metadata.read_footer(source)
         self._is_copied = scan.copy_mode == "always" or metadata.has_writer_bug(source, footer)
         self._row_groups = footer.row_groups
         self._columns = metadata.split_schema(footer)
@@ -116,6 +124,8 @@ class _ParquetScanner:
     def _create_whole_block(self, group_index: int) -> BlockRecord | None:
         """Return the row group as one block, or None if it is too large once decoded."""
         row_count = self._row_groups[group_index].row_count
+        if row_count > MAX_IN_PLACE_ROW_COUNT:
+            return None
         columns, all_chunks, all_data = [], [], []
         for leaves in self._get_chunks(group_index):
             chunks, extents = [], []

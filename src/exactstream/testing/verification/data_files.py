@@ -1,15 +1,16 @@
 """Plain sequential readers of every data format. They do not use the index."""
 
-import gzip
 import io
 import json
 import re
-from collections.abc import Iterator, Sequence
+import zlib
+from collections.abc import Callable, Iterator, Sequence
 from itertools import chain
-from typing import IO, Any, TypeAlias, cast
+from typing import IO, Any, TypeAlias
 
-from exactstream.errors import ConfigurationError, DataError, StorageError
-from exactstream.index.listing import is_data_path
+from exactstream.errors import DataError, StorageError
+from exactstream.formats.json_rows import check_value_counts
+from exactstream.index.selection import SelectionRequest, select_files
 from exactstream.storage import ObjectInfo, Store, open_object
 
 Row: TypeAlias = dict[str, Any]
@@ -18,15 +19,17 @@ _ZSTD_FRAME_MAGIC = re.compile(rb"\x28\xb5\x2f\xfd|[\x50-\x5f]\x2a\x4d\x18")
 _JSON_DECODER = json.JSONDecoder()
 _MAX_NESTING_DEPTH = 200
 _MAX_ZSTD_WINDOW_BYTES = 1 << 31
+_COMPRESSED_CHUNK_BYTES = 64 << 10
 _COLUMNAR_BATCH_ROW_COUNT = 1024
 
 
-def list_data_files(store: Store, pattern: str | None) -> list[ObjectInfo]:
-    """Return the files that match the glob `pattern` or have a known extension, sorted by path."""
-    files = [file for file in store.list_objects() if is_data_path(file.name, pattern)]
-    if not files:
-        raise ConfigurationError(f"no data file is under {store.location} (pattern={pattern!r})")
-    return sorted(files)
+def list_data_files(
+    store: Store, pattern: str | Sequence[str] | None, exclusions: Sequence[str] = ()
+) -> list[ObjectInfo]:
+    """Return the files that `build_index` selects with these globs, sorted by path."""
+    patterns = [pattern] if isinstance(pattern, str) else pattern or []
+    files = select_files(store, SelectionRequest(patterns, exclusions)).files
+    return [ObjectInfo(file.name, file.size) for file in files]
 
 
 def iterate_file_rows(
@@ -46,15 +49,48 @@ def iterate_file_rows(
         raise DataError(f"cannot read {store.location}/{file.name}: {error}") from error
 
 
+class _DecompressedFile(io.RawIOBase):
+    """The text of consecutive gzip members or zstd frames, which zeros or whitespace may follow."""
+
+    def __init__(self, stream: IO[bytes], create_decompressor: Callable[[], Any]) -> None:
+        self._stream = stream
+        self._create_decompressor = create_decompressor
+        self._decompressor: Any = None  # None between members.
+        self._unused_data = b""
+        self._text = io.BytesIO()
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        while not (byte_count := self._text.readinto(buffer)):
+            if not (data := self._unused_data or self._stream.read(_COMPRESSED_CHUNK_BYTES)):
+                if self._decompressor:
+                    raise EOFError("the file ends inside a gzip member or zstd frame")
+                break
+            self._text = io.BytesIO(self._decompress_chunk(data))
+        return byte_count
+
+    def _decompress_chunk(self, data: bytes) -> bytes:
+        self._unused_data = b""
+        if self._decompressor is None:
+            if not (data := data.lstrip(b"\0 \t\r\n")):
+                return b""
+            self._decompressor = self._create_decompressor()
+        text: bytes = self._decompressor.decompress(data)
+        if self._decompressor.eof:
+            self._unused_data, self._decompressor = self._decompressor.unused_data, None
+        return text
+
+
 def _open_decompressed(stream: IO[bytes], magic: bytes) -> IO[bytes]:
     if magic.startswith(b"\x1f\x8b"):
-        return cast(IO[bytes], gzip.GzipFile(fileobj=stream, mode="rb"))
+        return io.BufferedReader(_DecompressedFile(stream, lambda: zlib.decompressobj(wbits=31)))
     if _ZSTD_FRAME_MAGIC.match(magic):
         import zstandard
 
         decompressor = zstandard.ZstdDecompressor(max_window_size=_MAX_ZSTD_WINDOW_BYTES)
-        reader = decompressor.stream_reader(stream, read_across_frames=True)
-        return io.BufferedReader(cast(io.RawIOBase, reader))
+        return io.BufferedReader(_DecompressedFile(stream, decompressor.decompressobj))
     return stream
 
 
@@ -66,6 +102,7 @@ def _iterate_json_rows(stream: IO[bytes], columns: Sequence[str] | None) -> Iter
 
 def _decode_json_row(line: bytes, columns: Sequence[str] | None) -> Row | None:
     try:
+        check_value_counts(line)
         text = line.decode()
         row, stop = _JSON_DECODER.raw_decode(text)
         if stop < len(text) or not isinstance(row, dict) or _is_nested_too_deeply(row, line):

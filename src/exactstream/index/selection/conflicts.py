@@ -1,0 +1,215 @@
+"""Detects files that probably do not belong in one corpus with the others.
+
+Names are evidence and no proof, so a conflict is refused and never resolved silently.
+"""
+
+import json
+import re
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterator, Sequence
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+from exactstream.formats.registry import remove_extension
+from exactstream.index.selection.dataset_card import read_configurations
+from exactstream.index.selection.globs import iterate_directories
+from exactstream.storage import Store
+
+_MAX_LISTED_NAMES = 8
+_TRAINING_NAMES = ("train", "training")
+_SPLIT_NAME = "train|training|test|testing|val|valid|validation|dev|eval|evaluation|holdout|heldout"
+_SPLIT_DIRECTORY = re.compile(rf"(?:^|[/=])({_SPLIT_NAME})(?=/)", re.IGNORECASE)
+_SPLIT_WORD = re.compile(rf"(?<![^-_./ =])({_SPLIT_NAME})(?=\d*[-_./ ])", re.IGNORECASE)
+
+# A directory, the sibling directory from which it is derived (empty for any), and its content.
+_DERIVED_DIRECTORIES = (
+    ("attributes|quality_signals|duplicates|minhash", "documents/", "annotations of documents"),
+    ("samples?", "data/", "samples that repeat rows"),
+    ("samples?", "documents/", "samples that repeat rows"),
+    (r"(?P<name>[^/]+)[-_.]sample", r"\g<name>/", "samples that repeat rows"),
+    ("removed", "", "rows that a filter removed"),
+    (r"(en\.noblocklist|en\.noclean|realnewslike|multilingual)(?=/c4-)", "en/", "variants of C4"),
+)
+# Paths with the same `series` and different `version` hold the same rows.
+_VERSIONED_PATHS = (
+    (r"(?P<series>(.*/)?snapshots/)(?P<version>[0-9a-f]{40})/", "revisions in a Hub cache"),
+    (
+        r"(?P<series>(.*/)?\d+\.\d+\.\d+/)(?P<version>[0-9a-f]{16,64}(\.incomplete)?)/",
+        "revisions in a datasets cache",
+    ),
+    (r"(?P<series>.*-)\d{5}-(?P<version>of-\d{5})(-[0-9a-f]{16})?\.[^/]+\Z", "shard series"),
+)
+
+
+class Conflict(NamedTuple):
+    """Files to leave out, what they are, and globs that may describe them concisely."""
+
+    description: str
+    paths: Sequence[str]
+    preferred_globs: Sequence[str] = ()
+
+
+def find_conflicts(
+    store: Store, paths: Sequence[str], all_paths: Collection[str]
+) -> list[Conflict]:
+    """Return the conflicts among the selected `paths`. The remaining paths have no conflict.
+
+    `all_paths` includes the files that are not selected, such as dataset cards.
+    """
+    detectors: list[Callable[[Sequence[str]], Iterator[Conflict]]] = [
+        partial(_find_linked_directories, store),
+        partial(_find_other_versions, store, all_paths),
+        partial(_find_other_configurations, store, all_paths),
+        partial(_find_other_saved_splits, store, all_paths),
+        _find_derived_directories,
+        _find_held_out_splits,
+        _find_converted_copies,
+    ]
+    conflicts: list[Conflict] = []
+    # Leaving files out changes what the detectors see, so all of them run again after each step.
+    while found := next(filter(None, (list(detect(paths)) for detect in detectors)), None):
+        conflicts += found
+        conflicting_paths = {path for conflict in found for path in conflict.paths}
+        paths = [path for path in paths if path not in conflicting_paths]
+    return conflicts
+
+
+def _join_names(names: Collection[str]) -> str:
+    return ", ".join(list(names)[:_MAX_LISTED_NAMES]) + ", ..." * (len(names) > _MAX_LISTED_NAMES)
+
+
+def _group_paths(paths: Sequence[str], get_key: Callable[[str], str]) -> dict[str, list[str]]:
+    groups = defaultdict(list)
+    for path in paths:
+        groups[get_key(path)].append(path)
+    return groups
+
+
+def _find_linked_directories(store: Store, paths: Sequence[str]) -> Iterator[Conflict]:
+    if store.is_remote:
+        return
+    root = Path(store.location).resolve()
+    groups = _group_paths(paths, lambda path: path.rpartition("/")[0])
+    targets = {directory: (root / directory).resolve() for directory in groups}
+    first_names = {target: name for name, target in targets.items() if target == root / name}
+    links = [
+        name for name, target in targets.items() if first_names.setdefault(target, name) != name
+    ]
+    if links:
+        linked_paths = [path for name in links for path in groups[name]]
+        yield Conflict("links to directories that are also selected", linked_paths)
+
+
+def _find_other_versions(
+    store: Store, all_paths: Collection[str], paths: Sequence[str]
+) -> Iterator[Conflict]:
+    """Keep the revision of the main branch, or else the version that was written last."""
+    for pattern, description in _VERSIONED_PATHS:
+        series: dict[str, dict[str, list[str]]] = defaultdict(lambda: defaultdict(list))
+        for match in filter(None, map(re.compile(pattern).match, paths)):
+            series[match["series"]][match["version"]].append(match.string)
+        for prefix, versions in series.items():
+            if len(versions) == 1:
+                continue
+            reference_path, kept_version = prefix.removesuffix("snapshots/") + "refs/main", ""
+            if reference_path in all_paths:
+                kept_version = store.read_object(reference_path).decode(errors="replace").strip()
+            if kept_version not in versions:
+                kept_version = max(versions.items(), key=partial(_rank_version, store))[0]
+            yield Conflict(
+                f"{description} ({_join_names(versions)}) other than {kept_version}",
+                [
+                    path
+                    for name, group in versions.items()
+                    if name != kept_version
+                    for path in group
+                ],
+                [f"**/*-{name}*" for name in versions],
+            )
+        if any(len(versions) > 1 for versions in series.values()):
+            return
+
+
+def _rank_version(store: Store, version: tuple[str, list[str]]) -> tuple[bool, int, int]:
+    """Object listings have no modification time, so the file count decides there."""
+    name, paths = version
+    write_time = 0 if store.is_remote else Path(store.location, paths[0]).lstat().st_mtime_ns
+    return not name.endswith(".incomplete"), write_time, len(paths)
+
+
+def _list_parents_with_file(
+    name: str, all_paths: Collection[str], paths: Sequence[str]
+) -> list[str]:
+    prefixes = {prefix for path in paths for prefix in iterate_directories(path)}
+    return sorted(prefix for prefix in prefixes if prefix + name in all_paths)
+
+
+def _find_other_saved_splits(
+    store: Store, all_paths: Collection[str], paths: Sequence[str]
+) -> Iterator[Conflict]:
+    """Keep one split of each `DatasetDict`, whose splits can have any name."""
+    for prefix in _list_parents_with_file("dataset_dict.json", all_paths, paths):
+        try:
+            names = list(json.loads(store.read_object(f"{prefix}dataset_dict.json"))["splits"])
+        except (ValueError, KeyError, TypeError):
+            continue  # `_find_held_out_splits` still recognizes the usual names.
+        groups = {
+            str(name): [p for p in paths if p.startswith(f"{prefix}{name}/")] for name in names
+        }
+        names = sorted(filter(groups.get, groups), key=lambda name: "train" not in name)
+        if names[1:]:
+            yield Conflict(
+                f"splits of a DatasetDict ({_join_names(names)}) other than {names[0]}",
+                [path for name in names[1:] for path in groups[name]],
+            )
+
+
+def _find_other_configurations(
+    store: Store, all_paths: Collection[str], paths: Sequence[str]
+) -> Iterator[Conflict]:
+    for prefix in _list_parents_with_file("README.md", all_paths, paths):
+        if configurations := read_configurations(store, prefix, paths):
+            kept_name, kept_paths = next(iter(configurations.items()))
+            if other_paths := set.union(*configurations.values()) - kept_paths:
+                yield Conflict(
+                    f"configurations of {prefix}README.md ({_join_names(configurations)}) other "
+                    f"than {kept_name}",
+                    sorted(other_paths),
+                )
+
+
+def _find_derived_directories(paths: Sequence[str]) -> Iterator[Conflict]:
+    for name, origin, description in _DERIVED_DIRECTORIES:
+        pattern = re.compile(rf"(?P<parent>(?:[^/]+/)*?)(?:{name})/")
+        if matches := {path: match for path in paths if (match := pattern.match(path))}:
+            other_paths = (path for path in paths if path not in matches)
+            directories = {prefix for path in other_paths for prefix in iterate_directories(path)}
+            template = rf"\g<parent>{origin}"
+            if derived := [
+                p for p, match in matches.items() if match.expand(template) in directories
+            ]:
+                yield Conflict(description, derived)
+                return
+
+
+def _get_split_name(path: str) -> str:
+    """Return the dataset split that `path` names, or "" for training data and unlabelled data."""
+    names = _SPLIT_DIRECTORY.findall(path) or _SPLIT_WORD.findall(path)
+    return "" if not names or names[-1].lower() in _TRAINING_NAMES else str(names[-1])
+
+
+def _find_held_out_splits(paths: Sequence[str]) -> Iterator[Conflict]:
+    groups = _group_paths(paths, _get_split_name)
+    if groups.pop("", None):
+        for name, group in groups.items():
+            yield Conflict(f"the held-out split {name!r}", group, [f"**/*{name}*"])
+
+
+def _find_converted_copies(paths: Sequence[str]) -> Iterator[Conflict]:
+    groups = [group for group in _group_paths(paths, remove_extension).values() if group[1:]]
+    if groups:
+        yield Conflict(
+            f"copies in another format or compression, as of {groups[0][0]!r}",
+            [path for group in groups for path in group[1:]],
+        )

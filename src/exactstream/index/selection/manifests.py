@@ -1,0 +1,205 @@
+"""Finds the directories whose writer records which files are current, and reads those records.
+
+To support another writer, add the path of its manifest and a reader to `_MANIFEST_TYPES`.
+"""
+
+import gzip
+import json
+import re
+import shlex
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Mapping
+from dataclasses import dataclass
+from urllib.parse import unquote
+
+from exactstream.errors import ConfigurationError, DataError, ExactStreamError
+from exactstream.index.selection.commands import format_index_command
+from exactstream.index.selection.delta_log import read_delta_snapshot
+from exactstream.index.selection.globs import iterate_directories
+from exactstream.storage import Store
+
+
+@dataclass
+class _Table:
+    """A directory with a manifest.
+
+    Attributes:
+        prefix: Its path in `store`, which is empty or ends with a slash.
+        file_sizes: The size of every file below it, by path relative to it.
+    """
+
+    store: Store
+    prefix: str
+    index_location: str
+    file_sizes: dict[str, int]
+
+    @property
+    def location(self) -> str:
+        return f"{self.store.location}/{self.prefix}".removesuffix("/")
+
+    def read_file(self, path: str) -> bytes:
+        return self.store.read_object(self.prefix + path)
+
+    def list_names(self, directory: str) -> list[str]:
+        return [path[len(directory) :] for path in self.file_sizes if path.startswith(directory)]
+
+    def subtract_current_paths(self, current_paths: Collection[str]) -> set[str]:
+        """Return all other paths. Raises `DataError` if one of `current_paths` does not exist."""
+        if missing_paths := sorted(set(current_paths) - self.file_sizes.keys()):
+            raise DataError(
+                f"the manifest of {self.location} lists {len(current_paths)} files, of which "
+                f"{len(missing_paths)} do not exist, such as {missing_paths[0]!r}. Complete the "
+                "copy, or list the files to index with paths (--paths-from)"
+            )
+        return self.file_sizes.keys() - current_paths
+
+    def create_export_error(self, description: str, spark_format: str) -> ConfigurationError:
+        return ConfigurationError(
+            f"{self.location} is {description}, so its files differ from its current rows. Export "
+            f"the rows and index the export. In Spark: spark.read.format({spark_format!r})"
+            f".load({self.location!r}).write.parquet({self.location + '-export'!r})"
+        )
+
+
+def _read_delta_table(table: _Table) -> set[str]:
+    names = table.list_names("_delta_log/")
+    snapshot = read_delta_snapshot(table.store, f"{table.prefix}_delta_log/", names)
+    if feature := snapshot.unsupported_feature:
+        raise table.create_export_error(f"a Delta Lake table with {feature}", "delta")
+    return table.subtract_current_paths(snapshot.paths)
+
+
+def _read_saved_dataset(table: _Table) -> set[str]:
+    names = {path for path in table.file_sizes if "/" not in path}
+    if "dataset_info.json" not in names:
+        return set()  # Another program wrote this state.json.
+    if (files := json.loads(table.read_file("state.json")).get("_data_files")) is None:
+        return set()
+    return names & table.subtract_current_paths([file["filename"] for file in files])
+
+
+def _read_spark_sink(table: _Table) -> set[str]:
+    """Read the log of a streaming query, in which a `.compact` file replaces all earlier ones."""
+    names = [n for n in table.list_names("_spark_metadata/") if re.fullmatch(r"\d+(\.compact)?", n)]
+    current_paths = set()
+    for name in sorted(names, key=lambda name: -int(name.partition(".")[0])):
+        for line in table.read_file(f"_spark_metadata/{name}").splitlines()[1:]:
+            # The log has absolute URLs, which are stale if the directory has been moved.
+            url = unquote(json.loads(line)["path"])
+            suffixes = (url[len(prefix) :] for prefix in iterate_directories(url))
+            current_paths.add(next((path for path in suffixes if path in table.file_sizes), url))
+        if name.endswith(".compact"):
+            break
+    return table.subtract_current_paths(current_paths)
+
+
+def _read_iceberg_table(table: _Table) -> set[str]:
+    """Accept a table whose latest snapshot has as many files and bytes as the directory."""
+    names = [name for name in table.list_names("metadata/") if name.endswith(".metadata.json")]
+    name = max(names, key=lambda name: [int(number) for number in re.findall(r"\d+", name)])
+    data = table.read_file(f"metadata/{name}")
+    metadata = json.loads(gzip.decompress(data) if name.endswith(".gz.metadata.json") else data)
+    summaries = {item["snapshot-id"]: item.get("summary") for item in metadata.get("snapshots", [])}
+    summary = summaries.get(metadata.get("current-snapshot-id")) or {}
+    if int(summary.get("total-delete-files", 0)):
+        raise table.create_export_error("an Iceberg table with delete files", "iceberg")
+    paths = [
+        p for p in table.file_sizes if p.endswith(".parquet") and not p.startswith("metadata/")
+    ]
+    totals = [int(summary.get(key, -1)) for key in ("total-data-files", "total-files-size")]
+    if totals == [len(paths), sum(table.file_sizes[path] for path in paths)]:
+        return table.subtract_current_paths(paths)
+    program = (
+        "import sys; from pyiceberg.table import StaticTable; "
+        "table = StaticTable.from_metadata(sys.argv[1]); "
+        "[print(task.file.file_path[len(table.location()) + 1 :]) "
+        "for task in table.scan().plan_files()]"
+    )
+    list_command = shlex.join(["python", "-c", program, f"{table.location}/metadata/{name}"])
+    index_command = format_index_command(
+        table.location, table.index_location, paths_from=["/dev/stdin"]
+    )
+    raise ConfigurationError(
+        f"{table.location} is an Iceberg table whose files differ from those of its latest "
+        f"snapshot. With pyiceberg installed, index the snapshot's files:\n"
+        f"  {list_command} | {index_command}"
+    )
+
+
+def _read_hudi_table(table: _Table) -> set[str]:
+    """Accept a table in which each file group is one committed base file."""
+    timeline = " ".join(table.list_names(".hoodie/"))
+    pending_instants = set(re.findall(r"(\d+)\.(?:\w+\.)?(?:inflight|requested)", timeline))
+    pending_instants -= set(re.findall(r"(\d+)(?:_\d+)?\.(?:delta)?commit(?!\S)", timeline))
+    paths = [path for path in table.file_sizes if not path.startswith(".hoodie/")]
+    base_files = [m for path in paths if (m := re.fullmatch(r"(.+)_[\d-]+_(\d+)\.parquet", path))]
+    if (
+        "replacecommit" in timeline
+        or any(".log." in path for path in paths)
+        or len({match[1] for match in base_files}) < len(base_files)
+        or any(match[2] in pending_instants for match in base_files)
+    ):
+        raise table.create_export_error("a Hudi table with updates or unfinished commits", "hudi")
+    return table.subtract_current_paths([match[0] for match in base_files])
+
+
+# The writer, the path of a manifest object below the table's directory, and the function that
+# returns the table's paths that are not current data.
+_MANIFEST_TYPES: dict[str, tuple[str, Callable[[_Table], set[str]]]] = {
+    "Delta": (r"_delta_log/\d{20}\.[^/]+", _read_delta_table),
+    "save_to_disk": (r"state\.json", _read_saved_dataset),
+    "Spark": (r"_spark_metadata/\d+(?:\.compact)?", _read_spark_sink),
+    "Iceberg": (
+        r"metadata/(?:v\d+|\d+-[0-9a-f-]{36})(?:\.gz)?\.metadata\.json",
+        _read_iceberg_table,
+    ),
+    "Hudi": (r"(?<!\.hoodie/metadata/)\.hoodie/hoodie\.properties", _read_hudi_table),
+}
+_MANIFEST_PATH = re.compile(
+    r"(?:^|(?<=/))(?:{})\Z".format(
+        "|".join(f"(?P<{writer}>{path})" for writer, (path, _) in _MANIFEST_TYPES.items())
+    )
+)
+
+
+def find_superseded_paths(
+    store: Store, file_sizes: Mapping[str, int], selected_paths: Iterable[str], index_location: str
+) -> dict[str, str]:
+    """Return the paths that a manifest omits, each with the name of the manifest's writer.
+
+    Args:
+        store: The data location.
+        file_sizes: The size of every file in `store`, by path.
+        selected_paths: Only the manifests of directories that hold one of these are read.
+        index_location: For the command in a refusal.
+
+    Raises:
+        ConfigurationError: A table's current rows cannot be selected as whole files.
+        DataError: A manifest is damaged, or lists a file that does not exist.
+    """
+    matches = filter(None, map(_MANIFEST_PATH.search, file_sizes))
+    writers: dict[str, str] = {}
+    for match in matches:  # Paths are sorted, so a Delta log precedes its Iceberg translation.
+        writers.setdefault(match.string[: match.start()], str(match.lastgroup))
+    if not writers:
+        return {}
+    prefixes = writers.keys() & {p for path in selected_paths for p in iterate_directories(path)}
+    sizes_by_prefix: dict[str, dict[str, int]] = defaultdict(dict)
+    for path, size in file_sizes.items():
+        for prefix in prefixes.intersection(iterate_directories(path)):
+            sizes_by_prefix[prefix][path[len(prefix) :]] = size
+    superseded_paths: dict[str, str] = {}
+    for prefix, sizes in sizes_by_prefix.items():
+        table, writer = _Table(store, prefix, index_location, sizes), writers[prefix]
+        try:
+            superseded_paths |= {
+                prefix + path: writer for path in _MANIFEST_TYPES[writer][1](table)
+            }
+        except ExactStreamError:
+            raise
+        except (ValueError, LookupError, TypeError, AttributeError, OSError, EOFError) as error:
+            raise DataError(
+                f"the {writer} manifest of {table.location} is damaged: {error!r}. Restore it, or "
+                "list the files to index with paths (--paths-from)"
+            ) from error
+    return superseded_paths

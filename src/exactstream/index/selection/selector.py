@@ -1,0 +1,290 @@
+"""Lists a data location, and applies the globs, the manifests and the conflict checks in turn."""
+
+from __future__ import annotations
+
+import glob
+import re
+from collections.abc import Iterable, Sequence
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from exactstream.errors import ConfigurationError, StorageError
+from exactstream.formats.registry import find_format_by_extension, remove_extension
+from exactstream.index.layout import INDEX_OBJECT_PATH
+from exactstream.index.selection import globs
+from exactstream.index.selection.commands import format_index_command
+from exactstream.index.selection.conflicts import Conflict, find_conflicts
+from exactstream.index.selection.json_files import (
+    JsonContent,
+    classify_json_files,
+    has_ambiguous_extension,
+)
+from exactstream.index.selection.manifests import find_superseded_paths
+from exactstream.storage import ObjectVersion, StorageOptions, Store, open_store
+from exactstream.threads import map_requests
+
+_MAX_LISTED_CONFLICTS = 20
+# Hugging Face datasets writes the results of `map` and `filter` to cache files beside the data.
+_CACHE_FILE = re.compile(r"(^|/)cache-[0-9a-f]{16}[^/]*\.arrow\Z")
+# Files that hold rows but cannot be read. Group 1 is the path that a readable copy would have.
+_UNREADABLE_FILES = (
+    (
+        r"(.*\.(?:jsonl|ndjson|json))\.(?:bz2|xz|lzma|lz4|br|snappy|deflate|zip|7z|tgz|tar(\.\w+)?)",
+        "JSON Lines in an archive or a compression other than gzip and zstd (unpack them)",
+    ),
+    (
+        r"(.*)\.(?:part|partial|incomplete|crdownload|download|tmp|gstmp)",
+        "unfinished downloads (complete them)",
+    ),
+)
+# A partition of a table, or the data directory of an Iceberg table.
+_TABLE_SUBDIRECTORY = re.compile(r"(.*?[^/])/((?:data/)?(?:[^/=]+=[^/]*/)*)")
+
+
+class SelectionRequest(NamedTuple):
+    """The arguments of `build_index` that select files. Refusals quote `index_location`."""
+
+    patterns: Sequence[str] = ()
+    exclusions: Sequence[str] = ()
+    index_location: str = "INDEX_LOCATION"
+    storage_options: StorageOptions | None = None
+
+
+class IgnoredFile(msgspec.Struct, frozen=True):
+    """A file under the data location that is not in the index, with its size in bytes."""
+
+    path: str
+    size: int
+    reason: str
+
+
+class FileSelection(NamedTuple):
+    """The data files sorted by path, and all other files sorted by descending size."""
+
+    files: list[ObjectVersion]
+    ignored_files: list[IgnoredFile]
+
+
+def select_files(store: Store, request: SelectionRequest) -> FileSelection:
+    """Return the files of the corpus in `store`. `build_index` and `verify` call this.
+
+    Raises:
+        ConfigurationError: No file is selected, or the directory is ambiguous and `request` has no
+            pattern. The message ends with a command that resolves this, if there is one.
+        DataError: A table's manifest is damaged, or lists a file that does not exist.
+    """
+    is_file = not store.is_remote and Path(store.location).is_file()
+    entries = [] if is_file else store.list_object_versions()
+    if not entries:
+        raise _create_empty_location_error(store, request, is_file)
+    selector = _Selector(store, request, entries)
+    selector.apply_exclusions()
+    selector.apply_name_rules()
+    selector.apply_manifests()
+    selector.remove_directory_markers()
+    if not request.patterns:
+        selector.check_conflicts(selector.classify_json_files())
+    return selector.get_selection()
+
+
+class _Selector:
+    """Starts with all files selected. Each step ignores some of them, and records why."""
+
+    def __init__(
+        self, store: Store, request: SelectionRequest, entries: list[ObjectVersion]
+    ) -> None:
+        self._store = store
+        self._request = request
+        self._entries = {e.name: e for e in entries if not INDEX_OBJECT_PATH.search(e.name)}
+        self._selected = dict(self._entries)
+        self._excluded_paths: set[str] = set()
+        self._ignored_files: list[IgnoredFile] = []
+
+    def _ignore_file(self, path: str, reason: str) -> None:
+        if entry := self._selected.pop(path, None):
+            self._ignored_files.append(IgnoredFile(path, entry.size, reason))
+
+    def apply_exclusions(self) -> None:
+        for exclusion in self._request.exclusions:
+            paths = [path for path in self._entries if globs.matches_exclusion(path, exclusion)]
+            if not paths:
+                raise ConfigurationError(
+                    f"exclude={exclusion!r} matches nothing under {self._store.location}. A glob "
+                    "is relative to that location; start it with '**/' to match at any depth"
+                )
+            self._excluded_paths.update(paths)
+            for path in paths:
+                self._ignore_file(path, "excluded")
+
+    def apply_name_rules(self) -> None:
+        for path in list(self._selected):
+            if patterns := self._request.patterns:
+                if not any(globs.matches_pattern(path, pattern) for pattern in patterns):
+                    self._ignore_file(path, "no pattern matches")
+            elif any(map(globs.is_hidden_name, path.split("/"))):
+                self._ignore_file(path, "hidden name")
+            elif _CACHE_FILE.search(path):
+                self._ignore_file(path, "cached result of map or filter")
+            elif not find_format_by_extension(path) and not has_ambiguous_extension(path):
+                self._ignore_file(path, "unknown extension")
+
+    def apply_manifests(self) -> None:
+        sizes = {path: entry.size for path, entry in self._entries.items()}
+        self._ignore_superseded_files(self._store, "", sizes)
+        match = _TABLE_SUBDIRECTORY.fullmatch(f"{self._store.location}/")
+        if (
+            not match
+            or not match[2]
+            or "parquet" not in map(find_format_by_extension, self._selected)
+        ):
+            return
+        with closing(open_store(match[1], self._request.storage_options)) as table_store:
+            if _is_table(table_store):
+                self._ignore_superseded_files(
+                    table_store, match[2], dict(table_store.list_objects())
+                )
+
+    def _ignore_superseded_files(self, store: Store, prefix: str, sizes: dict[str, int]) -> None:
+        """Apply the manifests in `store`, in which the data location is the directory `prefix`."""
+        paths = [prefix + path for path in self._selected]
+        writers = find_superseded_paths(store, sizes, paths, self._request.index_location)
+        for path in writers.keys() & paths:
+            self._ignore_file(path[len(prefix) :], f"not listed in the {writers[path]} manifest")
+
+    def remove_directory_markers(self) -> None:
+        """A listing shows the marker `a.parquet/` of an empty directory as an empty `a.parquet`."""
+
+        def check_object(path: str) -> None:
+            try:
+                self._store.get_object_size(path)
+            except FileNotFoundError:
+                self._ignore_file(path, "directory marker")
+
+        if self._store.is_remote:
+            empty_paths = [path for path, entry in self._selected.items() if not entry.size]
+            map_requests(check_object, empty_paths, is_concurrent=True)
+
+    def classify_json_files(self) -> list[str]:
+        """Ignore the ambiguous files that are not JSON Lines. Return the large arrays' paths."""
+        files = [entry for path, entry in self._selected.items() if has_ambiguous_extension(path)]
+        contents = classify_json_files(self._store, files)
+        for path, content in contents.items():
+            if content is not JsonContent.ROWS:
+                self._ignore_file(path, "not JSON Lines")
+        return [path for path, content in contents.items() if content is JsonContent.LARGE_ARRAY]
+
+    def check_conflicts(self, array_paths: list[str]) -> None:
+        if not (paths := list(self._selected)):
+            return
+        readable_conflicts = find_conflicts(self._store, paths, self._entries)
+        conflicts = readable_conflicts + self._find_unreadable_files(array_paths)
+        if not conflicts:
+            return
+        lines = [f"{self._store.location} is not one complete corpus. It also has:"]
+        for description, group, _ in conflicts[:_MAX_LISTED_CONFLICTS]:
+            lines.append(
+                f"  {description}: {group[0]!r}"
+                + (f" and {len(group) - 1:,} more" if group[1:] else "")
+            )
+        locations = (self._store.location, self._request.index_location)
+        if readable_conflicts:
+            patterns = sorted(
+                {
+                    "**/*" + (path[len(remove_extension(path)) :] or Path(path).suffix)
+                    for path in paths
+                }
+            )
+            other_paths = [
+                file.path
+                for file in self._ignored_files
+                if any(globs.matches_pattern(file.path, pattern) for pattern in patterns)
+            ]
+            exclusions = globs.derive_exclusions(other_paths, paths, ["**/cache-*.arrow"])
+            lines.append("To index all readable files together, pass pattern:")
+            lines.append(
+                f"  {format_index_command(*locations, pattern=patterns, exclude=exclusions)}"
+            )
+        excluded_paths = {path for conflict in conflicts for path in conflict.paths}
+        exclusions = globs.derive_exclusions(
+            excluded_paths,
+            [path for path in paths if path not in excluded_paths],
+            sorted({item for conflict in conflicts for item in conflict.preferred_globs}),
+        )
+        command = format_index_command(*locations, exclude=[*self._request.exclusions, *exclusions])
+        lines += ["To leave the listed files out, pass exclude:", f"  {command}"]
+        raise ConfigurationError("\n".join(lines))
+
+    def _find_unreadable_files(self, array_paths: list[str]) -> list[Conflict]:
+        """Return the ignored files that hold rows, unless a readable copy is selected."""
+        stems = set(map(remove_extension, self._selected))
+        paths = sorted({file.path for file in self._ignored_files} - self._excluded_paths)
+        visible_paths = [p for p in paths if not any(map(globs.is_hidden_name, p.split("/")))]
+
+        def lacks_copy(path: str) -> bool:
+            return (stem := remove_extension(path)) != path and stem not in stems
+
+        conflicts = [
+            Conflict(
+                "JSON arrays (convert them to JSON Lines)", list(filter(lacks_copy, array_paths))
+            ),
+            Conflict("output of an unfinished Spark job", self._find_uncommitted_paths(paths)),
+        ]
+        for pattern, description in _UNREADABLE_FILES:
+            matches = map(re.compile(pattern, re.IGNORECASE).fullmatch, visible_paths)
+            conflicts.append(
+                Conflict(description, [m[0] for m in matches if m and lacks_copy(m[1])])
+            )
+        return [conflict for conflict in conflicts if conflict.paths]
+
+    def _find_uncommitted_paths(self, paths: Iterable[str]) -> list[str]:
+        matches = (re.fullmatch(r"(|.*?/)_temporary/.*/part-[^/]+", path) for path in paths)
+        return [
+            match[0] for match in matches if match and f"{match[1]}_SUCCESS" not in self._entries
+        ]
+
+    def get_selection(self) -> FileSelection:
+        ignored_files = sorted(self._ignored_files, key=lambda file: (-file.size, file.path))
+        if self._selected:
+            return FileSelection(list(self._selected.values()), ignored_files)
+        patterns = ", ".join(map(repr, self._request.patterns))
+        rule = f"matches pattern={patterns}" if patterns else "is in a known format"
+        examples = "".join(f", {file.path!r} ({file.reason})" for file in ignored_files[:3])
+        raise ConfigurationError(
+            f"no file under {self._store.location} {rule}; it has {len(ignored_files)} files"
+            f"{examples and ', such as' + examples[1:]}. Select JSON Lines, Parquet or Arrow files "
+            "of any name with pattern (--pattern), and unpack tar, zip, bzip2 or xz files first"
+        )
+
+
+def _is_table(store: Store) -> bool:
+    """Return whether a parent of the data location has a table's manifest, and may be listed."""
+    with suppress(StorageError):
+        if store.list_objects("_delta_log") or store.list_objects("_spark_metadata"):
+            return True
+        if store.list_objects(".hoodie"):
+            return True
+        return any(name.endswith(".metadata.json") for name, _ in store.list_objects("metadata"))
+    return False
+
+
+def _create_empty_location_error(
+    store: Store, request: SelectionRequest, is_file: bool
+) -> ConfigurationError:
+    location = store.location
+    if not store.is_remote and Path(location).is_dir():
+        return ConfigurationError(f"no file is under data_location {location}")
+    glob_match = None if is_file else re.fullmatch(r"([^*?\[]*)/(.*[*?\[].*)", location)
+    if glob_match:
+        kind, directory, pattern = "a glob", glob_match[1], glob_match[2]
+    elif is_file or (store.is_remote and remove_extension(location) != location):
+        directory, _, name = location.rpartition("/")
+        kind, pattern = "the name of a file", glob.escape(name)
+    else:
+        return ConfigurationError(f"no file is under data_location {location}: it does not exist")
+    command = format_index_command(directory or "/", request.index_location, pattern=[pattern])
+    return ConfigurationError(
+        f"data_location must be a directory, but {location} is {kind}. Pass pattern:\n  {command}"
+    )
