@@ -14,24 +14,12 @@ from exactstream.testing.barrier import LISTENER_VARIABLE
 from exactstream.testing.events import LOG_FILE_PATTERN, CheckpointFinished
 from exactstream.testing.verification.log_reader import iterate_events
 from tests.faults.worker import METRICS_COMMAND, RELEASE_COMMAND
+from tests.support.worker_processes import HangError, WorkerProcesses
 
 HANG_TIMEOUT_SECONDS = 120
-REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 
 
-class HangError(AssertionError):
-    """Something that the loader's timeouts bound took over `HANG_TIMEOUT_SECONDS`."""
-
-
-def wait_until(predicate, description):
-    deadline = time.monotonic() + HANG_TIMEOUT_SECONDS
-    while not predicate():
-        if time.monotonic() > deadline:
-            raise HangError(f"waited {HANG_TIMEOUT_SECONDS} s for {description}")
-        time.sleep(0.02)
-
-
-class Launch:
+class Launch(WorkerProcesses):
     """Leaving the `with` block kills the workers that remain.
 
     Args:
@@ -46,15 +34,12 @@ class Launch:
         parent_directory = Path(arguments[arguments.index("--log-directory") + 1])
         self.log_directory = parent_directory / f"launch-{time.monotonic_ns()}"
         self.log_directory.mkdir(parents=True)
-        self.ranks = range(world_size)
-        self.processes = []
+        super().__init__(self.log_directory, world_size, HANG_TIMEOUT_SECONDS)
         self._control_sockets = []
         self._environment = os.environ | dict(variables)
         self._environment.pop("EXACTSTREAM_RUN_ID", None)
         self._environment.pop("PYTHONDONTWRITEBYTECODE", None)  # Compiling would dominate a launch.
-        self._environment.update(
-            OMP_NUM_THREADS="1", EXACTSTREAM_HOST="127.0.0.1", WORLD_SIZE=str(world_size)
-        )
+        self._environment["EXACTSTREAM_HOST"] = "127.0.0.1"
         if run_id != "":
             self._environment["EXACTSTREAM_RUN_ID"] = run_id or secrets.token_hex(8)
         arguments = [*arguments, f"--log-directory={self.log_directory}"]
@@ -71,19 +56,18 @@ class Launch:
         control_socket.settimeout(HANG_TIMEOUT_SECONDS)
         self._control_sockets.append(stack.enter_context(control_socket))
         command = [sys.executable, "-m", "tests.faults.worker", str(worker_socket.fileno())]
-        variables = {"RANK": str(rank), LISTENER_VARIABLE: str(listener.fileno())}
+        variables = {LISTENER_VARIABLE: str(listener.fileno())}
         with worker_socket, (self.log_directory / f"rank-{rank}.txt").open("wb") as output:
-            process = subprocess.Popen(
+            process = self.start_worker(
                 [*command, json.dumps(breakpoints), *arguments],
-                cwd=REPOSITORY_DIRECTORY,
-                env=self._environment | variables,
+                self._environment | variables,
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
                 pass_fds=[worker_socket.fileno(), *([] if rank else [listener.fileno()])],
                 start_new_session=True,  # No SIGHUP for the test's group while a worker is stopped.
             )
-        self.processes.append(stack.enter_context(process))
+        stack.enter_context(process)
         stack.callback(process.kill)
 
     def __enter__(self):
@@ -110,17 +94,11 @@ class Launch:
     def release_breakpoint(self, rank):
         self._control_sockets[rank].sendall(RELEASE_COMMAND)
 
-    def send_signal(self, signal_number, ranks):
-        """Return whether any of `ranks` was still running."""
-        running = [self.processes[rank] for rank in ranks if self.processes[rank].poll() is None]
-        for process in running:
-            process.send_signal(signal_number)
-        return bool(running)
-
     def wait_for_exit(self):
-        """Return the exit codes by rank. No worker is killed: each must end by itself."""
-        wait_until(lambda: None not in [p.poll() for p in self.processes], "the workers to exit")
-        return [process.returncode for process in self.processes]
+        """Wait for the workers and their tracked descendants. Return the exit codes by rank."""
+        self.wait_for_workers()
+        self.wait_for_descendants()
+        return self.get_exit_codes()
 
     def check_success(self):
         assert self.wait_for_exit() == [0] * len(self.ranks), "a worker failed"

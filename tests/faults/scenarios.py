@@ -9,12 +9,9 @@ from contextlib import contextmanager, suppress
 from itertools import product
 from typing import NamedTuple
 
-import psutil
-
 from exactstream import CheckpointError, list_checkpoints, roll_back_to_checkpoint
 from exactstream.testing.events import ErrorRaised, RunJoined
 from tests.faults.job import CHECKPOINT_TIMEOUT_SECONDS, LAUNCH_STEP_COUNT
-from tests.faults.launch import wait_until
 from tests.faults.worker import DISK_ERROR_MARKER, DROPPED_MESSAGE_MARKER, Breakpoint
 
 # The stages of one checkpoint, in order. "unsynced-" lies between link() and the directory's fsync.
@@ -160,25 +157,13 @@ def check_error_types(launch, expected_types):
     return error_types
 
 
-def is_running(process):
-    with suppress(psutil.NoSuchProcess):
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-    return False
-
-
-def list_children(launch, ranks):
-    processes = [launch.processes[rank] for rank in ranks if launch.processes[rank].poll() is None]
-    return [child for p in processes for child in psutil.Process(p.pid).children(recursive=True)]
-
-
 def inject_kill(job, fault):
     with launch_until_stage(job, fault) as (launch, rank, targets):
-        children = list_children(launch, targets)
+        launch.track_descendants(targets)
         has_effect = launch.send_signal(signal.SIGKILL, targets)
         if rank not in targets:
             launch.release_breakpoint(rank)
         check_error_types(launch, LOST_PEER_ERRORS)
-        wait_until(lambda: not any(map(is_running, children)), "the transform processes to exit")
     return has_effect
 
 

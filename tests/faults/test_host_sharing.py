@@ -8,10 +8,10 @@ import psutil
 import pytest
 
 from exactstream.storage.durable_file import TEMPORARY_PREFIX
-from tests.faults.launch import Launch, wait_until
-from tests.faults.scenarios import is_running, list_children
+from tests.faults.launch import Launch
 from tests.faults.worker import Breakpoint
 from tests.support.consume_job import ConsumeJob
+from tests.support.worker_processes import is_running
 
 
 @pytest.mark.parametrize("run_id", ["", "shared"], ids=["no run ID", "same run ID"])
@@ -61,16 +61,19 @@ def test_sigkill_leaves_no_process_file_or_shared_memory(tmp_path, stage):
     arguments = job.get_worker_arguments("--transform-processes 1")
     with Launch(arguments, 2, {0: [Breakpoint(stage)]}, variables=variables) as launch:
         if stage == "transform":
-            wait_until(lambda: len(list(marker_directory.iterdir())) == 2, "the transforms to hang")
+            launch.wait_until(
+                lambda: len(list(marker_directory.iterdir())) == 2, "the transforms to hang"
+            )
         else:
             assert launch.wait_for_breakpoint(0)
-        children = list_children(launch, launch.ranks)
+        launch.track_descendants()
+        children = list(launch.descendants)
         assert len(children) == 2
         for process in children + [psutil.Process(worker.pid) for worker in launch.processes]:
             assert list_persistent_resources(process) == []
         launch.send_signal(signal.SIGKILL, launch.ranks)
         try:
-            wait_until(lambda: not any(map(is_running, children)), "the children to exit")
+            launch.wait_for_descendants()
         finally:
             for child in filter(is_running, children):
                 child.kill()

@@ -7,7 +7,7 @@ import pytest
 from exactstream import Loader, list_checkpoints
 from exactstream.checkpoint.status import read_run_status
 from exactstream.testing.events import BatchReceived, CheckpointFinished
-from tests.faults.launch import Launch, wait_until
+from tests.faults.launch import Launch
 from tests.faults.worker import Breakpoint
 from tests.support.consume_job import ConsumeJob
 
@@ -85,7 +85,7 @@ def test_checkpoint_excludes_20000_prefetched_rows_of_each_worker(tmp_path):
             return min(launch.get_metrics(rank)["prefetched_row_count"] for rank in launch.ranks)
 
         assert all(launch.wait_for_breakpoint(rank) for rank in launch.ranks)
-        wait_until(lambda: count_prefetched_rows() >= 20_000, "the prefetch queues to fill")
+        launch.wait_until(lambda: count_prefetched_rows() >= 20_000, "the prefetch queues to fill")
         for rank in launch.ranks:
             launch.release_breakpoint(rank)
         assert all(launch.wait_for_breakpoint(rank) for rank in launch.ranks)
@@ -116,7 +116,9 @@ def test_stalled_worker_delays_the_checkpoint(tmp_path):
     with launch_until_second_checkpoint(job, rank=2, timeout_seconds=600) as launch:
         assert launch.wait_for_breakpoint(2)
         launch.send_signal(signal.SIGSTOP, [2])
-        wait_until(lambda: list_pending_checkpoints() == [(10, [2])], "the other ranks' reports")
+        launch.wait_until(
+            lambda: list_pending_checkpoints() == [(10, [2])], "the other ranks' reports"
+        )
         assert list_checkpoint_steps(job) == [5]
         assert launch.read_events(CheckpointFinished) == []
         launch.send_signal(signal.SIGCONT, [2])
@@ -133,7 +135,7 @@ def test_checkpoint_without_a_workers_report_is_refused(tmp_path, signal_number)
     with launch_until_second_checkpoint(job, rank=2, timeout_seconds=5) as launch:
         assert launch.wait_for_breakpoint(2)
         launch.send_signal(signal_number, [2])
-        wait_until(lambda: len(launch.read_failed_checkpoints()) == 3, "the refusals")
+        launch.wait_until(lambda: len(launch.read_failed_checkpoints()) == 3, "the refusals")
         for event in launch.read_failed_checkpoints():
             assert (event.step, event.outcome) == (10, "refused")
             assert "rank 2 did not report" in event.message
