@@ -1,6 +1,6 @@
 """A TCP barrier that keeps `consume` workers in lock-step, as a gradient all-reduce would.
 
-Rank 0 listens. Each other rank sends a greeting once, then one byte on arriving at a barrier, and
+Rank 0 listens. Each other rank sends a handshake once, then one byte on arriving at a barrier, and
 receives one byte when all have arrived. The loader neither uses nor knows of this barrier.
 """
 
@@ -20,7 +20,7 @@ from exactstream.errors import ExactStreamError
 LISTENER_VARIABLE = "EXACTSTREAM_BARRIER_FD"
 """The environment variable in which `run` passes rank 0 a listening socket's descriptor."""
 
-_GREETING = struct.Struct("!II")  # Launch checksum, rank.
+_HANDSHAKE = struct.Struct("!II")  # Launch checksum, rank.
 _TOKEN = b"."
 _RECONNECT_INTERVAL_SECONDS = 0.1
 
@@ -30,7 +30,17 @@ class BarrierError(ExactStreamError):
 
 
 class Barrier:
-    """One rank's end of the barrier. With no `address` or one rank, it never blocks."""
+    """One rank's connection to the barrier. Leaving the `with` block closes it.
+
+    Args:
+        address: The host and port at which rank 0 listens. With None, `wait` never blocks.
+        rank: This worker's rank.
+        world_size: The count of ranks that must call `wait`.
+        timeout_seconds: How long rank 0 waits for the other ranks.
+
+    Raises:
+        BarrierError: Rank 0 cannot listen at `address`.
+    """
 
     def __init__(
         self, address: tuple[str, int] | None, rank: int, world_size: int, timeout_seconds: float
@@ -43,8 +53,8 @@ class Barrier:
         if rank == 0:
             self._endpoint = _Server(address, launch_checksum, world_size, timeout_seconds)
         else:
-            greeting = _GREETING.pack(launch_checksum, rank)
-            self._endpoint = _Client(address, greeting, timeout_seconds)
+            handshake = _HANDSHAKE.pack(launch_checksum, rank)
+            self._endpoint = _Client(address, handshake, timeout_seconds)
 
     def wait(self) -> None:
         """Block until every rank has called `wait`, or raise `BarrierError`."""
@@ -60,9 +70,9 @@ class Barrier:
 
 
 class _Client:
-    def __init__(self, address: tuple[str, int], greeting: bytes, timeout_seconds: float) -> None:
+    def __init__(self, address: tuple[str, int], handshake: bytes, timeout_seconds: float) -> None:
         self._address = address
-        self._greeting = greeting
+        self._handshake = handshake
         self._timeout_seconds = timeout_seconds
         self._connection: socket.socket | None = None
 
@@ -89,7 +99,7 @@ class _Client:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         # Rank 0 must time out first, because only it can name the missing ranks.
         connection.settimeout(2 * self._timeout_seconds)
-        connection.sendall(self._greeting)
+        connection.sendall(self._handshake)
         return connection
 
     def close(self) -> None:
@@ -106,7 +116,8 @@ class _Server:
         self._timeout_seconds = timeout
         self._listener = _open_listener(address, world_size)
         self._connections: dict[int, socket.socket] = {}
-        # A key's data is None for the listener, the greeting received so far, or the rank.
+        # `key.data` is None for the listener. For a connection, it is the received bytes until the
+        # handshake is complete, and then the peer's rank.
         self._selector = selectors.DefaultSelector()
         self._selector.register(self._listener, selectors.EVENT_READ)
 
@@ -131,17 +142,17 @@ class _Server:
             if key.data is None:
                 self._selector.register(connection.accept()[0], selectors.EVENT_READ, b"")
             elif isinstance(key.data, bytes):
-                self._receive_greeting(connection, key.data)
+                self._receive_handshake(connection, key.data)
             elif _receive_bytes(connection, 1) == _TOKEN:
                 yield key.data
             else:
                 raise BarrierError(f"rank {key.data} disconnected from the barrier")
 
-    def _receive_greeting(self, connection: socket.socket, prefix: bytes) -> None:
-        greeting = prefix + _receive_bytes(connection, _GREETING.size - len(prefix))
-        if len(prefix) < len(greeting) < _GREETING.size:
-            self._selector.modify(connection, selectors.EVENT_READ, greeting)
-        elif (rank := self._parse_greeting(greeting)) is not None:
+    def _receive_handshake(self, connection: socket.socket, prefix: bytes) -> None:
+        handshake = prefix + _receive_bytes(connection, _HANDSHAKE.size - len(prefix))
+        if len(prefix) < len(handshake) < _HANDSHAKE.size:
+            self._selector.modify(connection, selectors.EVENT_READ, handshake)
+        elif (rank := self._parse_handshake(handshake)) is not None:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             self._selector.modify(connection, selectors.EVENT_READ, rank)
             self._connections[rank] = connection
@@ -149,11 +160,11 @@ class _Server:
             self._selector.unregister(connection)
             connection.close()
 
-    def _parse_greeting(self, greeting: bytes) -> int | None:
-        """Return the sender's rank, or None unless it is an unclaimed rank of this launch."""
-        if len(greeting) != _GREETING.size:
+    def _parse_handshake(self, handshake: bytes) -> int | None:
+        """Return the sender's rank, or None if it is invalid, connected or of another launch."""
+        if len(handshake) != _HANDSHAKE.size:
             return None
-        launch_checksum, rank = _GREETING.unpack(greeting)
+        launch_checksum, rank = _HANDSHAKE.unpack(handshake)
         is_unclaimed = 0 < rank < self._world_size and rank not in self._connections
         return rank if launch_checksum == self._launch_checksum and is_unclaimed else None
 

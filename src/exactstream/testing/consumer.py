@@ -72,6 +72,8 @@ def run_consumer(
 
 
 class _TrainingLoop:
+    """Uses an open loader as a training script does, with a sleep in place of the model."""
+
     def __init__(
         self,
         options: ConsumerOptions,
@@ -115,7 +117,7 @@ class _TrainingLoop:
             raise
 
     def _run_step(self) -> bool:
-        """Return False at the end of the data."""
+        """Take and log a batch, then wait for the other ranks. Return False if the data ended."""
         start_time = time.perf_counter()
         batch = next(self._loader, None)
         wait_seconds = time.perf_counter() - start_time
@@ -166,7 +168,7 @@ class _TrainingLoop:
         self._inject_fault("after-checkpoint", step)
 
     def _wait_for_outcomes(self) -> None:
-        """The loader's timeouts bound this wait."""
+        """With `wait_for_checkpoints`, block until each checkpoint is saved or has failed."""
         if self._options.wait_for_checkpoints:
             with self._outcome_logged:
                 self._outcome_logged.wait_for(lambda: not self._pending_steps)

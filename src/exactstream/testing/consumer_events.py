@@ -24,6 +24,7 @@ from exactstream.testing.events import (
 
 
 def create_start_event() -> ProcessStarted:
+    """Return the first event of a log."""
     return ProcessStarted(
         version=LOG_FORMAT_VERSION,
         process_start_time=time.time() - _get_process_age_seconds(),
@@ -40,6 +41,7 @@ def _get_process_age_seconds() -> float:
 
 
 def create_join_event(loader: Loader, settings: LoggedSettings, *, read_only: bool) -> RunJoined:
+    """Describe the run that `loader` has joined."""
     resumed = loader.resumed_checkpoint
     return RunJoined(
         run_number=0 if read_only else loader.run_number,
@@ -55,6 +57,7 @@ def create_join_event(loader: Loader, settings: LoggedSettings, *, read_only: bo
 def create_batch_event(
     batch: Batch, wait_seconds: float, settings: LoggedSettings, *, with_digests: bool
 ) -> BatchReceived:
+    """Describe `batch`, for which `next()` blocked `wait_seconds`."""
     event = BatchReceived(
         step=batch.step,
         epoch=batch.epoch,
@@ -97,6 +100,7 @@ def _expand_sequences(event: BatchReceived, batch: Batch, with_digests: bool) ->
 
 
 def create_exit_event(loader: Loader | None) -> ProcessFinished:
+    """Return the last event of a log. `loader` is None if its constructor raised."""
     usage = resource.getrusage(resource.RUSAGE_SELF)
     return ProcessFinished(
         cpu_seconds=usage.ru_utime + usage.ru_stime,

@@ -21,6 +21,13 @@ def generate_corpus(
     """Write the shards to `directory` and return the IDs of the rows that are bad.
 
     A row is `{"id": row_id, "text": ...}`. A bad row fails to decode or has no `text` field.
+
+    Args:
+        directory: Created if it does not exist.
+        row_count: The total of all shards, including bad rows.
+        shard_count: The count of files.
+        bad_row_fraction: The share of `row_count` that is bad.
+        seed: Equal arguments give equal files.
     """
     generator = random.Random(seed)
     weights = [generator.lognormvariate(0, 0.7) for _ in range(shard_count)]

@@ -113,9 +113,10 @@ class BatchReceived(_Event, tag="batch", gc=False):
 
 
 class RowsDropped(_Event, tag="dropped"):
-    """This rank's rows that `drop_last` cut from `epoch`, once `step` steps were consumed.
+    """This rank's rows that `drop_last` omitted from `epoch`, reported after `step` steps.
 
-    It precedes the result of the same `next()` call, so no checkpoint can be logged without it.
+    The worker writes it before the `BatchReceived` or `DataEnded` of the same `next()` call. It is
+    therefore in the log before the worker can request a checkpoint that lies after these rows.
     """
 
     step: int

@@ -9,7 +9,14 @@ FAULT_SIGNALS = {"kill": signal.SIGKILL, "stop": signal.SIGSTOP}
 
 
 class Fault(NamedTuple):
-    """`action` is "kill", "stop" or a number of seconds to sleep. `rank` None means every rank."""
+    """One `--inject-fault` option.
+
+    Attributes:
+        action: A key of `FAULT_SIGNALS`, or a number of seconds to sleep.
+        point: One of `FAULT_POINTS`.
+        step: The step, or the step of the checkpoint, at which the worker executes `action`.
+        rank: The worker that does so. None means every worker.
+    """
 
     action: str
     point: str
@@ -17,7 +24,7 @@ class Fault(NamedTuple):
     rank: int | None
 
     def execute_action(self) -> None:
-        """Return after the sleep, or after SIGCONT."""
+        """Signal this process or sleep. After "stop", this returns once SIGCONT arrives."""
         if self.action in FAULT_SIGNALS:
             signal.raise_signal(FAULT_SIGNALS[self.action])
         else:

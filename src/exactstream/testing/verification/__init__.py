@@ -1,5 +1,10 @@
 """Checks the logs of `exactstream consume` against the data files and the loader's guarantees.
 
 This package shares no ordering, block or parsing code with the loader, so that one bug cannot
-be in both. `events` and `digests` are on every worker's start-up path and import nothing heavy.
+be in both. `verifier.verify_logs` is the entry point. Its modules use these terms:
+
+- An *item* is an element of `Batch.rows`: a row, or a sequence when packing.
+- An *entry* is one row in one batch, or when packing the part of one row in one sequence.
+- A *unit* is what must be delivered once per epoch: a row, or a token when packing.
+- A *lineage* is the steps of a run and of the earlier runs whose checkpoints it descends from.
 """

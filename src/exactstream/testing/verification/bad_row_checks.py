@@ -12,7 +12,7 @@ from exactstream.testing.verification.report import (
     EpochSummary,
     Violation,
     ViolationKind,
-    report_values,
+    create_violations,
 )
 
 
@@ -36,17 +36,17 @@ def check_bad_row_list(
             wrong_row_ids.append(bad_row.row_id)
     kind = ViolationKind.BAD_ROW_LIST
     description = "listed rows that are good, or have a wrong path, row_index or stage"
-    violations = report_values(kind, description, wrong_row_ids)
+    violations = create_violations(kind, description, wrong_row_ids)
     finished = {(summary.source, summary.epoch) for summary in epochs if summary.is_finished}
     for source, epoch in sorted(finished | listed.keys()):
         subject = f"source {source!r}, epoch {epoch}: bad rows"
         row_ids = np.sort(np.array(listed[source, epoch], np.int64))
         repeated = row_ids[1:][row_ids[1:] == row_ids[:-1]]
-        violations += report_values(kind, f"{subject} listed more than once", repeated)
+        violations += create_violations(kind, f"{subject} listed more than once", repeated)
         if (source, epoch) in finished:
             bad_row_ids = np.flatnonzero(expected_rows[source].stage_codes)
             unlisted = bad_row_ids[~np.isin(bad_row_ids, row_ids)]
-            violations += report_values(kind, f"{subject} not listed", unlisted)
+            violations += create_violations(kind, f"{subject} not listed", unlisted)
     return violations, sum(map(len, listed.values()))
 
 

@@ -16,7 +16,7 @@ from exactstream.testing.events import (
     CheckpointRequested,
     create_checkpoint_reference,
 )
-from exactstream.testing.verification.report import Violation, ViolationKind, report_values
+from exactstream.testing.verification.report import Violation, ViolationKind, create_violations
 from exactstream.testing.verification.runs import LoggedRun
 
 
@@ -68,7 +68,7 @@ def check_checkpoints(
     if stored is not None:
         stored_ids = {checkpoint.checkpoint_id for checkpoint in stored.checkpoints}
         saved_ids = [i for run in runs for i in run.acknowledged_checkpoints.values()]
-        yield from report_values(
+        yield from create_violations(
             ViolationKind.LOST_CHECKPOINT,
             "acknowledged checkpoints that the checkpoint location does not list",
             [checkpoint_id for checkpoint_id in saved_ids if checkpoint_id not in stored_ids],
@@ -86,12 +86,12 @@ def _check_reports(run: LoggedRun, committed_steps: set[int]) -> Iterator[Violat
                 case CheckpointFinished(outcome="refused"):
                     refused_steps.add(event.step)
     for step in sorted(committed_steps):
-        yield from report_values(
+        yield from create_violations(
             ViolationKind.PARTIAL_CHECKPOINT,
             f"{run}: ranks that never reported the committed checkpoint of step {step}",
             sorted(set(range(run.world_size)) - ready_ranks[step]),
         )
-    yield from report_values(
+    yield from create_violations(
         ViolationKind.PARTIAL_CHECKPOINT,
         f"{run}: steps whose checkpoint was both refused and committed",
         sorted(refused_steps & committed_steps),
@@ -128,7 +128,11 @@ def _get_id(checkpoint: CheckpointReference | None) -> str | None:
 def _is_latest_checkpoint(
     checkpoint: CheckpointReference | None, previous: LoggedRun | None
 ) -> bool:
-    """A checkpoint later than the last acknowledged one is valid: its workers died unaware."""
+    """Return whether `checkpoint` can be the latest one after the run `previous`.
+
+    It may be later than the last acknowledged checkpoint, because the workers can be killed between
+    a commit and its acknowledgement.
+    """
     if previous is None:
         return True  # `check_run` reports a first run that resumed a checkpoint.
     if checkpoint is not None and checkpoint.run_number == previous.number:

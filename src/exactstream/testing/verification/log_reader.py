@@ -43,7 +43,7 @@ class BatchColumns(NamedTuple):
 
 
 class EntryColumns(NamedTuple):
-    """Their list fields, concatenated. A field that was not logged is empty."""
+    """The list fields of `BatchReceived`, concatenated. A field that was not logged is empty."""
 
     row_ids: Column
     split_ids: Column
@@ -59,7 +59,7 @@ class WorkerLog:
     """One process's log. Batch `i` has the entries from `entry_offsets[i]` to the next offset."""
 
     path: Path
-    events: list[Event]  # All but the batches.
+    events: list[Event]  # Every event except `BatchReceived`.
     batches: BatchColumns
     entries: EntryColumns
     entry_offsets: Column

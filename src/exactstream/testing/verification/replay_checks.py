@@ -6,12 +6,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactstream.testing.verification.history import History
+from exactstream.testing.verification.lineage import Lineage
 from exactstream.testing.verification.log_reader import Column
 from exactstream.testing.verification.runs import LoggedRun, LogSlice, iterate_slices
 
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
-_ENTRIES_PER_WINDOW = 1 << 23  # Bounds the memory of one comparison.
+_ENTRIES_PER_CHUNK = 1 << 23  # Bounds the memory of one comparison.
 
 
 class StepComparison(NamedTuple):
@@ -25,11 +25,11 @@ def compare_steps(first: LoggedRun, second: LoggedRun) -> StepComparison:
     """Compare each step that one run logged on every rank, and the other on at least one."""
     shorter, longer = sorted([first, second], key=lambda run: run.stop_step)
     steps = np.intersect1d(shorter.steps, longer.steps[: longer.complete_step_count])
-    window_count = 1 + len(steps) * first.settings.global_batch_size // _ENTRIES_PER_WINDOW
+    chunk_count = 1 + len(steps) * first.settings.global_batch_size // _ENTRIES_PER_CHUNK
     differing = [steps[_get_step_sizes(shorter, steps) != _get_step_sizes(longer, steps)]]
-    for window in np.array_split(steps, window_count):
-        hashes, entry_steps = _hash_steps(shorter, window)
-        complete_hashes = np.sort(_hash_steps(longer, window)[0])
+    for chunk in np.array_split(steps, chunk_count):
+        hashes, entry_steps = _hash_steps(shorter, chunk)
+        complete_hashes = np.sort(_hash_steps(longer, chunk)[0])
         if not np.array_equal(np.sort(hashes), complete_hashes):
             differing.append(entry_steps[~np.isin(hashes, complete_hashes, assume_unique=True)])
     return StepComparison(steps, np.unique(np.concatenate(differing)))
@@ -38,20 +38,20 @@ def compare_steps(first: LoggedRun, second: LoggedRun) -> StepComparison:
 def iterate_overlapping_runs(run: LoggedRun, others: Sequence[LoggedRun]) -> Iterator[LoggedRun]:
     """Yield those of `others` that must deliver the same rows as `run` in some step."""
     for other in others:
-        if len(run.steps) and len(other.steps) and other.schedule == run.schedule:
+        if len(run.steps) and len(other.steps) and other.settings_changes == run.settings_changes:
             is_disjoint = other.steps[0] > run.steps[-1] or run.steps[0] > other.steps[-1]
             if not is_disjoint:
                 yield other
 
 
-def compare_split_sequences(first: History, second: History) -> list[int] | None:
+def compare_split_sequences(first: Lineage, second: Lineage) -> list[int] | None:
     """Return the splits whose row sequences differ, whatever the batch sizes.
 
     Returns None if the sequences need not agree: mixing, skipping and `drop_last` change them.
     """
-    for history in (first, second):
-        settings = [span.run.settings for span in history.spans]
-        if history.skipped_steps or any(s.is_mixture or s.drop_last for s in settings):
+    for lineage in (first, second):
+        settings = [span.run.settings for span in lineage.spans]
+        if lineage.skipped_steps or any(s.is_mixture or s.drop_last for s in settings):
             return None
     first_sequences, second_sequences = _hash_splits(first), _hash_splits(second)
     return [
@@ -68,7 +68,11 @@ def _get_step_sizes(run: LoggedRun, steps: Column) -> Column:
 
 
 def _hash_steps(run: LoggedRun, steps: Column) -> tuple[Column, Column]:
-    """Hash each entry of `steps` with its step and its index in its split. Also return its step."""
+    """Return a hash and the step of each entry in `steps`.
+
+    The hash covers the step and the entry's index among those of its split in that step. It omits
+    the rank, so runs with different world sizes give equal hashes.
+    """
     hashes, entry_steps = [np.empty(0, np.uint64)], [np.empty(0, np.int64)]
     for log_slice in iterate_slices(
         run, range(steps[0], steps[-1] + 1) if len(steps) else range(0)
@@ -82,8 +86,8 @@ def _hash_steps(run: LoggedRun, steps: Column) -> tuple[Column, Column]:
     return np.concatenate(hashes), np.concatenate(entry_steps)
 
 
-def _hash_splits(history: History) -> dict[int, Column]:
-    slices = [log_slice for span in history.spans for log_slice in iterate_slices(*span)]
+def _hash_splits(lineage: Lineage) -> dict[int, Column]:
+    slices = [log_slice for span in lineage.spans for log_slice in iterate_slices(*span)]
     if not slices:
         return {}
     hashes = np.concatenate([_hash_entries(log_slice) for log_slice in slices])

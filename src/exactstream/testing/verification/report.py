@@ -106,7 +106,7 @@ class RunSummary:
 
 @dataclass
 class VerificationReport:
-    """Everything that `verify` found. `epochs` describes the history of the last run."""
+    """Everything that `verify` found. `epochs` describes the lineage of the last run."""
 
     is_exact: bool = False
     violations: list[Violation] = field(default_factory=list)
@@ -126,7 +126,7 @@ def format_examples(values: Sequence[object] | NDArray[Any]) -> str:
     return f"{text} and {omitted_count:,} more" if omitted_count > 0 else text
 
 
-def report_values(
+def create_violations(
     kind: ViolationKind, description: str, values: Sequence[object] | NDArray[Any]
 ) -> list[Violation]:
     """Return one violation that lists `values`, or none if there are none."""

@@ -20,8 +20,8 @@ class LoggedRun:
         complete_step_count: How many of them, from the first, every rank received.
         stop_step: The step after the last complete one.
         parent: The run that saved the resumed checkpoint, if its logs are present.
-        schedule: Each step of this run's history at which an order setting changed, with the new
-            settings. Runs with equal schedules must deliver equal steps.
+        settings_changes: Each step of this run's lineage at which a setting that affects the order
+            changed, with the new settings. Runs with equal changes must deliver equal steps.
     """
 
     def __init__(self, logs: dict[int, WorkerLog], runs_by_number: dict[int, "LoggedRun"]) -> None:
@@ -40,7 +40,7 @@ class LoggedRun:
         self.complete_step_count = 0 if self.missing_ranks else batch_count
         complete_steps = self.steps[: self.complete_step_count]
         self.stop_step = int(complete_steps.max(initial=self.start_step - 1)) + 1
-        self.schedule: tuple[tuple[int, object], ...] = self._compute_schedule()
+        self.settings_changes: tuple[tuple[int, object], ...] = self._list_settings_changes()
 
     def __str__(self) -> str:
         return f"run {self.number}"
@@ -61,17 +61,17 @@ class LoggedRun:
             if event.outcome == "saved"
         }
 
-    def _compute_schedule(self) -> tuple[tuple[int, object], ...]:
+    def _list_settings_changes(self) -> tuple[tuple[int, object], ...]:
         settings = self.settings
         order_settings = (
             (settings.global_batch_size, settings.seed, self.split_count, settings.drop_last),
             (settings.sequence_length, settings.separator_token_id),
             frozenset(settings.sources) if settings.is_mixture else None,
         )
-        schedule = self.parent.schedule if self.parent else ()
-        if schedule and schedule[-1][1] == order_settings:
-            return schedule
-        return (*schedule, (self.start_step, order_settings))
+        changes = self.parent.settings_changes if self.parent else ()
+        if changes and changes[-1][1] == order_settings:
+            return changes
+        return (*changes, (self.start_step, order_settings))
 
 
 @dataclass(frozen=True)
@@ -94,9 +94,11 @@ class LogSlice:
         return np.repeat(batch_column[self.start_index : self.stop_index], entry_counts)
 
     def get_steps(self) -> Column:
+        """Return the step of each entry."""
         return self.repeat_per_entry(self.log.batches.step)
 
     def get_source_epochs(self) -> Column:
+        """Return the epoch of each entry's own source."""
         if self.run.settings.is_mixture:
             return self.get_entries(self.log.entries.source_epochs)
         return self.repeat_per_entry(self.log.batches.epoch)

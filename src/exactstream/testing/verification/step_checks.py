@@ -6,7 +6,7 @@ import numpy as np
 
 from exactstream.testing.events import DataEnded, RunJoined
 from exactstream.testing.verification.log_reader import Column, WorkerLog
-from exactstream.testing.verification.report import Violation, ViolationKind, report_values
+from exactstream.testing.verification.report import Violation, ViolationKind, create_violations
 from exactstream.testing.verification.runs import LoggedRun
 
 
@@ -37,7 +37,7 @@ def _check_ranks(run: LoggedRun) -> Iterator[Violation]:
     ]
     for kind, has_violation, description in rank_checks:
         ranks = sorted(rank for rank, log in run.logs.items() if has_violation(run, log))
-        yield from report_values(kind, f"{run}: ranks that {description}", ranks)
+        yield from create_violations(kind, f"{run}: ranks that {description}", ranks)
 
 
 def _has_other_start(run: LoggedRun, log: WorkerLog) -> bool:
@@ -104,4 +104,6 @@ def _check_step_sizes(run: LoggedRun) -> Iterator[Violation]:
     }
     for description, is_wrong in conditions.items():
         steps = run.steps[is_wrong]
-        yield from report_values(ViolationKind.STEP_SIZE, f"{run}: steps that {description}", steps)
+        yield from create_violations(
+            ViolationKind.STEP_SIZE, f"{run}: steps that {description}", steps
+        )

@@ -18,7 +18,7 @@ from exactstream.testing.verification.expected_rows import (
     ExpectedRows,
     read_expected_rows,
 )
-from exactstream.testing.verification.history import History, build_history
+from exactstream.testing.verification.lineage import Lineage, build_lineage
 from exactstream.testing.verification.log_reader import read_logs
 from exactstream.testing.verification.replay_checks import (
     compare_split_sequences,
@@ -30,9 +30,9 @@ from exactstream.testing.verification.report import (
     VerificationReport,
     Violation,
     ViolationKind,
-    report_values,
+    create_violations,
 )
-from exactstream.testing.verification.row_checks import check_history
+from exactstream.testing.verification.row_checks import check_lineage
 from exactstream.testing.verification.runs import LoggedRun, group_runs
 from exactstream.testing.verification.step_checks import check_run
 from exactstream.testing.verification.timing import compute_timing
@@ -62,7 +62,18 @@ class VerificationOptions:
 def verify_logs(
     log_directories: Sequence[Path], data: Mapping[str, DataFiles], options: VerificationOptions
 ) -> VerificationReport:
-    """Check all runs of one job. `data` maps each source name, or "default", to its files."""
+    """Check all runs of one job. A broken guarantee is listed in the report, not raised.
+
+    Args:
+        log_directories: Searched recursively for the logs of `exactstream consume`.
+        data: The files of each source, by name. A job with one index has the source "default".
+        options: The transform, and the inputs of the optional checks.
+
+    Raises:
+        ConfigurationError: A directory has no log, or `data` or `options.transform` differs from
+            what the logs name.
+        DataError: A log is malformed, or the logs belong to several jobs.
+    """
     runs = group_runs(read_logs(log_directories, options.process_count))
     report = VerificationReport(runs=[summarize_run(run) for run in runs])
     if runs:
@@ -130,8 +141,8 @@ class _Verifier:
     def run_checks(self) -> None:
         for run in self.runs:
             self.report.violations += check_run(run)
-        history = self._check_last_history()
-        self._check_abandoned_histories(history)
+        lineage = self._check_last_lineage()
+        self._check_abandoned_lineages(lineage)
         pairs = [
             (earlier, run)
             for index, run in enumerate(self.runs)
@@ -140,35 +151,41 @@ class _Verifier:
         self.report.replayed_step_count = self._compare_runs(pairs, ViolationKind.REPLAY_MISMATCH)
         self._check_checkpoint_location()
         if self.options.reference_directory is not None:
-            self._check_reference(self.options.reference_directory, history)
+            self._check_reference(self.options.reference_directory, lineage)
 
-    def _check_last_history(self) -> History:
+    def _check_last_lineage(self) -> Lineage:
         run = self.runs[-1]
-        history = build_history(run, run.stop_step, self.runs)
-        violations, self.report.epochs = check_history(history, self.expected_rows)
+        lineage = build_lineage(run, run.stop_step, self.runs)
+        violations, self.report.epochs = check_lineage(lineage, self.expected_rows)
         self.report.violations += violations
-        self.report.skipped_steps = [(steps.start, steps.stop) for steps in history.skipped_steps]
-        if not history.has_finished and not self.options.allow_incomplete:
+        self.report.skipped_steps = [(steps.start, steps.stop) for steps in lineage.skipped_steps]
+        if not lineage.has_finished and not self.options.allow_incomplete:
             message = f"the last run stopped at step {run.stop_step}, before the end of the data"
             self.report.violations.append(Violation(ViolationKind.INCOMPLETE, message))
-        if history.unlogged_skipped_item_count:
+        if lineage.unlogged_skipped_item_count:
             self.report.omitted_checks.append("which rows were skipped (no run logged those steps)")
         entries = run.longest_log.entries
         if len(entries.digests) < len(entries.row_ids):
             self.report.omitted_checks.append("row contents (the workers had --no-digests)")
         elif run.settings.transform_takes_context and any(e.epoch for e in self.report.epochs):
             self.report.omitted_checks.append("row contents after epoch 0 (a random transform)")
-        return history
+        return lineage
 
-    def _check_abandoned_histories(self, last_history: History) -> None:
-        """Check the longest history of each schedule. Step comparison covers the shorter ones."""
-        longest = {run.schedule: run for run in sorted(self.runs, key=lambda run: run.stop_step)}
-        covered_steps = {span.run.schedule: span.steps.stop for span in last_history.spans}
-        for schedule, run in longest.items():
-            if run.stop_step > covered_steps.get(schedule, run.start_step):
-                history = build_history(run, run.stop_step, self.runs)
-                self.report.violations += check_history(history, self.expected_rows)[0]
-                self._compare_splits(history, last_history, f"{run} and the last run")
+    def _check_abandoned_lineages(self, last_lineage: Lineage) -> None:
+        """Check the steps that a resume or rollback discarded.
+
+        Of the runs with equal `settings_changes`, only the one with the highest `stop_step` is
+        checked against the data. `_compare_runs` checks that the others delivered the same steps.
+        """
+        longest = {
+            run.settings_changes: run for run in sorted(self.runs, key=lambda run: run.stop_step)
+        }
+        covered_steps = {span.run.settings_changes: span.steps.stop for span in last_lineage.spans}
+        for settings_changes, run in longest.items():
+            if run.stop_step > covered_steps.get(settings_changes, run.start_step):
+                lineage = build_lineage(run, run.stop_step, self.runs)
+                self.report.violations += check_lineage(lineage, self.expected_rows)[0]
+                self._compare_splits(lineage, last_lineage, f"{run} and the last run")
 
     def _compare_runs(
         self, pairs: Sequence[tuple[LoggedRun, LoggedRun]], kind: ViolationKind
@@ -179,26 +196,31 @@ class _Verifier:
             comparison = compare_steps(first, second)
             compared_steps.update(comparison.compared_steps.tolist())
             description = f"steps that differ between {first} and {second}"
-            self.report.violations += report_values(kind, description, comparison.differing_steps)
+            self.report.violations += create_violations(
+                kind, description, comparison.differing_steps
+            )
         return len(compared_steps)
 
-    def _compare_splits(self, first: History, second: History, subject: str) -> bool:
+    def _compare_splits(self, first: Lineage, second: Lineage, subject: str) -> bool:
         """Return whether the split sequences could be compared."""
         split_ids = compare_split_sequences(first, second)
-        self.report.violations += report_values(
+        self.report.violations += create_violations(
             ViolationKind.SPLIT_SEQUENCE, f"splits that differ between {subject}", split_ids or []
         )
         return split_ids is not None
 
-    def _check_reference(self, directory: Path, history: History) -> None:
+    def _check_reference(self, directory: Path, lineage: Lineage) -> None:
         references = group_runs(read_logs([directory], self.options.process_count))
         pairs = [(run, r) for run in self.runs for r in iterate_overlapping_runs(run, references)]
         kind = ViolationKind.REFERENCE_MISMATCH
         self.report.reference_step_count = self._compare_runs(pairs, kind)
         is_comparable = self.report.reference_step_count > 0
-        if references and (last := references[-1]).schedule != history.last_run.schedule:
-            reference_history = build_history(last, last.stop_step, references)
-            is_comparable = self._compare_splits(history, reference_history, "job and reference")
+        if (
+            references
+            and (last := references[-1]).settings_changes != lineage.last_run.settings_changes
+        ):
+            reference_lineage = build_lineage(last, last.stop_step, references)
+            is_comparable = self._compare_splits(lineage, reference_lineage, "job and reference")
         if not is_comparable:
             message = "the reference has other settings or no step in common with the job"
             self.report.violations.append(Violation(kind, message))
@@ -220,8 +242,8 @@ class _Verifier:
                     break  # The run may have finished the epoch in steps after the checkpoint.
                 epochs = self.report.epochs
                 if (run, stored.latest.step) != (self.runs[-1], run.stop_step):
-                    history = build_history(run, stored.latest.step, self.runs)
-                    epochs = check_history(history, self.expected_rows)[1]
+                    lineage = build_lineage(run, stored.latest.step, self.runs)
+                    epochs = check_lineage(lineage, self.expected_rows)[1]
         bad_rows = iterate_bad_rows(location, storage_options=storage_options)
         violations, listed_count = check_bad_row_list(bad_rows, self.expected_rows, epochs)
         self.report.violations += violations

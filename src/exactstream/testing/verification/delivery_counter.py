@@ -11,12 +11,12 @@ from exactstream.testing.verification.report import (
     EpochSummary,
     Violation,
     ViolationKind,
-    report_values,
+    create_violations,
 )
 from exactstream.testing.verification.runs import LogSlice
 
 
-class EpochTally:
+class DeliveryCounter:
     """The units delivered of each row. A unit is a whole row, or a token when packing."""
 
     def __init__(self, source_name: str, epoch: int, expected: ExpectedRows) -> None:
@@ -35,7 +35,7 @@ class EpochTally:
         return f"source {self.summary.source!r}, epoch {self.summary.epoch}"
 
     def add_entries(self, log_slice: LogSlice, selection: Column | slice) -> int:
-        """Count the selected entries of `log_slice`, and return how many rows they begin."""
+        """Count the selected entries of `log_slice`, and return how many start a row."""
         entries, settings = log_slice.log.entries, log_slice.run.settings
         steps = log_slice.get_steps()[selection]
         self.first_step = min(self.first_step, int(steps[0]))
@@ -68,7 +68,7 @@ class EpochTally:
         return np.flatnonzero(self._unit_counts < self.expected.unit_counts)
 
     def count_missing_units(self, row_ids: Column) -> int:
-        """Return how many units some of the missing rows lack in all."""
+        """Return the total of undelivered units in `row_ids`, a subset of the missing rows."""
         return int((self.expected.unit_counts[row_ids] - self._unit_counts[row_ids]).sum())
 
     def check_delivered_rows(self) -> Iterator[Violation]:
@@ -87,7 +87,7 @@ class EpochTally:
             (ViolationKind.UNKNOWN_ROW, "row IDs out of range", np.array(self._unknown_row_ids)),
             (ViolationKind.WRONG_CONTENT, "rows with wrong content", altered[~is_bad[altered]]),
         ]:
-            yield from report_values(kind, f"{self}: {description}", row_ids)
+            yield from create_violations(kind, f"{self}: {description}", row_ids)
 
     def _find_known_rows(self, row_ids: Column) -> Column:
         is_known = (row_ids >= 0) & (row_ids < len(self._unit_counts))

@@ -1,0 +1,29 @@
+"""`map_files` with child processes."""
+
+import os
+import time
+
+import psutil
+import pytest
+
+from exactstream.errors import ExactStreamError
+from exactstream.testing.verification.parallel import map_files
+
+LARGE_BYTE_COUNT = 1 << 30
+
+
+def test_results_are_in_order_and_come_from_child_processes():
+    assert map_files(str, range(50), LARGE_BYTE_COUNT, 2) == list(map(str, range(50)))
+    assert str(os.getpid()) not in map_files(os.readlink, ["/proc/self"] * 2, LARGE_BYTE_COUNT, 2)
+
+
+def test_exception_is_raised_and_ends_the_other_processes():
+    known_children = set(psutil.Process().children())
+    with pytest.raises(ValueError, match="non-negative"):
+        map_files(time.sleep, [-1, 3600, 3600], LARGE_BYTE_COUNT, 2)
+    assert set(psutil.Process().children()) <= known_children
+
+
+def test_exit_of_a_process_names_its_file():
+    with pytest.raises(ExactStreamError, match="exited while reading 7;"):
+        map_files(os._exit, [7, 8], LARGE_BYTE_COUNT, 2)
