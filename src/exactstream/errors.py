@@ -1,5 +1,20 @@
 """The exceptions that exactstream raises."""
 
+import re
+
+# In each pattern, group 1 is the text before the secret. All match in linear time.
+_SECRET_PATTERNS = (
+    re.compile(r"(://)[^\s/]+(?=@)"),
+    re.compile(r"(://)[^\s/:@]+:(?!\d+/)[^\s:@]+(?=@)"),  # A password with a slash.
+    re.compile(
+        r"((?:signature|\bsig|credential|secret|passw(?:or)?d|(?:access|account|api|secret)"
+        r"[_-]?key(?:[_-]?id)?|(?:[?&;]|(?:access|auth|hf|id|refresh|security|session)[_-]?)token"
+        r"|[?&;](?:key|auth|jwt|pwd))(?:=|%3D)['\"]?)[^\s&;'\"]+",
+        re.IGNORECASE,
+    ),
+    re.compile(r"(authorization['\"]?: ['\"]?(?:bearer|basic) )[^\s'\"]+", re.IGNORECASE),
+)
+
 
 class ExactStreamError(Exception):
     """Base class of every error that exactstream raises on purpose."""
@@ -18,7 +33,7 @@ class DataError(ExactStreamError):
 
 
 class TransformError(ExactStreamError):
-    """A transform hung, crashed its process or kept raising an environment error."""
+    """A transform hung, crashed, kept failing on its host, or differs between workers or runs."""
 
 
 class TooManyBadRowsError(ExactStreamError):
@@ -49,9 +64,22 @@ class DamagedCheckpointError(CheckpointError):
     """A committed log record, manifest or bad-row segment is missing or altered."""
 
 
+def find_error_type(name: str) -> type[ExactStreamError] | None:
+    """Return the class of this module that another worker's message names."""
+    value = globals().get(name)
+    return value if isinstance(value, type) and issubclass(value, ExactStreamError) else None
+
+
+def redact_secrets(text: str) -> str:
+    """Replace URL credentials, signatures, tokens and keys. Call it before truncating `text`."""
+    for pattern in _SECRET_PATTERNS:
+        text = pattern.sub(r"\1<redacted>", text)
+    return text
+
+
 def format_message(error: BaseException) -> str:
-    """Return the message of any exception as text that UTF-8 can encode."""
+    """Return the message of any exception as redacted text that UTF-8 can encode."""
     try:
-        return str(error).encode(errors="backslashreplace").decode()
+        return redact_secrets(str(error).encode(errors="backslashreplace").decode())
     except Exception:
         return "<str() of the exception failed>"

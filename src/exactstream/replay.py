@@ -184,8 +184,8 @@ class _IntervalReplay:
         return self._replay_interval(open_split, _LISTED_WINDOW_ITEM_COUNT, is_concurrent=is_remote)
 
     def replay_from_data(self, transform_pool: TransformPool | None) -> list[Step]:
-        names = [source.settings.name for source in self.interval.start.phase.sources]
-        evaluator = Evaluator(transform_pool, self.interval.settings.seed, names)
+        settings, start, _ = self.interval
+        evaluator = Evaluator(transform_pool, settings, start, self.indexes)
 
         def open_split(split: _Split) -> _EvaluatePositions:
             reader = SplitReader(split.buffer, split.corpus_index, split.shuffle, None)
@@ -262,9 +262,14 @@ class _SingleRankJob:
             phase_index = self._planner.find_phase_index(boundary.slot)
         if phase_index is None or (boundary.step, boundary.slot) != (state.step, state.slot):
             return False
-        return (
-            self._planner.release_phases(phase_index) == (state.phase, state.split_tables)
-            and boundary.cursor_table.get_cursors(boundary.slot) == state.cursors
+        # Checkpoints of format 1 have no token checksums.
+        pairs = zip(boundary.cursor_table.get_cursors(boundary.slot), state.cursors, strict=True)
+        return self._planner.release_phases(phase_index) == (
+            state.phase,
+            state.split_tables,
+        ) and all(
+            (found.cursors, found.token_offsets) == (saved.cursors, saved.token_offsets)
+            for found, saved in pairs
         )
 
     def _evaluate_demands(self, demands: list[tuple[SplitBuffer, int]]) -> None:

@@ -110,9 +110,9 @@ MUTATIONS = [
     ),
     Mutation(
         "treat_storage_error_in_transform_as_bad_row",
-        "pipeline/transform.py",
-        "OSError | MemoryError",
-        "MemoryError",
+        "pipeline/failures.py",
+        "if isinstance(error, OSError):",
+        "if False:",
         f"{_LOADER_TESTS}::test_storage_error_in_transform_makes_no_row_bad",
         "rows were lost or repeated",
     ),

@@ -4,10 +4,10 @@ from functools import partial
 
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.coordination.messages import CursorReport, Heartbeat
-from exactstream.order.events import Confirmation, SummaryRequest
+from exactstream.order.events import Confirmation, ProbeRequest, SummaryRequest
 from exactstream.order.sequencer import Sequencer
 from tests.simulation.monitor import check_condition
-from tests.support.memory_job import evaluate_positions
+from tests.support.memory_job import create_probe_report, evaluate_positions
 
 _REQUIRED_STEP_COUNT = 2
 
@@ -15,12 +15,13 @@ _REQUIRED_STEP_COUNT = 2
 class SimulatedPrefetcher:
     def __init__(self, process, state, generation):
         settings = process.launch.settings
+        self._send_event = partial(process.session.send_event, generation)
         self.sequencer = Sequencer(
             settings.job,
             state,
             process.worker % settings.world_size,
             settings.world_size,
-            partial(process.session.send_event, generation),
+            self._send_event,
         )
         self.boundary = self.sequencer.start
         self._process = process
@@ -38,6 +39,10 @@ class SimulatedPrefetcher:
         sequencer = self.sequencer
         stop_slot = self.boundary.slot + sequencer.cutter.lookahead_count
         return min(-(-stop_slot // sequencer.split_count), sequencer.assembled_round)
+
+    def answer_probe(self, request):
+        lengths = self._process.simulation.workload.lengths[request.source][request.epoch]
+        self._send_event(create_probe_report(request, lengths))
 
     def schedule_advance(self):
         if not (self._is_scheduled or self.sequencer.is_finished):
@@ -213,6 +218,9 @@ class SimulatedConsumer:
         self._process.call_later(0, self._request_step)
 
     def handle_event(self, event):
+        if isinstance(event, ProbeRequest):
+            self._prefetcher.answer_probe(event)
+            return
         if isinstance(event, Confirmation | SummaryRequest):
             self._enter_state(f"receive {type(event).__name__}")
         elif any(s.epoch_first_round == event.phase.first_round > 0 for s in event.phase.sources):

@@ -12,10 +12,11 @@ from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.checkpoint.manifest import check_state
 from exactstream.coordination.collector import CheckpointCollector
 from exactstream.coordination.messages import CursorReport, RunSettings
+from exactstream.order.events import ProbeReport, ProbeRequest
 from exactstream.order.planner import Planner
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.splits import slice_ranges
-from exactstream.order.state import BadRow, JobState
+from exactstream.order.state import BadRow, JobState, RowOutcome
 from tests.support.sequential_model import Item
 
 TOKEN_STRIDE = 1000
@@ -32,6 +33,14 @@ def evaluate_positions(buffer, position_count, source_name, lengths):
         if lengths[p] is None
     }
     buffer.add_rows(values, np.array(positions, np.int64), bad_rows)
+
+
+def create_probe_report(request, lengths):
+    """Do the pipeline's work for one request of the auditor."""
+    outcomes = [
+        RowOutcome(i, "ValueError" if lengths[i] is None else None, 0) for i in request.row_ids
+    ]
+    return ProbeReport(request.request_id, outcomes)
 
 
 def list_items(step):
@@ -98,7 +107,11 @@ class MemoryJob:
     def advance_rank(self, rank):
         sequencer, generator = self.sequencers[rank], self.generator
         while self.inboxes[rank] and generator.random() < 0.8:
-            sequencer.handle_event(self.inboxes[rank].popleft())
+            if isinstance(event := self.inboxes[rank].popleft(), ProbeRequest):
+                lengths = self.get_lengths(event.source, event.epoch)
+                self.outboxes[rank].append(create_probe_report(event, lengths))
+            else:
+                sequencer.handle_event(event)
         stop_round = sequencer.get_required_round() if len(sequencer.cutter.steps) < 2 else 0
         if generator.random() < 0.2:
             stop_round = sequencer.ready_round + generator.choice([1, 3, 50])

@@ -6,7 +6,8 @@ from typing import Any
 from exactstream.cli.output import print_table
 from exactstream.errors import ExactStreamError, TransformError, format_message
 from exactstream.index import Index
-from exactstream.pipeline.transform import FailureKind, RowContext
+from exactstream.pipeline.failures import FailureKind, reclassify_quotation
+from exactstream.pipeline.transform import RowContext
 from exactstream.pipeline.transform_pool import TransformPool, TransformTask
 
 _MAX_TEXT_LENGTH = 2000
@@ -48,23 +49,19 @@ def inspect_row(index: Index, context: RowContext, pool: TransformPool | None) -
         result.line = None if line is None else line.decode(errors="backslashreplace")
         return result
     if pool is not None:
-        # The transform gets its own copy, because it may modify the row.
-        result.is_transformed, result.failure = (
-            True,
-            _transform_row(pool, index.read_row(row_id), context),
-        )
+        result.is_transformed, result.failure = True, _transform_row(pool, index, context)
     return result
 
 
-def _transform_row(
-    pool: TransformPool, row: dict[str, Any], context: RowContext
-) -> RowFailure | None:
+def _transform_row(pool: TransformPool, index: Index, context: RowContext) -> RowFailure | None:
+    row = index.read_row(context.row_id)  # The transform may modify its copy.
     contexts = [context] if pool.options.with_context else None
     _, failures = pool.run_task(
         TransformTask([row], contexts, lambda _: f"row ID {context.row_id}")
     )
     if (failure := failures.get(0)) is None:
         return None
+    failure = reclassify_quotation(failure, index.read_row(context.row_id))
     if failure.kind is not FailureKind.BAD_ROW:
         raise TransformError(
             f"the transform raised {failure.error_type}, which never makes a row bad: "

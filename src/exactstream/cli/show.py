@@ -21,8 +21,8 @@ from exactstream.importing import import_transform
 from exactstream.index import Index, open_index
 from exactstream.options import PackingOptions, TransformOptions
 from exactstream.order.state import DEFAULT_SOURCE_NAME
-from exactstream.pipeline.evaluator import create_row_context
 from exactstream.pipeline.transform_pool import TransformPool
+from exactstream.pipeline.verdicts import create_row_context
 from exactstream.replay import ReplayedStep, StepReplayer
 from exactstream.runtime.configuration import create_transform_pool
 

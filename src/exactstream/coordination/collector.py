@@ -1,7 +1,7 @@
 """Gathers every worker's cursors for each checkpoint, and merges them by owner."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
@@ -32,6 +32,7 @@ class MergedCheckpoint(NamedTuple):
 class _PendingCheckpoint:
     start_time: float
     reports: dict[int, CursorReport] = field(default_factory=dict)
+    are_counts_checked: bool = False
 
 
 class CheckpointCollector:
@@ -112,9 +113,11 @@ class CheckpointCollector:
             if deviating := self._list_deviating_workers(reports):
                 names = self._settings.describe_workers(deviating)
                 self._refuse(key, f"{names} consumed other rows; is the transform deterministic?")
-            else:
+            elif self._pass_audit(key, phase_index):
                 del self._pending[key]
                 yield self._merge_reports(reports, phase_index)
+            elif key in self._pending:
+                return
 
     def report_commit(self, key: CheckpointKey, result: CheckpointEntry | BaseException) -> None:
         """Tell all workers how the commit of a merged checkpoint ended."""
@@ -156,7 +159,32 @@ class CheckpointCollector:
 
     def _list_missing_workers(self, pending: _PendingCheckpoint) -> list[int]:
         missing = [w for w in range(self._settings.worker_count) if w not in pending.reports]
-        return missing or self._planner.list_awaited_workers()
+        planner = self._planner
+        return missing or planner.auditor.list_awaited_workers() or planner.list_awaited_workers()
+
+    def _pass_audit(self, key: CheckpointKey, phase_index: int) -> bool:
+        """Return whether the transform's checks allow the commit. Raise if they never will."""
+        pending, auditor = self._pending[key], self._planner.auditor
+        if not pending.are_counts_checked:
+            pending.are_counts_checked = True
+            counts, ranks = self._count_bad_rows(key), range(self._settings.world_size)
+            for index, source in enumerate(self._planner.release_phases(phase_index).phase.sources):
+                name, epoch = source.settings.name, source.epoch
+                position_count = sum(sum(pending.reports[r].cursors[index].cursors) for r in ranks)
+                auditor.check_checkpoint(name, epoch, position_count, counts[name, epoch])
+        if self._closed_workers and (
+            closed := self._closed_workers.intersection(auditor.list_awaited_workers())
+        ):
+            names = self._settings.describe_workers(closed)
+            self._refuse(key, f"{names} closed before its transform was checked")
+        return auditor.is_idle and key in self._pending
+
+    def _count_bad_rows(self, key: CheckpointKey) -> Counter[tuple[str, int]]:
+        """Return the bad rows up to checkpoint `key`, by source name and epoch."""
+        counts = self._bad_row_counts.copy()
+        for chunk in (chunk for entry in self._chunks if entry[0] <= key for chunk in entry[2]):
+            counts[chunk.source, chunk.epoch] += chunk.row_count
+        return counts
 
     def _list_deviating_workers(self, reports: dict[int, CursorReport]) -> list[int]:
         return [
@@ -172,25 +200,35 @@ class CheckpointCollector:
         key, split_count = reports[0].key, self._planner.start.split_count
         phase, split_tables = self._planner.release_phases(phase_index)
         rank_cursors = [reports[rank].cursors for rank in range(self._settings.world_size)]
-        cursors = [
-            SourceCursors(
-                merge_by_owner([owned.cursors for owned in source_cursors], split_count),
-                merge_by_owner([owned.token_offsets for owned in source_cursors], split_count),
-            )
-            for source_cursors in zip(*rank_cursors, strict=True)
-        ]
+        cursors = [_merge_cursors(c, split_count) for c in zip(*rank_cursors, strict=True)]
+        self._bad_row_counts = self._count_bad_rows(key)
         chunks = self._take_chunks(key)
         counts = [self._bad_row_counts[s.settings.name, s.epoch] for s in phase.sources]
-        state = JobState(split_count, key[0], reports[0].slot, phase, split_tables, cursors, counts)
+        state = JobState(
+            split_count,
+            key[0],
+            reports[0].slot,
+            phase,
+            split_tables,
+            cursors,
+            counts,
+            self._planner.auditor.samples,
+        )
         return MergedCheckpoint(key, state, reports[0].metadata_json, chunks)
 
     def _take_chunks(self, key: CheckpointKey) -> list[BadRowChunk]:
         entries = sorted((e for e in self._chunks if e[0] <= key), key=lambda entry: entry[:2])
         self._chunks = [entry for entry in self._chunks if entry[0] > key]
-        chunks = [chunk for entry in entries for chunk in entry[2]]
-        for chunk in chunks:
-            self._bad_row_counts[chunk.source, chunk.epoch] += chunk.row_count
-        return chunks
+        return [chunk for entry in entries for chunk in entry[2]]
+
+
+def _merge_cursors(rank_cursors: Sequence[SourceCursors], split_count: int) -> SourceCursors:
+    checksums = merge_by_owner([c.list_token_checksums() for c in rank_cursors], split_count)
+    return SourceCursors(
+        merge_by_owner([owned.cursors for owned in rank_cursors], split_count),
+        merge_by_owner([owned.token_offsets for owned in rank_cursors], split_count),
+        checksums if any(checksums) else [],
+    )
 
 
 def _create_refusal(key: CheckpointKey, reason: str) -> CheckpointOutcome:

@@ -18,8 +18,8 @@ from exactstream.order.state import BadRow
 class TakenItems(NamedTuple):
     items: list[Any]
     row_ids: "array[int]"
-    # Per item, the change of the cursor and of the token offset. None means 1 and 0 throughout.
-    increments: tuple[list[int], list[int]] | None
+    # Per item, the change of each field of `CursorTable`. None: only the cursor changes, by 1.
+    increments: tuple[list[int], ...] | None
     bad_rows: list[tuple[int, BadRow]]  # Each with the index of the item that passes it.
 
 
@@ -36,7 +36,6 @@ class SplitBuffer(ABC):
         self.scan_index = cursor
         self.pending_count = 0  # The positions from `scan_index` on that are being evaluated.
         self.item_count = 0  # Complete items only: a padded sequence does not count.
-        self.has_good_row = False
         self.consecutive_bad_count = 0
         self._bad_rows: deque[tuple[int, BadRow]] = deque()
         self._bad_indices = array("q")
@@ -56,7 +55,6 @@ class SplitBuffer(ABC):
             self.consecutive_bad_count += position_count
         else:
             self.consecutive_bad_count = 0
-            self.has_good_row = True
             self._add_good_rows(values, row_ids, bad)
         self.scan_index += position_count
 

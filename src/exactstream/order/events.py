@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from exactstream.order.splits import Ranges
-from exactstream.order.state import Phase
+from exactstream.order.state import Phase, RowOutcome
 
 
 class Message(Struct, frozen=True, tag=True, array_like=True):
@@ -32,10 +32,60 @@ class SummaryReport(Message, frozen=True):
     summaries: list[SplitSummary]
 
 
-class SourceFailing(Message, frozen=True):
-    """Every split of the rank has evaluated many rows of a source, and all were bad."""
+class RowContent(Struct, frozen=True, array_like=True):
+    """Decoded rows, which save their recipient a read. Empty if they cannot be sent."""
 
-    source_index: int
+    data: bytes = b""
+    lists_as_numpy: bool = False
+
+
+class TransformNotice(Message, frozen=True):
+    """The first event of a worker that has a transform, or resumes a job that had one."""
+
+
+class CauseReport(Message, frozen=True):
+    """A row that failed in the transform, for a second worker to confirm."""
+
+    source: str
+    epoch: int
+    row_id: int
+    content: RowContent
+    description: str
+
+
+class BadRowSurge(Message, frozen=True):
+    """The worker's recent rows of a source exceed `max_bad_row_fraction`."""
+
+    source: str
+    epoch: int
+    min_bad_row_count: int  # A lower bound for the epoch.
+
+
+class ProbeRequest(Message, frozen=True):
+    """Asks a worker to decode and transform rows without delivering them."""
+
+    source: str
+    epoch: int
+    row_ids: list[int]  # Ascending. If empty, the worker chooses the source's sample.
+    content: RowContent = RowContent()
+    is_sample: bool = False
+    needs_digests: bool = False
+    needs_content: bool = False
+    request_id: int = 0
+
+
+class ProbeReport(Message, frozen=True):
+    request_id: int
+    outcomes: list[RowOutcome]
+    example: str = ""  # The traceback of a bad row.
+    content: RowContent = RowContent()
+
+
+class ProbeFailure(Message, frozen=True):
+    """The exception that kept the worker from answering a `ProbeRequest`."""
+
+    error_type: str
+    message: str
 
 
 class Confirmation(Message, frozen=True):
@@ -54,5 +104,6 @@ class PhaseChange(Message, frozen=True):
     ranges: dict[int, list[Ranges]]  # The recipient's splits, for each source that changed.
 
 
-SequencerEvent = Progress | SummaryReport | SourceFailing
-PlannerEvent = Confirmation | SummaryRequest | PhaseChange
+AuditEvent = TransformNotice | CauseReport | BadRowSurge | ProbeReport | ProbeFailure
+SequencerEvent = Progress | SummaryReport | AuditEvent
+PlannerEvent = Confirmation | SummaryRequest | PhaseChange | ProbeRequest

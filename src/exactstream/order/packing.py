@@ -7,13 +7,15 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
+from exactstream.errors import TransformError
 from exactstream.order.buffers import SplitBuffer, TakenItems
 from exactstream.order.events import SplitSummary
 from exactstream.order.shuffle import IntArray
 from exactstream.order.splits import Ranges
-from exactstream.order.state import BadRow, PackingSettings
+from exactstream.order.state import CHANGED_TRANSFORM_REMEDY, BadRow, PackingSettings
 
 TokenArray = NDArray[np.int32]
 
@@ -50,6 +52,11 @@ def convert_token_ids(value: Any) -> TokenArray:
     return converted
 
 
+def compute_token_checksum(row_id: int, tokens: TokenArray) -> int:
+    """Return a nonzero 32-bit value that ties a token offset to one row and its tokens."""
+    return xxhash.xxh3_64_intdigest(tokens.data, row_id) & 0xFFFFFFFF or 1
+
+
 class TokenBuffer(SplitBuffer):
     """A split whose items are sequences. Its cursor stays at a partly consumed row."""
 
@@ -60,16 +67,23 @@ class TokenBuffer(SplitBuffer):
         ranges: Ranges,
         cursor: int,
         token_offset: int,
+        token_checksum: int,
         packing: PackingSettings,
     ) -> None:
         super().__init__(source_index, epoch, ranges, cursor)
         self.token_offset = token_offset
+        self._token_checksum = token_checksum  # Of the row at the cursor, if partly delivered.
         self._packing = packing
         self._separator_length = int(packing.separator_token_id is not None)
         self._rows: deque[tuple[int, int, TokenArray]] = deque()  # Index in the split, row ID.
         self._token_count = -token_offset
         self._seen_row_count = 0
         self._seen_token_count = 0
+
+    def add_rows(self, values: list[Any], row_ids: IntArray, bad: Mapping[int, BadRow]) -> None:
+        if self.token_offset and self.scan_index == self.cursor:
+            self._check_partial_row(int(row_ids[0]), values[0], bad.get(0))
+        super().add_rows(values, row_ids, bad)
 
     def estimate_row_count(self, item_count: int) -> int:
         missing_count = item_count * self._packing.sequence_length - self._token_count
@@ -78,16 +92,20 @@ class TokenBuffer(SplitBuffer):
         return min(estimate, 3 * self._seen_row_count) + 1
 
     def take_items(self, item_count: int) -> TakenItems:
-        sequences, cursor_increments, offset_increments, passed = [], [], [], []
+        sequences, passed = [], []
+        increments: tuple[list[int], ...] = ([], [], [])
         for item_index in range(item_count):
-            cursor, token_offset = self.cursor, self.token_offset
+            cursor, token_offset, checksum = self.cursor, self.token_offset, self._token_checksum
             sequences.append(self._cut_sequence())
-            cursor_increments.append(self.cursor - cursor)
-            offset_increments.append(self.token_offset - token_offset)
+            if self.token_offset and not self._token_checksum:
+                self._token_checksum = compute_token_checksum(*self._rows[0][1:])
+            increments[0].append(self.cursor - cursor)
+            increments[1].append(self.token_offset - token_offset)
+            increments[2].append(self._token_checksum - checksum)
             while self._bad_rows and self._bad_rows[0][0] < self.cursor:
                 passed.append((item_index, self._bad_rows.popleft()[1]))
         row_ids = array("q", [sequence.row_ids[0] for sequence in sequences])
-        return TakenItems(sequences, row_ids, (cursor_increments, offset_increments), passed)
+        return TakenItems(sequences, row_ids, increments, passed)
 
     def get_summary(self) -> SplitSummary:
         """Fix the rows of the next sequence. An incomplete one requests as many again."""
@@ -101,6 +119,21 @@ class TokenBuffer(SplitBuffer):
         tail_count = -(-self._token_count // self._packing.sequence_length)
         return SplitSummary(
             fixed_length, self.count_bad_rows(fixed_length), tail_count, requested_count
+        )
+
+    def _check_partial_row(self, row_id: int, tokens: TokenArray, bad_row: BadRow | None) -> None:
+        """Raise unless the first row after a resume has the tokens that `token_offset` counts."""
+        if bad_row:
+            change = f"fails with {bad_row.error_type}: {bad_row.message!r}"
+        elif self.token_offset >= len(tokens) + self._separator_length or (
+            self._token_checksum not in (0, compute_token_checksum(row_id, tokens))
+        ):
+            change = "gives other token IDs"
+        else:
+            return
+        raise TransformError(
+            f"the transform differs: {self.token_offset} tokens of row ID {row_id} were delivered "
+            f"before the checkpoint, but the row now {change}. {CHANGED_TRANSFORM_REMEDY}"
         )
 
     def _cut_sequence(self) -> PackedSequence:
@@ -119,7 +152,7 @@ class TokenBuffer(SplitBuffer):
                 self.token_offset += 1
             if self.token_offset >= len(tokens) + self._separator_length:
                 self._rows.popleft()
-                self.cursor, self.token_offset = index + 1, 0
+                self.cursor, self.token_offset, self._token_checksum = index + 1, 0, 0
             if filled_count > boundaries[-1]:
                 boundaries.append(filled_count)
                 row_ids.append(row_id)

@@ -1,12 +1,13 @@
 """The run's side of the order: confirms rounds, rebalances splits and ends epochs."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
-from exactstream.errors import ConfigurationError, TooManyBadRowsError, TransformError
+from exactstream.errors import ConfigurationError, TransformError
+from exactstream.order.auditor import TransformAuditor
 from exactstream.order.events import (
     Confirmation,
     PhaseChange,
@@ -93,7 +94,7 @@ class Planner:
         self._progress_counts: Counter[tuple[int, bool]] = Counter()
         self._request: SummaryRequest | None = None
         self._summaries: dict[int, list[SplitSummary]] = {}
-        self._failing_ranks: defaultdict[int, set[int]] = defaultdict(set)
+        self.auditor = TransformAuditor(settings, state, world_size, self._worker_count, send_event)
 
     @property
     def is_finished(self) -> bool:
@@ -101,21 +102,23 @@ class Planner:
 
     def handle_event(self, worker: int, event: SequencerEvent) -> None:
         """Process one event. An exception ends the run on every rank."""
+        self.auditor.add_worker(worker)
         if isinstance(event, Progress):
             if event.phase_index == self.phase_index and self._request is None:
                 self._record_progress(worker, event)
         elif isinstance(event, SummaryReport):
             self._summaries[worker] = event.summaries
-            if self._request and len(self._summaries) == self._worker_count:
-                self._rebalance_splits(self._request)
         else:
-            self._record_failing_source(worker % self._world_size, event.source_index)
+            self.auditor.handle_event(worker, event)
+        if self._request and len(self._summaries) == self._worker_count and self.auditor.is_idle:
+            self._rebalance_splits(self._request)
 
     def list_awaited_workers(self) -> list[int]:
         """Return the workers whose events the next confirmation needs."""
         workers = range(self._worker_count)
         if self._request:
-            return [worker for worker in workers if worker not in self._summaries]
+            missing = [worker for worker in workers if worker not in self._summaries]
+            return missing or self.auditor.list_awaited_workers()
         if len(self._progress) < self._worker_count:
             return [] if self.is_finished else [w for w in workers if w not in self._progress]
         slowest = Progress(self.phase_index, self.confirmed_round)
@@ -201,15 +204,7 @@ class Planner:
         source = self._schedule.phase.sources[source_index]
         if source.epoch == self.start.phase.sources[source_index].epoch:
             bad_row_count += self.start.bad_row_counts[source_index]
-        name, row_count = source.settings.name, source.settings.row_count
-        if bad_row_count == row_count:
-            raise TooManyBadRowsError(f"all {row_count} rows of source {name!r} are bad")
-        if bad_row_count > (limit := self._settings.get_bad_row_limit(row_count)):
-            raise TooManyBadRowsError(
-                f"{bad_row_count} of the {row_count} rows of source {name!r} are bad in epoch "
-                f"{source.epoch}; max_bad_row_fraction={self._settings.max_bad_row_fraction} "
-                f"allows {limit}"
-            )
+        self.auditor.check_bad_row_count(source.settings.name, source.epoch, bad_row_count)
 
     def _check_item_count(self, source_index: int, tail_count: int) -> None:
         source, settings = self._schedule.phase.sources[source_index], self._settings
@@ -248,11 +243,3 @@ class Planner:
             owned = slice(worker % self._world_size, None, self._world_size)
             ranges = {index: table[owned] for index, table in new_tables.items()}
             self._send_event(worker, PhaseChange(phase, ranges))
-
-    def _record_failing_source(self, rank: int, source_index: int) -> None:
-        self._failing_ranks[source_index].add(rank)
-        if len(self._failing_ranks[source_index]) == min(self._world_size, self.start.split_count):
-            name = self.start.phase.sources[source_index].settings.name
-            raise TooManyBadRowsError(
-                f"every row read from the {self.start.split_count} splits of source {name!r} is bad"
-            )

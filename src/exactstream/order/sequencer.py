@@ -1,6 +1,5 @@
 """One rank's side of the order: which positions to evaluate, and when a round is final."""
 
-import math
 from collections import deque
 from collections.abc import Callable
 
@@ -14,7 +13,6 @@ from exactstream.order.events import (
     PlannerEvent,
     Progress,
     SequencerEvent,
-    SourceFailing,
     SplitSummary,
     SummaryReport,
     SummaryRequest,
@@ -26,11 +24,6 @@ from exactstream.order.splits import Ranges
 from exactstream.order.state import NONDETERMINISM_MESSAGE, JobSettings, JobState, get_job_epoch
 from exactstream.order.steps import StepBoundary, StepCutter
 from exactstream.order.windows import CursorTable, assemble_window
-
-# With fewer splits, all of them could start inside clusters of bad rows by chance.
-_MIN_FAILING_SPLIT_COUNT = 16
-# A source is failing once the evaluated rows should have held this many good ones, and held none.
-_EXPECTED_GOOD_ROW_COUNT = 750
 
 
 class Sequencer:
@@ -61,14 +54,14 @@ class Sequencer:
         self._progress: Progress | None = None
         self._are_tails_checked = False
         self._summary_request: SummaryRequest | None = None
-        values = np.array([[(c.cursors, c.token_offsets) for c in state.cursors]], np.int64)
+        fields = [(c.cursors, c.token_offsets, c.list_token_checksums()) for c in state.cursors]
+        values = np.array([fields], np.int64)[:, :, : 3 if settings.packing else 2]
         self._cursors = CursorTable(self.ready_round, self.split_count, self.split_ids, values)
         self._unconfirmed_cursors: deque[CursorTable] = deque()
         self.buffers = {
             index: self._create_buffers(index, state.split_tables[index])
             for index in self.schedule.shares
         }
-        self._unproven_sources = set(self.buffers)  # No good row yet, and not reported as failing.
         epoch = get_job_epoch(settings, state.phase)
         self.start = StepBoundary(state.step, epoch, state.slot, self._cursors, 0)
         self.cutter = StepCutter(settings, world_size, self.start)
@@ -106,7 +99,7 @@ class Sequencer:
                 demands += [(b, b.length - b.scan_index) for b in buffers if not b.is_scanned]
                 continue
             item_counts = (sources == index).sum(axis=0)
-            if self._needs_every_split(index):
+            if self._summary_request and self._summary_request.source_index == index:
                 item_counts = np.maximum(item_counts, 1)
             for buffer, item_count in zip(buffers, item_counts.tolist(), strict=True):
                 if buffer.item_count < item_count and buffer.scan_index < buffer.length:
@@ -124,7 +117,6 @@ class Sequencer:
             min(self.ready_round, max(self.confirmed_round, self._get_independent_round()))
         )
         self._answer_summary_request()
-        self._report_failing_sources()
 
     def handle_event(self, event: PlannerEvent) -> None:
         if isinstance(event, Confirmation):
@@ -132,18 +124,18 @@ class Sequencer:
         elif isinstance(event, SummaryRequest):
             self._confirm_rounds(event.round_index)
             self._summary_request = event
-        else:
+        elif isinstance(event, PhaseChange):
             self._confirm_rounds(event.phase.first_round)
             self._change_phase(event)
 
     def _create_buffers(self, source_index: int, table: list[Ranges]) -> list[SplitBuffer]:
         epoch, packing = self.schedule.phase.sources[source_index].epoch, self._settings.packing
-        cursors, token_offsets = self._cursors.values[-1, source_index].tolist()
+        columns = self._cursors.values[-1, source_index].T.tolist()
         return [
-            TokenBuffer(source_index, epoch, ranges, cursor, token_offset, packing)
+            TokenBuffer(source_index, epoch, ranges, column[0], column[1], column[2], packing)
             if packing
-            else RowBuffer(source_index, epoch, ranges, cursor)
-            for ranges, cursor, token_offset in zip(table, cursors, token_offsets, strict=True)
+            else RowBuffer(source_index, epoch, ranges, column[0])
+            for ranges, column in zip(table, columns, strict=True)
         ]
 
     def _get_sources(self, stop_round: int) -> IntArray:
@@ -156,13 +148,6 @@ class Sequencer:
         if (consumed_count := self._start_slot - start_round * self.split_count) > 0:
             sources[:1, self.split_ids < consumed_count] = EMPTY_SLOT
         return sources
-
-    def _needs_every_split(self, source_index: int) -> bool:
-        if self._summary_request and self._summary_request.source_index == source_index:
-            return True
-        return source_index in self._unproven_sources and any(
-            buffer.consecutive_bad_count for buffer in self.buffers[source_index]
-        )
 
     def _check_tails(self) -> bool:
         """Return whether every tail is evaluated, which a run that resumes in one does first."""
@@ -247,19 +232,6 @@ class Sequencer:
             return
         self._summary_request = None
         self._send_event(SummaryReport(summaries))
-
-    def _report_failing_sources(self) -> None:
-        good_fraction = 1 - self._settings.max_bad_row_fraction
-        if self.split_count < _MIN_FAILING_SPLIT_COUNT or good_fraction <= 0:
-            self._unproven_sources.clear()
-        for index in sorted(self._unproven_sources):
-            threshold = math.ceil(_EXPECTED_GOOD_ROW_COUNT / good_fraction / self.split_count)
-            buffers = self.buffers.get(index, [])
-            if not buffers or any(buffer.has_good_row for buffer in buffers):
-                self._unproven_sources.remove(index)
-            elif all(buffer.consecutive_bad_count >= threshold for buffer in buffers):
-                self._unproven_sources.remove(index)
-                self._send_event(SourceFailing(index))
 
     def _change_phase(self, change: PhaseChange) -> None:
         old_phase, phase = self.schedule.phase, change.phase

@@ -14,6 +14,9 @@ NONDETERMINISM_MESSAGE = (
     "rows after the checkpoint gave other results than in the run that saved it: the transform "
     "must accept the same rows, and return the same token counts, on every run"
 )
+CHANGED_TRANSFORM_REMEDY = (
+    "Restore the transform, its environment and lists_as_numpy, or use a new checkpoint_location"
+)
 
 
 class SourceSettings(Struct, frozen=True):
@@ -47,7 +50,9 @@ class JobSettings(Struct, frozen=True):
     transform_version: str | None = None
 
     def get_bad_row_limit(self, row_count: int) -> int:
-        return max(100, int(self.max_bad_row_fraction * row_count))
+        """Return the bad rows that an epoch may have. A tiny source gets 100 by default."""
+        fraction = self.max_bad_row_fraction
+        return int(max(min(100, 400 * fraction), fraction * row_count))
 
 
 class SourcePhase(Struct, frozen=True):
@@ -79,6 +84,24 @@ class SourceCursors(Struct, frozen=True):
 
     cursors: list[int]
     token_offsets: list[int]
+    # Of the ID and tokens of each partly delivered row, or 0 if unknown. Empty if all are 0.
+    token_checksums: list[int] = []
+
+    def select_splits(self, splits: slice) -> "SourceCursors":
+        return SourceCursors(
+            self.cursors[splits], self.token_offsets[splits], self.token_checksums[splits]
+        )
+
+    def list_token_checksums(self) -> list[int]:
+        return self.token_checksums or [0] * len(self.cursors)
+
+
+class RowOutcome(Struct, frozen=True, array_like=True, gc=False):
+    """What decoding and transforming one row gave."""
+
+    row_id: int
+    error_type: str | None  # None for a good row.
+    digest: int  # Of a good row's result, or 0 if results are not compared.
 
 
 class JobState(Struct, frozen=True):
@@ -91,9 +114,11 @@ class JobState(Struct, frozen=True):
     split_tables: list[list[Ranges]]
     cursors: list[SourceCursors]
     bad_row_counts: list[int]  # Behind the cursors, in each source's current epoch.
+    # By source name, rows on which every run's transform must agree.
+    samples: dict[str, list[RowOutcome]] = {}
 
     def select_rank(self, rank: int, world_size: int) -> "JobState":
-        """Return this state with only the splits that `rank` owns."""
+        """Return this state with only the splits that `rank` owns, and one good sample row."""
         owned = slice(rank, None, world_size)
         return JobState(
             self.split_count,
@@ -101,8 +126,12 @@ class JobState(Struct, frozen=True):
             self.slot,
             self.phase,
             [table[owned] for table in self.split_tables],
-            [SourceCursors(c.cursors[owned], c.token_offsets[owned]) for c in self.cursors],
+            [cursors.select_splits(owned) for cursors in self.cursors],
             self.bad_row_counts,
+            {
+                name: [o for o in rows if not o.error_type][:1]
+                for name, rows in self.samples.items()
+            },
         )
 
 

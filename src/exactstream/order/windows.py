@@ -19,7 +19,8 @@ class CursorTable:
     first_round: int
     split_count: int
     split_ids: IntArray
-    values: IntArray  # Axes: round, source, (cursor, token offset), split.
+    # Axes: round, source, (cursor, token offset, and token checksum when packing), split.
+    values: IntArray
 
     @property
     def stop_round(self) -> int:
@@ -30,7 +31,7 @@ class CursorTable:
         round_offsets = -((self.split_ids - slot) // self.split_count) - self.first_round
         round_offsets = round_offsets.clip(0, len(self.values) - 1)
         values = np.take_along_axis(self.values, round_offsets[None, None, None, :], axis=0)[0]
-        return [SourceCursors(*source_values) for source_values in values.tolist()]
+        return [SourceCursors(*(v if v[2:].any() else v[:2]).tolist()) for v in values]
 
 
 @dataclass(slots=True)

@@ -1,26 +1,25 @@
 """Decides whether each decoded row is good, and passes the results to its split's buffer."""
 
-from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections import Counter, deque
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from functools import partial
-from time import sleep
 from typing import Any
 
-import xxhash
-
-from exactstream.errors import TransformError, format_message
-from exactstream.order.shuffle import derive_key
-from exactstream.order.state import BadRow
-from exactstream.pipeline.bad_rows import BadRowRecorder
+from exactstream.index import Index
+from exactstream.order.events import AuditEvent
+from exactstream.order.state import BadRow, JobSettings, JobState
+from exactstream.pipeline.bad_rows import BadRowRecorder, shorten_message
+from exactstream.pipeline.failures import Failure, describe_decode_error
 from exactstream.pipeline.reader import Scan
-from exactstream.pipeline.transform import Failure, FailureKind, RowContext, TransformResult
+from exactstream.pipeline.source_rows import SourceRow, decode_block_rows, describe_row
+from exactstream.pipeline.transform import RowContext, TransformResult
 from exactstream.pipeline.transform_pool import TransformPool, TransformTask
+from exactstream.pipeline.verdicts import VerdictResolver, create_row_context
 
 _MAX_TASK_ROWS = 256
 _TASKS_PER_EXECUTOR = 8  # More tasks shorten the wait for the last one; fewer cost less to send.
-_FIRST_RETRY_SECONDS = 0.1
-_MAX_RETRY_SECONDS = 30.0
+_NEARBY_ROW_COUNT = 64
 
 _RowOrigin = tuple[Scan, int]
 
@@ -29,13 +28,9 @@ def _list_origins(scans: Sequence[Scan]) -> list[_RowOrigin]:
     return [(s, i) for s in scans for i in range(len(s.rows)) if i not in s.decode_errors]
 
 
-def _describe_origin(origin: _RowOrigin) -> str:
-    path, row_index, row_id = origin[0].locate_row(origin[1])
-    return f"row {row_index} of {path!r} (row ID {row_id})"
-
-
 def _describe_row(scans: Sequence[Scan], task_index: int) -> str:
-    return _describe_origin(_list_origins(scans)[task_index])
+    scan, offset = _list_origins(scans)[task_index]
+    return describe_row(scan.block.block, int(scan.row_ids[offset]))
 
 
 def _group_scans(scans: Iterable[Scan], min_row_count: int) -> Iterator[list[Scan]]:
@@ -50,19 +45,30 @@ def _group_scans(scans: Iterable[Scan], min_row_count: int) -> Iterator[list[Sca
         yield group
 
 
-def create_row_context(seed: int, source: str, epoch: int, row_id: int) -> RowContext:
-    source_key = xxhash.xxh3_64_intdigest(source.encode())
-    return RowContext(derive_key(source_key, seed, epoch, row_id), row_id, epoch, source)
-
-
 class Evaluator:
-    def __init__(self, pool: TransformPool | None, seed: int, source_names: Sequence[str]) -> None:
-        self.recorder = BadRowRecorder()
+    """Transforms scans and adds the results to their buffers. Only one thread calls it."""
+
+    def __init__(
+        self,
+        pool: TransformPool | None,
+        settings: JobSettings,
+        state: JobState,
+        indexes: Mapping[str, Index],
+        send_event: Callable[[AuditEvent], None] = lambda _: None,
+        lists_as_numpy: bool = False,
+    ) -> None:
+        self.recorder = BadRowRecorder(settings, send_event, lists_as_numpy)
+        self.resolvers = {
+            name: VerdictResolver(pool, settings, name, index, state.samples.get(name, ()))
+            for name, index in indexes.items()
+            if pool
+        }
         self.row_count = 0  # Added to the buffers so far.
         self._pending_tasks: deque[tuple[list[Scan], Future[TransformResult]]] = deque()
         self._pool = pool
-        self._seed = seed
-        self._source_names = source_names
+        self._seed = settings.seed
+        self._source_names = [source.settings.name for source in state.phase.sources]
+        self._source_row_counts: Counter[int] = Counter()
 
     @property
     def pending_task_count(self) -> int:
@@ -88,14 +94,14 @@ class Evaluator:
                         scan.buffer.pending_count += len(scan.rows)
                     self._pending_tasks.append((group, pool.submit_task(task)))
                 else:
-                    self._store_results(pool, group, pool.run_task(task))
+                    self._store_results(group, pool.run_task(task))
 
     def collect_tasks(self, task_count: int) -> None:
         """Wait for the oldest `task_count` tasks, and add their results to the buffers."""
         if self._pool:
             for _ in range(task_count):
                 group, future = self._pending_tasks.popleft()
-                self._store_results(self._pool, group, future.result())
+                self._store_results(group, future.result())
                 for scan in group:
                     scan.buffer.pending_count -= len(scan.rows)
         self.recorder.check_bad_fraction(self.row_count)
@@ -103,6 +109,7 @@ class Evaluator:
     def _add_rows(self, scan: Scan, values: list[Any], bad_rows: dict[int, BadRow]) -> None:
         scan.buffer.add_rows(values, scan.row_ids, bad_rows)
         self.row_count += len(values)
+        self._source_row_counts[scan.buffer.source_index] += len(values)
 
     def _create_task(self, pool: TransformPool, scans: list[Scan]) -> TransformTask:
         rows: list[Any] = []
@@ -123,18 +130,22 @@ class Evaluator:
 
     def _record_row(self, scan: Scan, offset: int, stage: str, failure: Failure) -> BadRow:
         source = self._source_names[scan.buffer.source_index]
-        return self.recorder.record_row(scan, offset, source, stage, failure)
+        path, row_index, row_id = scan.locate_row(offset)
+        epoch, message = scan.buffer.epoch, shorten_message(failure.message)
+        row = BadRow(path, row_index, row_id, epoch, stage, failure.error_type, message, source)
+        row_number = self._source_row_counts[scan.buffer.source_index] + offset
+        self.recorder.record_row(row, failure, row_number)
+        return row
 
     def _record_decode_errors(self, scan: Scan) -> dict[int, BadRow]:
         bad_rows = {}
         for offset, error in scan.decode_errors.items():
-            failure = Failure(FailureKind.BAD_ROW, type(error).__name__, format_message(error), "")
-            bad_rows[offset] = self._record_row(scan, offset, "decode", failure)
+            bad_rows[offset] = self._record_row(
+                scan, offset, "decode", describe_decode_error(error)
+            )
         return bad_rows
 
-    def _store_results(
-        self, pool: TransformPool, scans: list[Scan], result: TransformResult
-    ) -> None:
+    def _store_results(self, scans: list[Scan], result: TransformResult) -> None:
         task_values, failures = result
         start = 0
         for scan in scans:
@@ -145,45 +156,24 @@ class Evaluator:
             if failed_indices := [index for index in failures if start <= index < stop]:
                 origins = _list_origins([scan])
                 scan_failures = {origins[i - start][1]: failures[i] for i in sorted(failed_indices)}
-                for offset, failure in self._retry_rows(pool, scan, values, scan_failures).items():
-                    bad_rows[offset] = self._record_row(scan, offset, "transform", failure)
+                bad_rows |= self._resolve_failures(scan, values, scan_failures)
             self._add_rows(scan, values, bad_rows)
             start = stop
 
-    def _retry_rows(
-        self, pool: TransformPool, scan: Scan, values: list[Any], failures: dict[int, Failure]
-    ) -> dict[int, Failure]:
-        """Transform rows alone until each is stored in `values` or is bad. Return the bad ones."""
-        retry_count = 0
-        while offsets := [i for i, f in failures.items() if f.kind is not FailureKind.BAD_ROW]:
-            for offset in offsets:
-                _check_retryable((scan, offset), failures[offset], retry_count, pool)
-            if any(failures[offset].kind is FailureKind.ENVIRONMENT for offset in offsets):
-                sleep(min(_FIRST_RETRY_SECONDS * 4 ** min(retry_count, 8), _MAX_RETRY_SECONDS))
-                retry_count += 1
-            rows = scan.decode_again()
-            for offset in offsets:
-                del failures[offset]
-                (values[offset],), errors = self._transform_row(pool, (scan, offset), rows[offset])
-                if errors:
-                    failures[offset] = errors[0]
-        return failures
-
-    def _transform_row(self, pool: TransformPool, origin: _RowOrigin, row: Any) -> TransformResult:
-        contexts = [self._create_context(origin)] if pool.options.with_context else None
-        return pool.run_task(TransformTask([row], contexts, lambda _: _describe_origin(origin)))
-
-
-def _check_retryable(
-    origin: _RowOrigin, failure: Failure, retry_count: int, pool: TransformPool
-) -> None:
-    is_last_attempt = retry_count >= pool.options.retry_count
-    if failure.kind is FailureKind.EXIT or (
-        failure.kind is FailureKind.ENVIRONMENT and is_last_attempt
-    ):
-        raise TransformError(
-            f"the transform raised {failure.error_type} at {_describe_origin(origin)} on attempt "
-            f"{retry_count + 1}. It is, or was caused by, an environment error such as OSError, "
-            "which never makes a row bad. To skip the row, use `raise ValueError(...) from None`."
-            f"\n{failure.traceback}"
-        )
+    def _resolve_failures(
+        self, scan: Scan, values: list[Any], failures: dict[int, Failure]
+    ) -> dict[int, BadRow]:
+        """Store the results of the rows that succeed again in `values`. Return the bad ones."""
+        resolver = self.resolvers[self._source_names[scan.buffer.source_index]]
+        index, block, epoch = scan.source, scan.block.block, scan.buffer.epoch
+        nearby_ids = range(block.first_row_id, block.first_row_id + block.row_count)
+        nearby_ids = nearby_ids[:: -(-block.row_count // _NEARBY_ROW_COUNT) | 1]
+        nearby_rows = decode_block_rows(index, block, scan.block.payload, nearby_ids, epoch)
+        rows, bad_rows = scan.decode_again(), {}
+        for offset, first_failure in failures.items():
+            row = SourceRow(index, int(scan.row_ids[offset]), epoch, rows[offset])
+            values[offset], failure = resolver.resolve_failure(row, first_failure, nearby_rows)
+            if failure:
+                bad_rows[offset] = self._record_row(scan, offset, "transform", failure)
+                self.recorder.report_cause(bad_rows[offset], failure, row)
+        return bad_rows

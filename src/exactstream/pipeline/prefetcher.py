@@ -11,17 +11,24 @@ from dataclasses import dataclass
 from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple
 
-from exactstream.errors import TransformError
+from exactstream.errors import TransformError, redact_secrets
 from exactstream.index import Index
 from exactstream.options import PrefetchOptions
 from exactstream.order.buffers import SplitBuffer
-from exactstream.order.events import PhaseChange, PlannerEvent, SequencerEvent
+from exactstream.order.events import (
+    PhaseChange,
+    PlannerEvent,
+    ProbeRequest,
+    SequencerEvent,
+    TransformNotice,
+)
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.shuffle import EpochShuffle
 from exactstream.order.state import JobSettings, JobState
 from exactstream.order.steps import Step
 from exactstream.pipeline.depth import DepthController
 from exactstream.pipeline.evaluator import Evaluator
+from exactstream.pipeline.probe_queue import ProbeQueue
 from exactstream.pipeline.progress import ProgressFilter
 from exactstream.pipeline.reader import Scan, SplitReader
 from exactstream.pipeline.transform_pool import TransformPool
@@ -44,6 +51,7 @@ class PipelineSettings:
     prefetch: PrefetchOptions
     transform_pool: TransformPool | None
     collate_step: Callable[[Step], Any] | None
+    lists_as_numpy: bool = False
 
 
 class PrefetchedStep(NamedTuple):
@@ -69,7 +77,23 @@ class Prefetcher:
         self.boundary = self._sequencer.start  # Of the last step that the consumer took.
         self._is_waiting_for_planner = False
         self._source_names = [source.settings.name for source in state.phase.sources]
-        self.evaluator = Evaluator(settings.transform_pool, job.seed, self._source_names)
+        self.evaluator = Evaluator(
+            settings.transform_pool,
+            job,
+            state,
+            settings.indexes,
+            send_event,
+            settings.lists_as_numpy,
+        )
+        self._probes = ProbeQueue(
+            settings.indexes,
+            self.evaluator.resolvers,
+            settings.lists_as_numpy,
+            self._submit_read,
+            send_event,
+        )
+        if settings.transform_pool or state.samples:
+            send_event(TransformNotice())
         self._depth = self._create_depth_controller()
         self._readers: dict[SplitBuffer, SplitReader] = {}
         self._shuffles: dict[int, EpochShuffle] = {}
@@ -154,6 +178,13 @@ class Prefetcher:
         )
 
     def _run(self) -> None:
+        self._produce_steps()
+        while not self._is_closed:  # Checkpoints of the queued steps can still need probes.
+            self._probes.answer_requests(includes_samples=True)
+            if isinstance(event := self._inbox.get(), ProbeRequest):
+                self._probes.add_request(event)
+
+    def _produce_steps(self) -> None:
         try:
             has_advanced = True
             while not self._sequencer.is_finished:
@@ -162,6 +193,9 @@ class Prefetcher:
                     return
                 self._seen_step_count = self._taken_step_count
                 has_advanced = self._advance_rounds()
+                # Samples must not delay the first step.
+                includes_samples = self._queued_step_count > 0 or self._is_waiting_for_planner
+                self._probes.answer_requests(includes_samples=includes_samples)
             self._outbox.put(None)
         except BaseException as error:
             if not self._is_closed:
@@ -180,7 +214,9 @@ class Prefetcher:
             while True:
                 if isinstance(event, PhaseChange):  # It may move positions that are pending.
                     self.evaluator.collect_tasks(self.evaluator.pending_task_count)
-                if event is not None:
+                if isinstance(event, ProbeRequest):
+                    self._probes.add_request(event)
+                elif event is not None:
                     self._is_waiting_for_planner = False
                     self._idle_stop_round = None
                     self._sequencer.handle_event(event)
@@ -313,5 +349,6 @@ class Prefetcher:
             return self._settings.collate_step(step) if self._settings.collate_step else None
         except Exception as error:
             raise TransformError(
-                f"collate raised {error!r} at step {step.step}, with row IDs {step.row_ids[:64]}"
+                f"collate raised {redact_secrets(repr(error))} at step {step.step}, "
+                f"with row IDs {step.row_ids[:64]}"
             ) from error

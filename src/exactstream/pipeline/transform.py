@@ -1,18 +1,13 @@
-"""Calls the user's transform and classifies its exceptions. This also runs in child processes."""
+"""Calls the user's transform. This also runs in child processes."""
 
-import traceback
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from enum import Enum
 from typing import Any, NamedTuple
 
-from exactstream.errors import TransformError, format_message
+from exactstream.errors import TransformError
+from exactstream.pipeline.failures import Failure, FailureKind, classify_error, format_traceback
 
-# Libraries such as httpx and PyTorch derive these from neither OSError nor MemoryError.
-_ENVIRONMENT_NAME_PARTS = ("Timeout", "OutOfMemory", "ConnectionError", "NetworkError")
-# PyTorch and the threading module report a lack of memory as a plain RuntimeError.
-_ENVIRONMENT_MESSAGE_PARTS = ("allocate memory", "out of memory", "bad_alloc", "start new thread")
-_MAX_CAUSE_DEPTH = 16
+_MAX_TRACEBACK_COUNT = 256
 
 
 class RowContext(NamedTuple):
@@ -27,41 +22,7 @@ class RowContext(NamedTuple):
     source: str
 
 
-class FailureKind(Enum):
-    BAD_ROW = "bad row"
-    ENVIRONMENT = "environment"  # The row may succeed on another attempt.
-    BATCH = "batch"  # Some row of the same call failed.
-    EXIT = "exit"  # `SystemExit` or another exception that asks the program to stop.
-
-
-class Failure(NamedTuple):
-    """An exception as text, because the exception itself may be unpicklable."""
-
-    kind: FailureKind
-    error_type: str
-    message: str
-    traceback: str
-
-
 TransformResult = tuple[list[Any], dict[int, Failure]]
-
-
-def _is_environment_error(error: BaseException, depth: int = 0) -> bool:
-    """Judge `error`, and every exception that its traceback would show."""
-    names = " ".join(base.__name__ for base in type(error).__mro__)
-    message = format_message(error) if isinstance(error, RuntimeError) else ""
-    if (
-        isinstance(error, OSError | MemoryError | ImportError)
-        or any(part in names for part in _ENVIRONMENT_NAME_PARTS)
-        or any(part in message for part in _ENVIRONMENT_MESSAGE_PARTS)
-    ):
-        return True
-    causes = [error.__cause__ if error.__suppress_context__ else error.__context__]
-    if isinstance(error, BaseExceptionGroup):
-        causes += error.exceptions
-    return depth < _MAX_CAUSE_DEPTH and any(
-        _is_environment_error(cause, depth + 1) for cause in causes if cause is not None
-    )
 
 
 @dataclass
@@ -69,14 +30,19 @@ class TransformCaller:
     function: Callable[..., Any]
     batch_size: int | None
     convert_result: Callable[[Any], Any] | None
-    _traced_types: set[str] = field(default_factory=set)
+    _tracebacks: dict[str, str] = field(default_factory=dict)  # By cause: formatting is slow.
 
     def transform_rows(
-        self, rows: list[Any], contexts: list[RowContext] | None, progress: memoryview
+        self,
+        rows: list[Any],
+        contexts: list[RowContext] | None,
+        is_unbatched: bool,
+        progress: memoryview,
     ) -> TransformResult:
         """Return a value per row, and the failures by index. `progress[0]` is the current index."""
         if self.batch_size:
-            return self._transform_batches(rows, contexts, progress, self.batch_size)
+            size = 1 if is_unbatched else self.batch_size
+            return self._transform_batches(rows, contexts, progress, size)
         function, convert_result, values, failures = self.function, self.convert_result, [], {}
         for index, row in enumerate(rows):
             progress[0] = index
@@ -102,7 +68,7 @@ class TransformCaller:
                 results = self.function(*arguments)
             except BaseException as error:
                 results = [None] * (stop - start)
-                failure = Failure(FailureKind.BATCH, "", "", "")
+                failure = Failure(FailureKind.BATCH)
                 if stop - start == 1:
                     failure = self._describe_error(error)
                 failures.update(dict.fromkeys(range(start, stop), failure))
@@ -116,15 +82,13 @@ class TransformCaller:
         return values, failures
 
     def _describe_error(self, error: BaseException) -> Failure:
-        kind, error_type, text = FailureKind.BAD_ROW, type(error).__name__, ""
-        if not isinstance(error, Exception):
-            kind = FailureKind.EXIT
-        elif _is_environment_error(error):
-            kind = FailureKind.ENVIRONMENT
-        if kind is not FailureKind.BAD_ROW or error_type not in self._traced_types:
-            self._traced_types.add(error_type)
-            text = "".join(traceback.format_exception(error))
-        return Failure(kind, error_type, format_message(error), text)
+        failure = classify_error(error)
+        text = self._tracebacks.get(failure.cause)
+        if text is None or failure.kind is not FailureKind.BAD_ROW:
+            text = format_traceback(error)
+        if len(self._tracebacks) < _MAX_TRACEBACK_COUNT:
+            self._tracebacks[failure.cause] = text
+        return failure._replace(traceback=text)
 
 
 def _check_results(results: Any, row_count: int) -> None:

@@ -28,10 +28,12 @@ def _serve_requests(connection: Connection, encoded_caller: bytes, progress: mem
     """Answer each request with a `TransformResult`, or with the text of an error."""
     caller: TransformCaller | None = None
     while True:
-        rows, contexts = connection.recv()
+        rows, contexts, is_unbatched = connection.recv()
         try:
             caller = caller or pickle.loads(encoded_caller)
-            reply = _encode_result(caller.transform_rows(rows, contexts, progress), progress)
+            reply = _encode_result(
+                caller.transform_rows(rows, contexts, is_unbatched, progress), progress
+            )
         except Exception as error:
             reply = pickle.dumps(f"{type(error).__name__}: {format_message(error)}")
         connection.send_bytes(reply)

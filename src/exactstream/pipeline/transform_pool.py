@@ -19,10 +19,11 @@ class TransformTask(NamedTuple):
     rows: list[Any]
     contexts: list[RowContext] | None
     describe_row: Callable[[int], str]
+    is_unbatched: bool = False  # Whether a batched transform gets one row per call.
 
 
 class _Executor:
-    """One thread's means of running tasks. Other threads can see which row it is at."""
+    """Runs one thread's tasks, and exposes the current row to the thread that checks timeouts."""
 
     def __init__(self, caller: TransformCaller, process: "TransformProcess | None") -> None:
         self.process = process
@@ -39,8 +40,10 @@ class _Executor:
         self._task = task
         try:
             if self.process:
-                return self.process.transform_rows(task.rows, task.contexts)
-            return self._caller.transform_rows(task.rows, task.contexts, self._progress)
+                return self.process.transform_rows(task.rows, task.contexts, task.is_unbatched)
+            return self._caller.transform_rows(
+                task.rows, task.contexts, task.is_unbatched, self._progress
+            )
         except TransformError as error:
             raise TransformError(f"{error}, at {self._describe_call(task)}") from None
         finally:

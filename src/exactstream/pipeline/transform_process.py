@@ -39,9 +39,11 @@ class TransformProcess:
             )
         self._connection.send((os.getpid(), encoded_caller))
 
-    def transform_rows(self, rows: list[Any], contexts: list[RowContext] | None) -> TransformResult:
+    def transform_rows(
+        self, rows: list[Any], contexts: list[RowContext] | None, is_unbatched: bool
+    ) -> TransformResult:
         try:
-            self._connection.send((rows, contexts))
+            self._connection.send((rows, contexts, is_unbatched))
             reply: TransformResult | str = self._connection.recv()
         except (EOFError, OSError):
             code = self._process.wait()

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from exactstream.importing import import_transform
-from exactstream.pipeline.evaluator import create_row_context
+from exactstream.pipeline.verdicts import create_row_context
 from exactstream.storage import Location, ObjectInfo, StorageOptions, open_store
 from exactstream.testing.digests import compute_row_digest, compute_token_digest
 from exactstream.testing.events import LoggedSettings, LoggedSource

@@ -1,0 +1,253 @@
+"""The coordinator's checks of the transform. See journal/bad-row-verdicts.md."""
+
+from collections import defaultdict
+from collections.abc import Callable
+from functools import partial
+from itertools import count
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from exactstream import errors
+from exactstream.errors import TooManyBadRowsError, TransformError
+from exactstream.order.events import (
+    AuditEvent,
+    BadRowSurge,
+    CauseReport,
+    ProbeFailure,
+    ProbeReport,
+    ProbeRequest,
+)
+from exactstream.order.failure_rate import RateTest
+from exactstream.order.state import CHANGED_TRANSFORM_REMEDY, JobSettings, JobState, RowOutcome
+
+_MAX_RATE_WORKER_COUNT = 32
+_SURGING_WORKER_FRACTION = 0.25
+_WORKER_REMEDY = "Give all workers the same transform, environment, files and lists_as_numpy"
+
+
+class _SampleResult(NamedTuple):
+    origin: str  # For example, "on rank 3".
+    outcomes: list[RowOutcome]
+
+
+class TransformAuditor:
+    """Has workers evaluate chosen rows, and raises if the outcomes show that rows would be lost.
+
+    The `Planner` passes it the workers' events. It performs no I/O, delays no step and changes no
+    verdict. Checkpoints and the ends of epochs wait until it `is_idle`.
+
+    Attributes:
+        samples: By source name, the outcomes that checkpoints store and later runs must reproduce.
+    """
+
+    def __init__(
+        self,
+        settings: JobSettings,
+        state: JobState,
+        world_size: int,
+        worker_count: int,
+        send_request: Callable[[int, ProbeRequest], None],
+    ) -> None:
+        self.samples = state.samples
+        self._settings = settings
+        self._sources = {source.settings.name: source for source in state.phase.sources}
+        self._world_size = world_size
+        self._worker_count = worker_count
+        self._min_surge_count = _SURGING_WORKER_FRACTION * min(world_size, state.split_count)
+        self._send_request = send_request
+        self._request_ids = count()
+        self._pending: dict[int, tuple[int, Callable[[ProbeReport], None]]] = {}
+        self._joined_workers: set[int] = set()
+        self._unsent_requests: defaultdict[int, list[ProbeRequest]] = defaultdict(list)
+        self._has_requested_samples = False
+        self._replica_results: dict[tuple[str, int], _SampleResult] = {}
+        self._surging_workers: defaultdict[str, set[int]] = defaultdict(set)
+        self._rate_request_counts: dict[str, int] = {}
+        # By source name: the epoch, position count and bad-row count at the last checkpoint.
+        self._checked_counts = {
+            name: (source.epoch, sum(state.cursors[index].cursors), state.bad_row_counts[index])
+            for index, (name, source) in enumerate(self._sources.items())
+        }
+
+    @property
+    def is_idle(self) -> bool:
+        return not self._pending
+
+    def list_awaited_workers(self) -> list[int]:
+        return sorted({worker for worker, _ in self._pending.values()})
+
+    def add_worker(self, worker: int) -> None:
+        """Note that `worker` can receive requests. A read-only run starts before all can."""
+        if worker not in self._joined_workers:
+            self._joined_workers.add(worker)
+            for request in self._unsent_requests.pop(worker, ()):
+                self._send_request(worker, request)
+
+    def handle_event(self, worker: int, event: AuditEvent) -> None:
+        """Process one event. An exception ends the run on every rank."""
+        if isinstance(event, ProbeReport):
+            self._pending.pop(event.request_id)[1](event)
+        elif isinstance(event, ProbeFailure):
+            error_type = errors.find_error_type(event.error_type) or TransformError
+            raise error_type(f"on {self._describe_worker(worker)}, {event.message}")
+        elif isinstance(event, CauseReport):
+            self._request_confirmation(worker, event)
+        elif isinstance(event, BadRowSurge):
+            self.check_bad_row_count(event.source, event.epoch, event.min_bad_row_count)
+            self._surging_workers[event.source].add(worker % self._world_size)
+            if len(self._surging_workers[event.source]) >= self._min_surge_count:
+                self._start_rate_test(event.source, event.epoch)
+        elif not self._has_requested_samples:
+            self._has_requested_samples = True
+            self._request_samples()
+
+    def check_bad_row_count(self, source: str, epoch: int, bad_row_count: int) -> None:
+        """Raise `TooManyBadRowsError` if an epoch's known bad rows exceed the limit."""
+        row_count = self._sources[source].settings.row_count
+        if bad_row_count == row_count:
+            raise TooManyBadRowsError(f"all {row_count} rows of source {source!r} are bad")
+        if bad_row_count > (limit := self._settings.get_bad_row_limit(row_count)):
+            raise TooManyBadRowsError(
+                f"{bad_row_count} of the {row_count} rows of source {source!r} are bad in epoch "
+                f"{epoch}; max_bad_row_fraction={self._settings.max_bad_row_fraction} "
+                f"allows {limit}"
+            )
+
+    def check_checkpoint(
+        self, source: str, epoch: int, position_count: int, bad_row_count: int
+    ) -> None:
+        """Judge the rows of `epoch` that a checkpoint would pass. This can start a rate test."""
+        self.check_bad_row_count(source, epoch, bad_row_count)
+        previous = self._checked_counts[source]
+        self._checked_counts[source] = (epoch, position_count, bad_row_count)
+        if previous[0] == epoch:
+            position_count -= previous[1]
+            bad_row_count -= previous[2]
+        if bad_row_count > self._settings.max_bad_row_fraction * position_count:
+            self._start_rate_test(source, epoch)
+
+    def _request_probe(
+        self, worker: int, request: ProbeRequest, handle_report: Callable[[ProbeReport], None]
+    ) -> None:
+        request = replace(request, request_id=next(self._request_ids))
+        self._pending[request.request_id] = (worker, handle_report)
+        if worker in self._joined_workers:
+            self._send_request(worker, request)
+        else:
+            self._unsent_requests[worker].append(request)
+
+    def _describe_worker(self, worker: int) -> str:
+        replica_index, rank = divmod(worker, self._world_size)
+        has_replicas = self._worker_count > self._world_size
+        return f"rank {rank}" + f" (replica {replica_index})" * has_replicas
+
+    def _request_samples(self) -> None:
+        needs_digests = bool(self._settings.packing) or self._worker_count > self._world_size
+        for name, source in self._sources.items():
+            if source.settings.weight and not source.is_finished:
+                row_ids = [outcome.row_id for outcome in self.samples.get(name, ())]
+                request = ProbeRequest(
+                    name, 0, row_ids, is_sample=True, needs_digests=needs_digests
+                )
+                first_request = replace(request, needs_content=self._worker_count > 1)
+                self._request_probe(0, first_request, partial(self._distribute_sample, request))
+
+    def _distribute_sample(self, request: ProbeRequest, report: ProbeReport) -> None:
+        """Pass the rows that worker 0 has read to all others, which then need no read."""
+        if not request.row_ids:
+            has_tokens = self._settings.packing is not None
+            outcomes = [o if has_tokens else replace(o, digest=0) for o in report.outcomes]
+            self.samples = {**self.samples, request.source: outcomes}
+        origin = "in the run that saved the checkpoint" if request.row_ids else "on rank 0"
+        check_sample = partial(self._check_sample, request.source, origin)
+        check_sample(0, report)
+        row_ids = [outcome.row_id for outcome in report.outcomes]
+        request = replace(request, row_ids=row_ids, content=report.content)
+        for worker in range(1, self._worker_count if row_ids else 0):
+            self._request_probe(worker, request, partial(check_sample, worker))
+
+    def _check_sample(self, source: str, origin: str, worker: int, report: ProbeReport) -> None:
+        actual = _SampleResult(f"on {self._describe_worker(worker)}", report.outcomes)
+        expected = _SampleResult(origin, self.samples[source])
+        result_name = "token IDs" if self._settings.packing else None
+        if difference := _describe_difference(source, expected, actual, result_name):
+            remedy = _WORKER_REMEDY if worker else CHANGED_TRANSFORM_REMEDY
+            raise TransformError(f"{difference}. {remedy}.\n{report.example}".rstrip())
+        if self._worker_count > self._world_size:
+            expected = self._replica_results.setdefault((source, worker % self._world_size), actual)
+            if difference := _describe_difference(source, expected, actual, "results"):
+                raise TransformError(
+                    f"{difference}. Replicas need identical batches: run the same transform, and "
+                    "draw random numbers from RowContext.seed (TransformOptions.with_context)"
+                )
+
+    def _request_confirmation(self, worker: int, cause: CauseReport) -> None:
+        # The most distant worker is the most likely to run on another machine.
+        other = (worker + self._worker_count // 2) % self._worker_count
+
+        def check_confirmation(report: ProbeReport) -> None:
+            if any(outcome.error_type is None for outcome in report.outcomes):
+                raise TransformError(
+                    f"the transform fails on {self._describe_worker(worker)} for a row that it "
+                    f"accepts on {self._describe_worker(other)}. {_WORKER_REMEDY}. In source "
+                    f"{cause.source!r}, {cause.description}"
+                )
+
+        if other != worker:
+            request = ProbeRequest(cause.source, cause.epoch, [cause.row_id], cause.content)
+            self._request_probe(other, request, check_confirmation)
+
+    def _start_rate_test(self, source: str, epoch: int) -> None:
+        self._surging_workers[source].clear()
+        if not self._rate_request_counts.get(source):
+            test = RateTest(self._settings, self._sources[source].settings)
+            self._continue_rate_test(source, epoch, test)
+
+    def _continue_rate_test(self, source: str, epoch: int, test: RateTest) -> None:
+        if test.is_limit_exceeded:
+            count_text = (
+                str(test.bad_row_count) if test.bad_row_count < test.row_count else "every row"
+            )
+            raise TooManyBadRowsError(
+                f"{count_text} of {test.row_count} drawn at random from source {source!r} failed, "
+                f"which exceeds max_bad_row_fraction={self._settings.max_bad_row_fraction}. Fix "
+                f"the transform or the data, or raise that limit. For example:\n{test.example}"
+            )
+        row_ids = test.take_row_ids()
+        workers = sorted(self._joined_workers)
+        workers = workers[:: -(-len(workers) // _MAX_RATE_WORKER_COUNT) or 1][: len(row_ids)]
+        self._rate_request_counts[source] = len(workers)
+        for offset, worker in enumerate(workers):
+            request = ProbeRequest(source, epoch, row_ids[offset :: len(workers)])
+            self._request_probe(worker, request, partial(self._add_outcomes, source, epoch, test))
+
+    def _add_outcomes(self, source: str, epoch: int, test: RateTest, report: ProbeReport) -> None:
+        test.row_count += len(report.outcomes)
+        test.bad_row_count += sum(outcome.error_type is not None for outcome in report.outcomes)
+        test.example = test.example or report.example
+        self._rate_request_counts[source] -= 1
+        if not self._rate_request_counts[source]:
+            self._continue_rate_test(source, epoch, test)
+
+
+def _describe_difference(
+    source: str, expected: _SampleResult, actual: _SampleResult, result_name: str | None
+) -> str | None:
+    """Describe the first row that differs. Digests are compared only if `result_name` is set."""
+    expected_by_id = {outcome.row_id: outcome for outcome in expected.outcomes}
+    for outcome in actual.outcomes:
+        other = expected_by_id.get(outcome.row_id, outcome)
+        if outcome.error_type and not other.error_type:
+            difference = f"fails with {outcome.error_type} {actual.origin}, but is good"
+        elif other.error_type and not outcome.error_type:
+            difference = f"is good {actual.origin}, but fails with {other.error_type}"
+        elif result_name and outcome.digest != other.digest:
+            difference = f"gives other {result_name} {actual.origin} than"
+        else:
+            continue
+        return (
+            f"the transform differs: sample row ID {outcome.row_id} of source {source!r} "
+            f"{difference} {expected.origin}"
+        )
+    return None

@@ -1,0 +1,34 @@
+"""Digests of a transform's results, which are equal in every process for equal values."""
+
+from collections.abc import Mapping
+from numbers import Number
+from typing import Any
+
+import xxhash
+
+_MAX_DEPTH = 12
+
+
+def compute_value_digest(value: Any, depth: int = 0) -> int:
+    """Return a 32-bit digest. An object without public data contributes only its type's name."""
+    parts: Any = ()
+    if isinstance(value, str | bytes | bytearray | Number):
+        return xxhash.xxh32_intdigest(ascii(value).encode())
+    if depth == _MAX_DEPTH or callable(value):
+        pass
+    elif isinstance(value, Mapping):
+        parts = value.items()
+    elif isinstance(value, list | tuple | set | frozenset):
+        parts = value
+    elif hasattr(value, "tobytes") and getattr(value, "dtype", None) != "O":  # Arrays and images.
+        return xxhash.xxh32_intdigest(value.tobytes())
+    elif hasattr(value, "to_dense"):  # Tensors, of which sparse ones lack `tolist`.
+        parts = value.unbind() if value.is_nested else [repr(value.to_dense().tolist())]
+    else:
+        names = [*getattr(value, "__dict__", ()), *getattr(value, "__slots__", ())]
+        parts = [getattr(value, name, None) for name in sorted(names) if not name.startswith("_")]
+        depth = max(depth, _MAX_DEPTH - 4)  # An attribute can lead to a large object graph.
+    digests = [compute_value_digest(part, depth + 1) for part in parts]
+    if isinstance(value, Mapping | set | frozenset):
+        digests.sort()
+    return xxhash.xxh32_intdigest(f"{type(value).__name__}{digests}".encode())

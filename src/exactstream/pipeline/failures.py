@@ -1,0 +1,116 @@
+"""Classifies the exceptions of a transform. This also runs in child processes."""
+
+import re
+import traceback
+from enum import Enum
+from itertools import islice
+from typing import Any, NamedTuple
+
+from exactstream.errors import format_message, redact_secrets
+
+# Libraries such as httpx and PyTorch derive these from neither OSError nor MemoryError.
+_ENVIRONMENT_CLASS_NAME = re.compile("Timeout|OutOfMemory|ConnectionError|NetworkError")
+# Their subclasses of OSError report a system call or a request, even without an errno.
+_IO_PACKAGES = {"builtins", "exactstream", "requests", "socket", "ssl", "urllib"}
+# PyTorch and the threading module report a lack of memory as a plain RuntimeError.
+_MEMORY_PHRASE = re.compile("allocate memory|out of memory|bad_alloc|start new thread")
+_ALLOCATOR_PREFIX = re.compile(
+    r"(CUDA|HIP|XPU|MPS)( error:| backend)? out of memory|\[enforce fail|DefaultCPUAllocator"
+    r"|std::bad_alloc|can't start new thread"
+)
+_MAX_CHAIN_LENGTH = 64
+_MAX_CAUSE_FRAME_COUNT = 8
+
+
+class FailureKind(Enum):
+    BAD_ROW = "bad row"  # The row is bad if `VerdictResolver` can repeat the failure.
+    ENVIRONMENT = "environment"  # The row may succeed on another attempt, and is never bad.
+    BATCH = "batch"  # Some row of the same call failed.
+    EXIT = "exit"  # `SystemExit` or another exception that asks the program to stop.
+
+
+class Failure(NamedTuple):
+    """An exception as redacted text, because the exception itself may be unpicklable."""
+
+    kind: FailureKind
+    error_type: str = ""
+    message: str = ""
+    traceback: str = ""
+    cause: str = ""  # The exception types and the instructions that raised them.
+    memory_text: str = ""  # Set if only this part of a message makes the kind ENVIRONMENT.
+
+
+def classify_error(error: BaseException) -> Failure:
+    """Describe an exception of the transform, without its traceback."""
+    chain, kind, memory_text = _list_chained_errors(error), FailureKind.BAD_ROW, ""
+    if not isinstance(error, Exception):
+        kind = FailureKind.EXIT
+    elif any(map(_has_environment_type, chain)) or (memory_text := _find_memory_text(chain)):
+        kind = FailureKind.ENVIRONMENT
+    cause = " from ".join(map(_describe_origin, chain[:4]))
+    return Failure(kind, type(error).__name__, format_message(error), "", cause, memory_text)
+
+
+def describe_decode_error(error: Exception) -> Failure:
+    return Failure(FailureKind.BAD_ROW, type(error).__name__, format_message(error))
+
+
+def format_traceback(error: BaseException) -> str:
+    text = "".join(traceback.format_exception(error))
+    return redact_secrets(text.encode(errors="backslashreplace").decode())
+
+
+def reclassify_quotation(failure: Failure, row: Any) -> Failure:
+    """Return `failure` as BAD_ROW if its `memory_text` is quoted from the unmodified `row`."""
+    values = [row] if failure.memory_text else []
+    while values:
+        value = values.pop()
+        if isinstance(value, dict):
+            values += value.items()
+        elif isinstance(value, list | tuple):
+            values += value
+        elif isinstance(value, bytes):
+            values.append(value.decode(errors="replace"))
+        elif isinstance(value, str) and failure.memory_text.lower() in value.lower():
+            return failure._replace(kind=FailureKind.BAD_ROW, memory_text="")
+    return failure
+
+
+def _list_chained_errors(error: BaseException) -> list[BaseException]:
+    """Return `error` and every exception that its traceback would show."""
+    chain = [error]
+    for current in islice(chain, _MAX_CHAIN_LENGTH):
+        cause = current.__cause__ if current.__suppress_context__ else current.__context__
+        if cause is not None:
+            chain.append(cause)
+        if isinstance(current, BaseExceptionGroup):
+            chain += current.exceptions
+    return chain
+
+
+def _has_environment_type(error: BaseException) -> bool:
+    bases = type(error).__mro__
+    if isinstance(error, OSError):
+        subclasses = [base for base in bases if issubclass(base, OSError) and base is not OSError]
+        packages = {base.__module__.partition(".")[0] for base in subclasses}
+        if isinstance(error.errno, int) or packages & _IO_PACKAGES:
+            return True
+    return isinstance(error, MemoryError | ImportError) or any(
+        _ENVIRONMENT_CLASS_NAME.search(base.__name__) for base in bases
+    )
+
+
+def _find_memory_text(chain: list[BaseException]) -> str:
+    """Return the text that a row must contain for a memory message to be a quotation."""
+    for message in (format_message(error) for error in chain if isinstance(error, RuntimeError)):
+        if match := _MEMORY_PHRASE.search(message):
+            return message[:200] if _ALLOCATOR_PREFIX.match(message) else match[0]
+    return ""
+
+
+def _describe_origin(error: BaseException) -> str:
+    parts, entry = [type(error).__name__], error.__traceback__
+    while entry and len(parts) <= _MAX_CAUSE_FRAME_COUNT:
+        parts.append(f"{entry.tb_frame.f_code.co_name}:{entry.tb_lasti}")
+        entry = entry.tb_next
+    return " ".join(parts)

@@ -1,0 +1,90 @@
+"""A worker's answers to `ProbeRequest`: read these rows, transform them, report the outcomes."""
+
+from exactstream.index import Index
+from exactstream.order.events import ProbeReport, ProbeRequest, RowContent
+from exactstream.order.state import RowOutcome
+from exactstream.pipeline.digests import compute_value_digest
+from exactstream.pipeline.failures import FailureKind, describe_decode_error
+from exactstream.pipeline.source_rows import SourceRow, decode_content, encode_content, read_rows
+from exactstream.pipeline.verdicts import Verdict, VerdictResolver
+
+_CANDIDATE_COUNT = 256
+_MIN_SAMPLE_COUNT = 2
+_MAX_SAMPLE_COUNT = 32
+_MAX_SAMPLE_ROW_BYTES = 4 << 10
+_MAX_SAMPLE_BYTES = 16 << 10  # Every worker receives and transforms this much per source.
+_MAX_EXAMPLE_LENGTH = 4000
+
+
+def has_usable_content(request: ProbeRequest, lists_as_numpy: bool) -> bool:
+    """Return whether the request holds the rows as this worker would decode them."""
+    return bool(request.content.data) and request.content.lists_as_numpy == lists_as_numpy
+
+
+def load_probe_rows(request: ProbeRequest, index: Index, lists_as_numpy: bool) -> list[SourceRow]:
+    """Return the rows of `request`. Any thread may call this, and it may wait for the store."""
+    if has_usable_content(request, lists_as_numpy):
+        return decode_content(index, request.row_ids, request.epoch, request.content.data)
+    if request.row_ids:
+        return list(read_rows(index, request.row_ids, request.epoch))
+    return _choose_sample(index)
+
+
+def answer_probe(
+    request: ProbeRequest,
+    rows: list[SourceRow],
+    resolver: VerdictResolver | None,
+    lists_as_numpy: bool,
+) -> ProbeReport:
+    """Transform `rows`, on the prefetch thread. A row with an environment error has no outcome."""
+    verdicts = _resolve_rows(rows, resolver)
+    if request.is_sample and resolver:
+        if not request.row_ids and all(verdict.failure for verdict in verdicts.values()):
+            verdicts |= _resolve_rows([resolver.find_good_row(request.epoch)], resolver)
+        resolver.add_controls(row for row, verdict in verdicts.items() if not verdict.failure)
+    rows = sorted({row.row_id: row for row in verdicts}.values(), key=lambda row: row.row_id)
+    outcomes, example = [], ""
+    for row in rows:
+        value, failure = verdicts[row]
+        digest = compute_value_digest(value) if request.needs_digests and not failure else 0
+        outcomes.append(RowOutcome(row.row_id, failure.error_type if failure else None, digest))
+        if failure and not example:
+            example = failure.traceback or f"{failure.error_type}: {failure.message}"
+    content = RowContent(encode_content(rows) if request.needs_content else b"", lists_as_numpy)
+    return ProbeReport(request.request_id, outcomes, example[-_MAX_EXAMPLE_LENGTH:], content)
+
+
+def _choose_sample(index: Index) -> list[SourceRow]:
+    """Return small rows from the start of the source, which usually costs one read."""
+    count = min(max(index.find_block(0).row_count, _MIN_SAMPLE_COUNT), _CANDIDATE_COUNT)
+    rows = read_rows(index, range(min(count, index.row_count)), 0)
+    candidates = [row for row in rows if not row.decode_error]
+    sample, free_bytes = [], _MAX_SAMPLE_BYTES
+    for row in candidates:
+        if row.byte_count <= min(free_bytes, _MAX_SAMPLE_ROW_BYTES):
+            sample.append(row)
+            free_bytes -= row.byte_count
+    if len(sample) < _MIN_SAMPLE_COUNT:
+        return sorted(candidates, key=lambda row: row.byte_count)[:_MIN_SAMPLE_COUNT]
+    return sample[:_MAX_SAMPLE_COUNT]
+
+
+def _resolve_rows(
+    rows: list[SourceRow], resolver: VerdictResolver | None
+) -> dict[SourceRow, Verdict]:
+    verdicts = {
+        row: Verdict(None, describe_decode_error(row.decode_error))
+        for row in rows
+        if row.decode_error
+    }
+    rows = [row for row in rows if not row.decode_error]
+    if resolver is None:
+        return verdicts | {row: Verdict(row.copy_row()) for row in rows}
+    values, failures = resolver.transform_rows(rows)
+    good_rows = [row for offset, row in enumerate(rows) if offset not in failures]
+    for offset, row in enumerate(rows):
+        if offset not in failures:
+            verdicts[row] = Verdict(values[offset])
+        elif failures[offset].kind is FailureKind.BAD_ROW or len(failures) > len(good_rows):
+            verdicts[row] = resolver.resolve_failure(row, failures[offset], good_rows)
+    return verdicts

@@ -1,0 +1,104 @@
+"""Reads rows by ID, outside the job's order, and keeps copies that a transform cannot modify."""
+
+import pickle
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from exactstream.index import Block, Index
+
+_MAX_CONTENT_BYTES = 64 << 10  # Of the rows in one message. Larger ones are read from the store.
+_SCALAR_TYPES = (str, int, float, bool, bytes, type(None))
+
+
+class SourceRow:
+    """A decoded row that can be transformed repeatedly, or the error of decoding it."""
+
+    def __init__(
+        self, index: Index, row_id: int, epoch: int, row: Any, error: Exception | None = None
+    ) -> None:
+        self.row_id = row_id
+        self.epoch = epoch
+        self.decode_error = error
+        self._index = index
+        self._pickled_row = b""
+        with suppress(RecursionError):  # `copy_row` then decodes the row again.
+            self._pickled_row = pickle.dumps(row, protocol=5)
+
+    @property
+    def byte_count(self) -> int:
+        return len(self._pickled_row) or _MAX_CONTENT_BYTES
+
+    def copy_row(self) -> Any:
+        if self._pickled_row:
+            return pickle.loads(self._pickled_row)
+        return self._index.read_row(self.row_id)
+
+    def describe_location(self) -> str:
+        return describe_row(self._index.find_block(self.row_id), self.row_id)
+
+
+def describe_row(block: Block, row_id: int) -> str:
+    row_index = block.first_row_index + row_id - block.first_row_id
+    return f"row {row_index} of {block.path!r} (row ID {row_id})"
+
+
+def decode_block_rows(
+    index: Index, block: Block, payload: Any, row_ids: Sequence[int], epoch: int
+) -> Iterator[SourceRow]:
+    """Yield the rows `row_ids` of a fetched block, decoding each on demand."""
+    selected = np.asarray(row_ids, np.int64) - block.first_row_id
+    row_order = np.concatenate([selected, np.delete(np.arange(block.row_count), selected)])
+    block_rows = index.open_block(block, payload, row_order)
+    for offset, row_id in enumerate(row_ids):
+        rows, errors = block_rows.decode_rows(offset, offset + 1)
+        yield SourceRow(index, row_id, epoch, rows[0], errors.get(0))
+
+
+def read_rows(index: Index, row_ids: Sequence[int], epoch: int) -> Iterator[SourceRow]:
+    """Yield the rows with the ascending `row_ids`, fetching each block once and on demand."""
+    while row_ids:
+        block = index.find_block(row_ids[0])
+        count = sum(row_id < block.first_row_id + block.row_count for row_id in row_ids)
+        yield from decode_block_rows(index, block, index.fetch_block(block), row_ids[:count], epoch)
+        row_ids = row_ids[count:]
+
+
+def encode_content(rows: Sequence[SourceRow]) -> bytes:
+    """Encode rows for another worker. Return b"" if they are too large or would change type."""
+    if sum(row.byte_count for row in rows) < _MAX_CONTENT_BYTES:
+        values = [row.copy_row() for row in rows]
+        with suppress(OverflowError, UnicodeError, RecursionError):
+            if _is_encodable(values) and not any(row.decode_error for row in rows):
+                return msgspec.msgpack.encode(values, enc_hook=_encode_array)
+    return b""
+
+
+def decode_content(
+    index: Index, row_ids: Sequence[int], epoch: int, content: bytes
+) -> list[SourceRow]:
+    values = msgspec.msgpack.decode(content, ext_hook=_decode_array)
+    return [SourceRow(index, i, epoch, row) for i, row in zip(row_ids, values, strict=True)]
+
+
+def _is_encodable(value: Any) -> bool:
+    if type(value) is dict:
+        return all(type(key) is str and _is_encodable(item) for key, item in value.items())
+    if type(value) is list:
+        return all(map(_is_encodable, value))
+    if type(value) is np.ndarray:
+        return value.ndim == 1 and value.dtype.kind in "biuf"
+    return type(value) in _SCALAR_TYPES
+
+
+def _encode_array(array: Any) -> msgspec.msgpack.Ext:
+    fields = (array.dtype.str, array.flags.writeable, array.tobytes())
+    return msgspec.msgpack.Ext(0, msgspec.msgpack.encode(fields))
+
+
+def _decode_array(_code: int, data: memoryview) -> Any:
+    dtype, is_writeable, buffer = msgspec.msgpack.decode(data)
+    return np.frombuffer(bytearray(buffer) if is_writeable else buffer, dtype)
