@@ -141,7 +141,7 @@ def _plan_world(
 def _sample_read_sizes(index: Index) -> _ReadSizes:
     """Sample by row, not by block, because a cursor is equally likely to be at any row."""
     row_ids = np.random.default_rng(0).integers(index.row_count, size=_SAMPLED_BLOCK_COUNT)
-    blocks = map_requests(index.find_block, row_ids.tolist(), is_concurrent=index.is_remote)
+    blocks = map_requests(index.find_block, row_ids.tolist(), is_concurrent=index.has_high_latency)
     root = read_root(index.stores[0])
     page_count = math.ceil(len(index.segment_row_counts) / root.segments_per_page)
     return _ReadSizes(

@@ -21,7 +21,7 @@ from exactstream.storage.hedging import (
     RequestRunner,
 )
 from exactstream.threads import DaemonThreadPool
-from tests.support.minio import ACCESS_KEY, Bucket, find_free_port
+from tests.support.minio import ACCESS_KEY, SECRET_KEY, Bucket, find_free_port
 
 DATA = random.Random(0).randbytes(10_000)
 # Longer than the test timeout, so a test that waits for a hung request fails.
@@ -268,6 +268,18 @@ while store.statistics.request_count < 30:
 
 def test_process_exits_cleanly_with_requests_in_flight(open_proxied_store, fault_proxy):
     fault_proxy.set_faults(latency_seconds=0.03, failure="hang", failure_count=2)
+    run_script(EXIT_SCRIPT, open_proxied_store().location)
+
+
+def test_process_exits_cleanly_while_a_profile_supplies_credentials(
+    open_proxied_store, fault_proxy, tmp_path, monkeypatch
+):
+    (tmp_path / "credentials").write_text(
+        f"[default]\naws_access_key_id = {ACCESS_KEY}\naws_secret_access_key = {SECRET_KEY}\n"
+    )
+    monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(tmp_path / "credentials"))
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
     run_script(EXIT_SCRIPT, open_proxied_store().location)
 
 

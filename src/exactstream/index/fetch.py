@@ -23,11 +23,14 @@ class ExtentFetcher:
     def __init__(self, data_store: Store, index_store: Store) -> None:
         self._data_store = data_store
         self._index_store = index_store
-        self._is_remote = data_store.is_remote or index_store.is_remote
         self._checked_paths: set[str] = set()
 
+    @property
+    def has_high_latency(self) -> bool:
+        return self._data_store.has_high_latency or self._index_store.has_high_latency
+
     def fetch_extents(self, file: FileRecord, extents: Sequence[Extent]) -> Payload:
-        """Return the bytes of each extent. Remote requests run concurrently."""
+        """Return the bytes of each extent. Requests with high latency run concurrently."""
         is_checked = file.path in self._checked_paths
         if len(extents) == 1 and (is_checked or not extents[0].is_in_sidecar):
             return self._fetch_adjacent_extents(file, extents)
@@ -40,7 +43,10 @@ class ExtentFetcher:
         if not is_checked and all(extent.is_in_sidecar for extent in extents):
             requests.append(partial(self._check_copied_file, file))
         map_requests(
-            call, requests, is_concurrent=self._is_remote, max_thread_count=_MAX_CONCURRENT_READS
+            call,
+            requests,
+            is_concurrent=self.has_high_latency,
+            max_thread_count=_MAX_CONCURRENT_READS,
         )
         return [buffers[extent] for extent in extents]
 

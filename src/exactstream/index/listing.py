@@ -48,7 +48,7 @@ def _look_up_paths(store: Store, paths: list[str]) -> list[ObjectVersion]:
         except FileNotFoundError:
             raise ConfigurationError(f"{store.location}/{path} does not exist") from None
 
-    return map_requests(look_up_path, paths, is_concurrent=store.is_remote)
+    return map_requests(look_up_path, paths, is_concurrent=store.has_high_latency)
 
 
 def _create_data_files(store: Store, entries: list[ObjectVersion]) -> list[DataFile]:

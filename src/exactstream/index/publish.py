@@ -111,7 +111,7 @@ def _iterate_task_results(tasks: Sequence[ScanTask], store: Store) -> Iterator[S
     read_result = partial(read_task_result, index_store=store)
     for start in range(0, len(tasks), _CONCURRENT_RESULT_COUNT):
         batch = tasks[start : start + _CONCURRENT_RESULT_COUNT]
-        for result in map_requests(read_result, batch, is_concurrent=store.is_remote):
+        for result in map_requests(read_result, batch, is_concurrent=store.has_high_latency):
             yield from result
 
 

@@ -145,6 +145,11 @@ class Index:
         self._decoders = _Decoders(read_options)
         self._fetcher = ExtentFetcher(data_store, index_store)
 
+    @property
+    def has_high_latency(self) -> bool:
+        """Whether to read concurrently. It can change: see `Store.has_high_latency`."""
+        return self._fetcher.has_high_latency
+
     def __enter__(self) -> Self:
         return self
 

@@ -119,7 +119,7 @@ class ProfileCredentialProvider:
 
 
 def _create_botocore_session(profile_name: str, region: str = "") -> Any:
-    from botocore.session import Session  # type: ignore[import-untyped]
+    from botocore.session import Session
 
     session = Session(profile=profile_name)
     if region:  # Selects the STS endpoint. botocore does not read AWS_REGION.
@@ -130,8 +130,8 @@ def _create_botocore_session(profile_name: str, region: str = "") -> Any:
 def _fetch_botocore_credential(session: Any) -> tuple["S3Credential", float]:
     import logging
 
-    from botocore.credentials import RefreshableCredentials  # type: ignore[import-untyped]
-    from botocore.exceptions import NoCredentialsError  # type: ignore[import-untyped]
+    from botocore.credentials import RefreshableCredentials
+    from botocore.exceptions import NoCredentialsError
 
     # botocore logs STS responses, and the standard error of a failed credential_process.
     for name in list(logging.root.manager.loggerDict):

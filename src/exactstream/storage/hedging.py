@@ -6,13 +6,11 @@ The constants were chosen from the measurements in journal/hedged-requests.md.
 import math
 import threading
 import time
-import weakref
 from collections import deque
 from collections.abc import Callable
-from concurrent.futures import Future
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import suppress
 from functools import partial
-from queue import Empty, Queue
 
 from exactstream.storage.client_errors import is_transient_error
 from exactstream.storage.retry import Result, TransientError
@@ -100,17 +98,16 @@ class RequestRunner:
 
     def run_once(self, request: Callable[[], Result]) -> Result:
         """Return or raise the answer. Raises `TransientError` if the store is closed first."""
-        completed: Queue[Future[Result]] = Queue()
-        self._start_request(request, completed)
-        while (future := self._wait_for_request(completed, math.inf)) is None:
+        pending = {self._start_request(request)}
+        while (future := self._wait_for_request(pending, math.inf)) is None:
             pass
         return future.result()
 
     def run_hedged(self, request: Callable[[], Result], byte_count: int) -> Result:
         """Return or raise the first answer. `request` must be safe to apply twice, or late."""
-        completed: Queue[Future[Result]] = Queue()
         start_time = time.monotonic()
-        start_times = {self._start_request(request, completed): start_time}
+        start_times = {self._start_request(request): start_time}
+        pending = set(start_times)
         hedge_count = 0
         can_hedge = True
 
@@ -120,7 +117,7 @@ class RequestRunner:
             return max(start_time + delay, earliest_time) - time.monotonic()
 
         while True:
-            future = self._wait_for_request(completed, get_remaining_delay())
+            future = self._wait_for_request(pending, get_remaining_delay())
             if future is None:
                 if get_remaining_delay() <= 0 and (can_hedge := self._policy.reserve_hedge()):
                     if not hedge_count:
@@ -128,52 +125,48 @@ class RequestRunner:
                     hedge_count += 1
                     self._count_hedge()
                     with suppress(RuntimeError):  # No thread can start; the first request goes on.
-                        start_times[self._start_request(request, completed)] = time.monotonic()
+                        pending.add(hedge := self._start_request(request))
+                        start_times[hedge] = time.monotonic()
             elif _has_answer(future):
                 self._policy.record_latency(time.monotonic() - start_times[future], byte_count)
                 return future.result()
             else:
-                return self._wait_for_answer(completed, hedge_count, future).result()
+                return self._wait_for_answer(pending, future).result()
 
-    def _start_request(
-        self, request: Callable[[], Result], completed: Queue[Future[Result]]
-    ) -> Future[Result]:
-        """Start `request`. Its future is put in `completed`, unless the caller has returned."""
-        # A strong reference would form a cycle that keeps the body of a losing hedge in memory.
-        queue_reference = weakref.ref(completed)
-
-        def report_completion(future: Future[Result]) -> None:
-            if (queue := queue_reference()) is not None:
-                queue.put(future)
-
-        future = self._thread_pool.submit_task(partial(_convert_panic, request))
-        future.add_done_callback(report_completion)
-        return future
+    def _start_request(self, request: Callable[[], Result]) -> Future[Result]:
+        return self._thread_pool.submit_task(partial(_convert_panic, request))
 
     def _wait_for_answer(
-        self, completed: Queue[Future[Result]], pending_count: int, failure: Future[Result]
+        self, pending: set[Future[Result]], failure: Future[Result]
     ) -> Future[Result]:
         """Return an answer that follows `failure` promptly, or else `failure`.
 
         The pending requests may be on connections to a host that lost power, which never close.
         """
         deadline = time.monotonic() + WAIT_AFTER_FAILURE_SECONDS
-        while pending_count and time.monotonic() < deadline:
-            if future := self._wait_for_request(completed, deadline - time.monotonic()):
-                if _has_answer(future):
-                    return future
-                pending_count -= 1
+        while pending and time.monotonic() < deadline:
+            future = self._wait_for_request(pending, deadline - time.monotonic())
+            if future and _has_answer(future):
+                return future
         return failure
 
     def _wait_for_request(
-        self, completed: Queue[Future[Result]], timeout_seconds: float
+        self, pending: set[Future[Result]], timeout_seconds: float
     ) -> Future[Result] | None:
+        """Remove and return a completed request. Returns None at or before the timeout."""
         if self._closed.is_set():
             raise TransientError("the store is closed")
-        try:
-            return completed.get(timeout=max(0.001, min(timeout_seconds, CLOSE_POLL_SECONDS)))
-        except Empty:
+        timeout_seconds = max(0.001, min(timeout_seconds, CLOSE_POLL_SECONDS))
+        if len(pending) > 1:
+            completed, _ = wait(pending, timeout_seconds, FIRST_COMPLETED)
+            if future := next(iter(completed), None):
+                pending.remove(future)
+            return future
+        try:  # The usual case, which this handles in less CPU time than `wait`.
+            next(iter(pending)).exception(timeout_seconds)
+        except TimeoutError:
             return None
+        return pending.pop()
 
 
 def _has_answer(future: Future[Result]) -> bool:

@@ -35,7 +35,9 @@ def read_delta_snapshot(store: Store, log_directory: str, names: Sequence[str]) 
     files: dict[str, dict[str, Any]] = {}
     configuration: dict[str, str] = {}
     read_actions = partial(_read_actions, store, log_directory)
-    for actions in map_requests(read_actions, _plan_replay(names), is_concurrent=store.is_remote):
+    for actions in map_requests(
+        read_actions, _plan_replay(names), is_concurrent=store.has_high_latency
+    ):
         # A commit that adds a deletion vector removes and adds the same path, in either order.
         for action in _filter_actions(actions, "remove"):
             files.pop(unquote(action["path"]), None)

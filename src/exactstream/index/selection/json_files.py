@@ -49,7 +49,7 @@ def classify_json_files(store: Store, files: Iterable[ObjectVersion]) -> dict[st
     contents = map_requests(
         lambda members: _classify_file(store, max(members, key=lambda file: file.size)),
         list(series.values()),
-        is_concurrent=store.is_remote,
+        is_concurrent=store.has_high_latency,
     )
     return {
         file.name: content
