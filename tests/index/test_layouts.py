@@ -182,6 +182,20 @@ def test_json_lines_named_json_is_read_with_its_whole_series(corpus, index_direc
         build_index(corpus.directory, index_directory)
 
 
+@pytest.mark.parametrize(("separator", "encoding"), [("\r", "utf-8"), ("\n", "utf-16")])
+def test_unreadable_json_lines_named_json_is_damaged(corpus, index_directory, separator, encoding):
+    corpus.write_shard("a.jsonl")
+    corpus.write_file("b.json", separator.join(['{"id": 8}', '{"id": 9}']).encode(encoding))
+    with pytest.raises(DataError, match=r"b\.json: unsupported content"):
+        build_index(corpus.directory, index_directory)
+
+
+def test_configuration_that_has_all_files_is_not_refused(corpus, index_directory):
+    corpus.write_card({"en": corpus.write_shard("en.jsonl"), "all": ["*.jsonl"]})
+    corpus.write_shard("de.jsonl")
+    assert build_index(corpus.directory, index_directory).row_count == corpus.row_count
+
+
 def test_compressed_json_lines_without_json_in_its_name_is_read(corpus, index_directory):
     for path in ("a.jsonl", "b-0.gz", "c-0.zst"):
         corpus.write_shard(path)

@@ -171,11 +171,12 @@ def _find_other_configurations(
     for prefix in _list_parents_with_file("README.md", all_paths, paths):
         if configurations := read_configurations(store, prefix, paths):
             kept_name, kept_paths = next(iter(configurations.items()))
-            if other_paths := set.union(*configurations.values()) - kept_paths:
+            declared_paths = set.union(*configurations.values())
+            if declared_paths not in configurations.values():
                 yield Conflict(
                     f"configurations of {prefix}README.md ({_join_names(configurations)}) other "
                     f"than {kept_name}",
-                    sorted(other_paths),
+                    sorted(declared_paths - kept_paths),
                 )
 
 
@@ -203,7 +204,7 @@ def _find_held_out_splits(paths: Sequence[str]) -> Iterator[Conflict]:
     groups = _group_paths(paths, _get_split_name)
     if groups.pop("", None):
         for name, group in groups.items():
-            yield Conflict(f"the held-out split {name!r}", group, [f"**/*{name}*"])
+            yield Conflict(f"the held-out split {name!r}", group, [f"**/{name}", f"**/*{name}*"])
 
 
 def _find_converted_copies(paths: Sequence[str]) -> Iterator[Conflict]:

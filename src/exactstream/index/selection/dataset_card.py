@@ -1,11 +1,9 @@
 """Reads the configurations that the README.md of a Hugging Face dataset declares."""
 
 import re
-from bisect import bisect_left
 from collections.abc import Iterator, Sequence
-from itertools import takewhile
 
-from exactstream.index.selection.globs import matches_pattern
+from exactstream.index.selection.globs import iterate_candidates, matches_pattern
 from exactstream.storage import Store
 
 _FRONT_MATTER = re.compile(r"\s*---\s*\n(.*?)\n---", re.DOTALL)
@@ -34,7 +32,7 @@ def read_configurations(store: Store, prefix: str, paths: Sequence[str]) -> dict
         for pattern in _iterate_patterns(entry.get("data_files") or "**"):
             if directory := entry.get("data_dir"):
                 pattern = f"{str(directory).rstrip('/')}/{pattern}"
-            for path in _match_paths(prefix, pattern.removeprefix("./"), paths):
+            for path in _match_paths(prefix, pattern, paths):
                 configurations.setdefault(str(entry["config_name"]), set()).add(path)
     return configurations
 
@@ -50,9 +48,6 @@ def _iterate_patterns(data_files: object) -> Iterator[str]:
 
 
 def _match_paths(prefix: str, pattern: str, paths: Sequence[str]) -> Iterator[str]:
-    """Test only the paths with the pattern's literal prefix: a card can have thousands of globs."""
-    literal_prefix = prefix + re.split(r"[*?\[]", pattern)[0]
-    later_paths = (paths[index] for index in range(bisect_left(paths, literal_prefix), len(paths)))
-    for path in takewhile(lambda path: path.startswith(literal_prefix), later_paths):
+    for path in iterate_candidates(paths, pattern, prefix):
         if matches_pattern(path[len(prefix) :], pattern):
             yield path

@@ -2,8 +2,10 @@
 
 import glob
 import re
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from bisect import bisect_left
+from collections.abc import Iterable, Iterator, Sequence
 from fnmatch import fnmatchcase
+from itertools import takewhile
 
 _HIDDEN_PREFIXES = (".", "_")
 
@@ -16,11 +18,6 @@ def is_hidden_name(name: str) -> bool:
 def matches_pattern(path: str, pattern: str) -> bool:
     """Return whether `pattern` selects `path`. A hidden name needs its prefix spelled out."""
     return _match_parts(path.split("/"), _split_glob(pattern), is_exclusion=False)
-
-
-def matches_exclusion(path: str, exclusion: str) -> bool:
-    """Return whether the glob `exclusion` matches `path` or one of its directories."""
-    return _match_parts(path.split("/"), _split_glob(exclusion), is_exclusion=True)
 
 
 def _split_glob(pattern: str) -> list[str]:
@@ -52,32 +49,55 @@ def iterate_directories(path: str) -> Iterator[str]:
         yield path[:stop]
 
 
+def iterate_candidates(
+    sorted_paths: Sequence[str], pattern: str, prefix: str = ""
+) -> Iterator[str]:
+    """Yield the paths that start with `prefix` and the part of `pattern` before any wildcard.
+
+    A dataset card or a recommended command can have thousands of globs, each for one directory.
+    """
+    prefix += re.split(r"[*?\[]|\.(?=[^/]*\Z)", "/".join(_split_glob(pattern)))[0]
+    indices = range(bisect_left(sorted_paths, prefix), len(sorted_paths))
+    return takewhile(lambda path: path.startswith(prefix), map(sorted_paths.__getitem__, indices))
+
+
+def iterate_excluded_paths(sorted_paths: Sequence[str], exclusion: str) -> Iterator[str]:
+    """Yield the paths for which `exclusion` matches the path or one of its directories."""
+    parts = _split_glob(exclusion)
+    for path in iterate_candidates(sorted_paths, exclusion):
+        if _match_parts(path.split("/"), parts, is_exclusion=True):
+            yield path
+
+
 def derive_exclusions(
-    excluded_paths: Iterable[str], kept_paths: Collection[str], preferred_globs: Sequence[str]
+    excluded_paths: Iterable[str], kept_paths: Sequence[str], preferred_globs: Sequence[str]
 ) -> list[str]:
-    """Return few globs that together match all `excluded_paths` and none of `kept_paths`."""
+    """Return few globs that match all `excluded_paths` and none of the sorted `kept_paths`."""
+    paths = sorted(excluded_paths)
     exclusions: list[str] = []
+    covered_paths: set[str] = set()
     rejected_globs: set[str] = set()
-    for path in sorted(excluded_paths):
-        if any(matches_exclusion(path, exclusion) for exclusion in reversed(exclusions)):
+
+    def is_usable(candidate: str, path: str) -> bool:
+        if candidate in rejected_globs or not any(iterate_excluded_paths([path], candidate)):
+            return False
+        if any(iterate_excluded_paths(kept_paths, candidate)):
+            rejected_globs.add(candidate)
+        return candidate not in rejected_globs
+
+    for path in paths:
+        if path in covered_paths:
             continue
         literal = re.sub("^-", "[-]", glob.escape(path))  # A leading "-" would start an option.
         directories = [prefix[:-1] for prefix in iterate_directories(literal) if prefix]
-        same_extension = re.sub(r"[^/]*(\.[^./]+)\Z", r"*\1", literal)
-        same_series = re.sub(r"\d+", "*", literal)
-        for candidate in (
+        candidates = [
             *directories[:1],
             *preferred_globs,
             *directories[1:],
-            same_extension,
-            same_series,
-        ):
-            if candidate in rejected_globs or not matches_exclusion(path, candidate):
-                continue
-            if not any(matches_exclusion(kept_path, candidate) for kept_path in kept_paths):
-                exclusions.append(candidate)
-                break
-            rejected_globs.add(candidate)
-        else:
-            exclusions.append(literal)
+            re.sub(r".*(\.[^./]+)\Z", r"**/*\1", literal),
+            re.sub(r"[^/]*(\.[^./]+)\Z", r"*\1", literal),
+            re.sub(r"\d+(?=[^/]*\Z)", "*", literal),
+        ]
+        exclusions.append(next((item for item in candidates if is_usable(item, path)), literal))
+        covered_paths.update(iterate_excluded_paths(paths, exclusions[-1]))
     return exclusions

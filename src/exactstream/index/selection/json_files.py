@@ -20,7 +20,7 @@ _FIRST_READ_BYTES = 64 << 10
 _MIN_DATA_ARRAY_BYTES = 1 << 20  # Smaller arrays of objects are usually statistics.
 _SHARD_NAME = re.compile(r"(^|/)part-\d+[^/]*\.json\Z|\d-of-\d+\.json\Z", re.IGNORECASE)
 # One JSON document cannot contain this: it needs a comma here, and escapes line feeds in strings.
-_ROW_BOUNDARY = re.compile(rb"\}[ \t\r]*\n\s*(\xef\xbb\xbf)?\{")
+_ROW_BOUNDARY = re.compile(rb"\}[ \t]*[\r\n]\s*(\xef\xbb\xbf)?\{")
 
 
 class JsonContent(enum.Enum):
@@ -67,7 +67,7 @@ def _classify_file(store: Store, file: ObjectVersion) -> JsonContent:
             store.read_range(file.name, 0, min(read_size, file.size)), read_size
         )
         is_whole_file = len(head) < read_size and file.size <= read_size
-        if _ROW_BOUNDARY.search(head):
+        if _ROW_BOUNDARY.search(head.replace(b"\0", b"")):  # The scan then reports UTF-16.
             return JsonContent.ROWS
         head = head.removeprefix(BYTE_ORDER_MARK).strip()
         if re.match(rb"\[\s*\{", head) and file.size >= _MIN_DATA_ARRAY_BYTES:

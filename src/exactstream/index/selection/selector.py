@@ -108,8 +108,9 @@ class _Selector:
             self._ignored_files.append(IgnoredFile(path, entry.size, reason))
 
     def apply_exclusions(self) -> None:
+        all_paths = list(self._entries)
         for exclusion in self._request.exclusions:
-            paths = [path for path in self._entries if globs.matches_exclusion(path, exclusion)]
+            paths = list(globs.iterate_excluded_paths(all_paths, exclusion))
             if not paths:
                 raise ConfigurationError(
                     f"exclude={exclusion!r} matches nothing under {self._store.location}. A glob "
@@ -211,7 +212,9 @@ class _Selector:
         exclusions = globs.derive_exclusions(
             excluded_paths,
             [path for path in paths if path not in excluded_paths],
-            sorted({item for conflict in conflicts for item in conflict.preferred_globs}),
+            sorted(
+                {item for conflict in conflicts for item in conflict.preferred_globs}, reverse=True
+            ),
         )
         command = format_index_command(*locations, exclude=[*self._request.exclusions, *exclusions])
         lines += ["To leave the listed files out, pass exclude:", f"  {command}"]
