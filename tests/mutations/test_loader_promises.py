@@ -5,7 +5,7 @@ from contextlib import suppress
 import pytest
 
 from exactstream import Loader, iterate_bad_rows
-from exactstream.errors import StorageError
+from exactstream.errors import StorageError, TransformError
 from exactstream.storage.posix import PosixStore
 from tests.support.loader_jobs import create_corpus, wait_until
 
@@ -21,6 +21,13 @@ def arguments(tmp_path):
         "split_count": 2,
         "checkpoint_location": tmp_path / "checkpoints",
     }
+
+
+@pytest.fixture
+def fault_path(tmp_path):
+    """An empty file that controls a transform's failures, also in a transform process."""
+    (tmp_path / "fault").touch()
+    return tmp_path / "fault"
 
 
 def consume_with_checkpoints(arguments, row_ids):
@@ -59,13 +66,46 @@ def test_read_error_makes_no_row_bad(arguments, monkeypatch):
     check_resume_completes_the_epoch(arguments, row_ids)
 
 
-def test_storage_error_in_transform_makes_no_row_bad(arguments):
-    errors = [StorageError("the image could not be read")]
-
+def test_storage_error_in_transform_is_retried(arguments, fault_path):
     def read_image(row):
-        if errors:
-            raise errors.pop()
+        if fault_path.exists():
+            fault_path.unlink()
+            raise StorageError("the image could not be read")
         return row
 
     check_resume_completes_the_epoch({**arguments, "transform": read_image}, [])
-    assert not errors
+    assert not fault_path.exists()
+
+
+def test_storage_error_in_transform_makes_no_row_bad(arguments, fault_path):
+    """One row fails at every attempt while the others succeed, so only the type shows the cause."""
+
+    def read_image(row):
+        if row["id"] == 7 and fault_path.exists():
+            raise StorageError("the image could not be read")
+        return row
+
+    arguments["transform"] = read_image
+    row_ids, has_raised = [], False
+    try:
+        consume_with_checkpoints(arguments, row_ids)
+    except TransformError:
+        has_raised = True
+    fault_path.unlink()
+    check_resume_completes_the_epoch(arguments, row_ids)
+    assert has_raised
+
+
+def test_host_fault_in_transform_makes_no_row_bad(arguments, fault_path):
+    """From row 7 on, 40 consecutive calls fail with a type that a bad row could raise."""
+
+    def run_on_device(row):
+        failure_count = fault_path.stat().st_size
+        if (row["id"] == 7 or failure_count) and failure_count < 40:
+            fault_path.write_bytes(bytes(failure_count + 1))
+            raise RuntimeError("the device does not respond")
+        return row
+
+    changes = {"transform": run_on_device, "max_bad_row_fraction": 0.99}
+    check_resume_completes_the_epoch(arguments | changes, [])
+    assert fault_path.stat().st_size == 40
