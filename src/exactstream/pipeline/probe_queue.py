@@ -58,7 +58,7 @@ class ProbeQueue:
     def _try_answer(self, probe: _PendingProbe) -> ProbeReport | None:
         request, index = probe.request, self._indexes[probe.request.source]
         load_rows = partial(load_probe_rows, request, index, self._lists_as_numpy)
-        if index.is_remote and not has_usable_content(request, self._lists_as_numpy):
+        if index.has_high_latency and not has_usable_content(request, self._lists_as_numpy):
             probe.rows = probe.rows or self._submit_read(load_rows)
             if not probe.rows.done():
                 return None

@@ -8,7 +8,8 @@ from exactstream.pipeline.failures import FailureKind, describe_decode_error
 from exactstream.pipeline.source_rows import SourceRow, decode_content, encode_content, read_rows
 from exactstream.pipeline.verdicts import Verdict, VerdictResolver
 
-_CANDIDATE_COUNT = 256
+_MAX_CANDIDATE_COUNT = 256
+_MAX_CANDIDATE_BLOCK_COUNT = 4
 _MIN_SAMPLE_COUNT = 2
 _MAX_SAMPLE_COUNT = 32
 _MAX_SAMPLE_ROW_BYTES = 4 << 10
@@ -55,9 +56,12 @@ def answer_probe(
 
 
 def _choose_sample(index: Index) -> list[SourceRow]:
-    """Return small rows from the start of the source, which usually costs one read."""
-    count = min(max(index.find_block(0).row_count, _MIN_SAMPLE_COUNT), _CANDIDATE_COUNT)
-    rows = read_rows(index, range(min(count, index.row_count)), 0)
+    """Return small rows from the first blocks of the source."""
+    count = 0
+    for _ in range(_MAX_CANDIDATE_BLOCK_COUNT):
+        if count < min(_MAX_SAMPLE_COUNT, index.row_count):
+            count += index.find_block(count).row_count
+    rows = read_rows(index, range(min(count, _MAX_CANDIDATE_COUNT)), 0)
     candidates = [row for row in rows if not row.decode_error]
     sample, free_bytes = [], _MAX_SAMPLE_BYTES
     for row in candidates:

@@ -114,6 +114,8 @@ class VerdictResolver:
                 if not is_outdated:
                     _sleep_before_retry(retry_count)
                     retry_count += 1
+                    if self._controls:
+                        self._poll_control(self._controls[0])
             is_outdated = False
             values, failures = self.transform_rows(calls)
             for offset in offsets:
@@ -172,19 +174,25 @@ class VerdictResolver:
 
     def _wait_for_recovery(self, control: SourceRow, failure: Failure) -> None:
         """Return once the transform accepts `control` again, or raise after the retries."""
-        max_call_count = max(1, _MAX_RECOVERY_TASK_BYTES // control.byte_count)
         for attempt in range(self._pool.options.retry_count + 1):
             if attempt:
                 _sleep_before_retry(attempt - 1)
-            deadline = time.monotonic() + _MAX_RECOVERY_SECONDS
-            for call_count in _RECOVERY_CALL_COUNTS:
-                calls = [control] * min(call_count, max_call_count)
-                if len(self.transform_rows(calls)[1]) < len(calls):
-                    self._record_recovery(failure)
-                    return
-                if time.monotonic() > deadline:
-                    break
+            if self._poll_control(control):
+                self._record_recovery(failure)
+                return
         raise _create_host_error(control, failure, "which it accepted earlier")
+
+    def _poll_control(self, control: SourceRow) -> bool:
+        """Return whether the transform accepts `control` within the call and time limits."""
+        max_call_count = max(1, _MAX_RECOVERY_TASK_BYTES // control.byte_count)
+        deadline = time.monotonic() + _MAX_RECOVERY_SECONDS
+        for call_count in _RECOVERY_CALL_COUNTS:
+            calls = [control] * min(call_count, max_call_count)
+            if len(self.transform_rows(calls)[1]) < len(calls):
+                return True
+            if time.monotonic() > deadline:
+                break
+        return False
 
     def _check_retryable(self, row: SourceRow, failure: Failure, retry_count: int) -> None:
         if failure.kind is FailureKind.EXIT or retry_count >= self._pool.options.retry_count:

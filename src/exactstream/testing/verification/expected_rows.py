@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from exactstream.importing import import_transform
+from exactstream.pipeline.failures import FailureKind, classify_error, reclassify_quotation
 from exactstream.pipeline.verdicts import create_row_context
 from exactstream.storage import Location, ObjectInfo, StorageOptions, open_store
 from exactstream.testing.digests import compute_row_digest, compute_token_digest
@@ -21,7 +22,6 @@ from exactstream.testing.verification.parallel import map_files
 
 GOOD_ROW = 0
 FAILED_STAGE_CODES = {"decode": 1, "transform": 2}
-_ENVIRONMENT_ERRORS = (OSError, MemoryError, ImportError)
 
 
 @dataclass(frozen=True)
@@ -98,12 +98,13 @@ class _RowEvaluator:
         """Return the row's stage code, digest and unit count."""
         if row is None:
             return FAILED_STAGE_CODES["decode"], 0, 0
+        fields = dict(row)  # The transform may remove some from `row`.
         try:
             value = self._call_transform(self._transform, row, row_id) if self._transform else row
             tokens = self._convert_tokens(value) if self._settings.sequence_length else None
-        except _ENVIRONMENT_ERRORS:
-            raise
-        except Exception:
+        except Exception as error:
+            if reclassify_quotation(classify_error(error), fields).kind is not FailureKind.BAD_ROW:
+                raise
             return FAILED_STAGE_CODES["transform"], 0, 0
         if tokens is None:
             return GOOD_ROW, compute_row_digest(value), 1
