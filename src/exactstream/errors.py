@@ -77,6 +77,10 @@ def redact_secrets(text: str) -> str:
     return text
 
 
+class CheckpointLocationLostError(DamagedCheckpointError):
+    """The checkpoint location was unmounted, deleted or replaced during the run."""
+
+
 def format_message(error: BaseException) -> str:
     """Return the message of any exception as redacted text that UTF-8 can encode."""
     try:

@@ -27,6 +27,8 @@ class SourceSettings(Struct, frozen=True):
     epoch_count: int | None = 1
     ends_job: bool = False
     columns: tuple[str, ...] | None = None
+    allow_repeated_rows: bool = False
+    subset: tuple[float, float] = (0.0, 1.0)  # Disjoint ranges of one corpus share no row.
 
 
 class PackingSettings(Struct, frozen=True):
