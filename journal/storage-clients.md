@@ -26,6 +26,19 @@ plain-HTTP S3 endpoint skips the certificates. Each bucket has a second client w
 otherwise one 503 restarts a whole multipart upload or listing. 40 processes that exited with requests in flight all
 exited cleanly.
 
+## One thread pool
+
+Requests had their own pool and result type, beside `DaemonThreadPool` and `Future`. They now use the latter. CPU for
+one hedged call of an empty function, 20,000 calls, alternated with the separate pool:
+
+| Design | CPU, µs | Separate pool, µs |
+|---|---|---|
+| A callback puts the completed `Future` in a queue | 91-101 | 84-92 |
+| **The caller waits on the `Future`, and calls `wait` only after a hedge** | 66-83 | 78-89 |
+
+A 256 KiB read from MinIO took a median of 652 µs against 701 with one caller, and 631 against 729 with eight
+(nine runs each; the ranges overlap).
+
 ## What counts as absent
 
 obstore raises `FileNotFoundError` for any 404, including a missing bucket. A mistyped bucket, or a gateway
@@ -47,6 +60,10 @@ Every ranged response carries the object's size, so the size is checked for free
   synced yet. A durable create takes 1.1-1.3 ms on ext4. Listing 60,000 files takes 0.6 s.
 - A failed open is repeated after opening the parent directory, to invalidate an NFS client's cached failed lookup.
   This follows from close-to-open consistency and was not tested on NFS.
+- A mount's type says whether it is remote, and the durations of reads find other slow disks. With both checks, a
+  cached read took a median of 26 µs, against 26 and 22 µs without them in two series.
+- An unmounted mount point used to read as a new job. The store now waits if the mount was there earlier, or if
+  `/etc/fstab` lists it and it is empty. Tests supply the mount tables; no real mount was removed.
 
 ## Bugs that a second server found
 

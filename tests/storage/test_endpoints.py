@@ -10,6 +10,7 @@ import pytest
 from exactstream.errors import ConfigurationError
 from exactstream.storage import StorageOptions, open_store
 from exactstream.storage.azure_config import resolve_azure_config
+from exactstream.storage.s3_config import S3Settings
 from tests.conftest import set_environment
 from tests.support.credential_server import run_http_server
 
@@ -182,3 +183,10 @@ def test_azure_url_keeps_its_account(monkeypatch):
         "account_name": "own",
         "endpoint": "https://own.blob.core.windows.net",
     }
+
+
+def test_ignored_endpoint_variable_is_not_passed_to_obstore(write_config, monkeypatch):
+    write_config(f"[default]\n{KEY_LINES}ignore_configured_endpoint_urls = true\n")
+    monkeypatch.setenv("AWS_ENDPOINT_URL", "http://127.0.0.1")
+    config = S3Settings("web", {"region": "eu-west-1"}, 1).config
+    assert config["aws_endpoint_url_s3"] == "https://s3.eu-west-1.amazonaws.com"
