@@ -18,7 +18,8 @@ from exactstream.order.state import JobSettings
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.prefetcher import PipelineSettings
 from exactstream.runtime import configuration, misuse
-from exactstream.runtime.run import OTHER_PROCESS_MESSAGE, Run, RunConfiguration
+from exactstream.runtime.launch import RunConfiguration
+from exactstream.runtime.run import OTHER_PROCESS_MESSAGE, Run, is_failure
 from exactstream.storage import Location, open_store
 from exactstream.validation import check_integer, check_number, check_optional_count, check_type
 
@@ -47,6 +48,8 @@ class Loader:
         prefetch_rows: The limit for this worker's evaluated, undelivered rows.
         max_bad_row_fraction: The share of an epoch's rows that may be bad.
         read_only: Start from the latest checkpoint without disturbing a live run.
+        supersede: End a live run on `checkpoint_location` at once. By default this loader waits
+            for it to end, and raises `CoordinationError` after `live_run_seconds`.
         columns: The fields to read. The default is all.
     """
 
@@ -70,6 +73,7 @@ class Loader:
         prefetch_rows: int = 20_000,
         max_bad_row_fraction: float = 0.25,
         read_only: bool = False,
+        supersede: bool = False,
         columns: Sequence[str] | None = None,
         packing: PackingOptions | None = None,
         options: LoaderOptions = _DEFAULT_OPTIONS,
@@ -114,7 +118,7 @@ class Loader:
             store = open_store(checkpoint_location, options.storage)
         saves_checkpoints = store is not None and not read_only
         self._configuration = RunConfiguration(
-            pipeline, topology, options, store, saves_checkpoints
+            pipeline, topology, options, store, saves_checkpoints, bool(supersede)
         )
         self._start_run(None)
 
@@ -154,8 +158,7 @@ class Loader:
         error: BaseException | None,
         traceback: TracebackType | None,
     ) -> None:
-        is_success = isinstance(error, SystemExit) and not error.code
-        self._close_run(None if is_success or isinstance(error, GeneratorExit) else error)
+        self._close_run(error if is_failure(error) else None)
 
     def __iter__(self) -> Self:
         return self
@@ -269,7 +272,7 @@ class Loader:
         )
 
     def close(self) -> None:
-        """Wait for pending checkpoints and stop. Rank 0 also waits for the other ranks to close.
+        """Wait for pending checkpoints and stop. During an exception, wait only a few seconds.
 
         Raises the last checkpoint's error unless the caller has already seen it.
         """

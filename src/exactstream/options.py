@@ -122,12 +122,18 @@ class TimeoutOptions:
         checkpoint_seconds: From the first rank's report of a checkpoint to the last rank's.
         peer_seconds: For other ranks or the coordinator, in `next()` and `close()`.
         commit_after_seconds: For a checkpoint's `commit_after` future.
+        reconnect_seconds: For a rank that closed its connection to open another. After that, its
+            process counts as ended.
+        live_run_seconds: For a live run on the checkpoint location to end, before this one raises.
+            The default outlasts a preemption notice.
     """
 
     join_seconds: float = 900.0
     checkpoint_seconds: float = 600.0
     peer_seconds: float = 1800.0
     commit_after_seconds: float = 3600.0
+    reconnect_seconds: float = 20.0
+    live_run_seconds: float = 180.0
 
     def __post_init__(self) -> None:
         for name, value in vars(self).items():

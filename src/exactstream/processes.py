@@ -10,8 +10,10 @@ import resource
 import signal
 import subprocess
 import sys
+import weakref
 from collections.abc import Callable, Mapping
 from multiprocessing.connection import Connection, Pipe
+from typing import Protocol
 
 _PR_SET_PDEATHSIG = 1
 # With -P, no file in the working directory can replace a module before the path is set.
@@ -22,10 +24,25 @@ _PROGRAM = (
 )
 
 
+class HasDescriptor(Protocol):
+    def fileno(self) -> int:
+        """Return the descriptor, or -1 once it is closed."""
+
+
+_private_sockets: weakref.WeakSet[HasDescriptor] = weakref.WeakSet()
+
+
 def start_process(
-    function: Callable[..., None], default_environment: Mapping[str, str], *descriptors: int
+    function: Callable[..., None],
+    default_environment: Mapping[str, str],
+    *descriptors: int,
+    blocks_signals: bool = False,
 ) -> tuple[subprocess.Popen[bytes], Connection]:
-    """Run `function(connection, *descriptors)`. Return the process and the connection's peer."""
+    """Run `function(connection, *descriptors)`. Return the process and the connection's peer.
+
+    With `blocks_signals`, only SIGKILL ends the process. A preemption signal reaches every process
+    of a job, and the last checkpoint follows that signal.
+    """
     connection, child_connection = Pipe()
     with child_connection:
         program = _PROGRAM.format(
@@ -34,12 +51,17 @@ def start_process(
             descriptor=child_connection.fileno(),
             descriptors=descriptors,
         )
-        process = subprocess.Popen(
-            [sys.executable, "-P", "-c", program, *sys.path],
-            stdin=subprocess.DEVNULL,
-            pass_fds=[child_connection.fileno(), *descriptors],
-            env={**default_environment, **os.environ},
-        )
+        signals = signal.valid_signals() if blocks_signals else ()
+        previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signals)  # The child inherits it.
+        try:
+            process = subprocess.Popen(
+                [sys.executable, "-P", "-c", program, *sys.path],
+                stdin=subprocess.DEVNULL,
+                pass_fds=[child_connection.fileno(), *descriptors],
+                env={**default_environment, **os.environ},
+            )
+        finally:
+            signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
     return process, connection
 
 
@@ -50,6 +72,23 @@ def raise_descriptor_limit(descriptor_count: int) -> None:
         descriptor_count = min(descriptor_count, hard_limit)
     if soft_limit != resource.RLIM_INFINITY and soft_limit < descriptor_count:
         resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_count, hard_limit))
+
+
+def close_in_forks(private_socket: HasDescriptor) -> None:
+    """Keep forks, such as `DataLoader` workers, from holding the socket open after we exit."""
+    _private_sockets.add(private_socket)
+
+
+def _close_private_sockets() -> None:
+    # The numbers stay in use, because the fork's socket objects will close them again.
+    null_descriptor = os.open(os.devnull, os.O_RDONLY)
+    while _private_sockets:
+        if (descriptor := _private_sockets.pop().fileno()) >= 0:
+            os.dup2(null_descriptor, descriptor, inheritable=False)
+    os.close(null_descriptor)
+
+
+os.register_at_fork(after_in_child=_close_private_sockets)
 
 
 def exit_with_parent() -> None:

@@ -20,12 +20,13 @@ from exactstream.checkpoint.records import CheckpointEntry, CommitRecord, Expiry
 from exactstream.coordination import messages
 from exactstream.coordination.channel import Envelope, decode_frame, encode_frame
 from exactstream.coordination.coordinator import Coordinator
+from exactstream.coordination.transport.address import Address
 from exactstream.coordination.transport.framing import (
     MAX_FRAME_BYTES,
     MAX_JOIN_BYTES,
     SocketConnection,
 )
-from exactstream.coordination.transport.rendezvous import Address, Rendezvous
+from exactstream.coordination.transport.rendezvous import AddressEntry, ValueRendezvous
 from exactstream.errors import DamagedCheckpointError
 from exactstream.options import TimeoutOptions
 from exactstream.order.events import PhaseChange, SplitSummary, SummaryReport
@@ -137,9 +138,13 @@ def fuzz_stored_object(generator):
 
 def fuzz_address(generator):
     """A damaged address counts as absent, or has a valid port. Nothing connects to it here."""
-    data = mutate_bytes(generator, msgspec.json.encode(Address("127.0.0.1", 60000, "token", None)))
-    address = Rendezvous(None, lambda: data).find_address()
+    valid_address = Address(("127.0.0.1",), 60000, "token", 1)
+    data = mutate_bytes(generator, msgspec.json.encode(valid_address))
+    address = ValueRendezvous(None, lambda: data).find_address()
     assert address is None or 0 < address.port < 65536
+    name = mutate_bytes(generator, AddressEntry("key", valid_address).format_name().encode())
+    with suppress(ValueError):
+        assert 0 < AddressEntry.parse_name(name.decode()).address.port < 65536
 
 
 class _RecordingConnection:

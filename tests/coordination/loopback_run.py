@@ -6,7 +6,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 from exactstream.coordination.messages import CursorReport, Heartbeat, RunSettings
 from exactstream.coordination.transport.network import NetworkThread
-from exactstream.coordination.transport.rendezvous import Rendezvous
+from exactstream.coordination.transport.rendezvous import Rendezvous, StoreRendezvous
 from exactstream.coordination.worker import WorkerListener
 from tests.coordination.commit_log import JOB, create_run_log
 from tests.support.loader_jobs import wait_until
@@ -47,7 +47,7 @@ class LoopbackWorker(WorkerListener):
 class LoopbackRun:
     def __init__(self, store, timeouts):
         self.workers = []
-        self.rendezvous = Rendezvous.from_store(store, "run")
+        self.rendezvous = StoreRendezvous(store, "run-0")
         self._store = store
         self._timeouts = timeouts
 
@@ -55,7 +55,8 @@ class LoopbackRun:
         """Start the next rank, and wait until the coordinator has published its address."""
         rank = len(self.workers)
         run_log = None if rank else create_run_log(self._store, world_size=SETTINGS.world_size)
-        self.workers.append(LoopbackWorker(rank, self._timeouts, self.rendezvous, run_log))
+        rendezvous = Rendezvous(in_store=self.rendezvous, in_checkpoints=self.rendezvous)
+        self.workers.append(LoopbackWorker(rank, self._timeouts, rendezvous, run_log))
         wait_until(self.rendezvous.find_address)
 
     def start_all_workers(self):

@@ -110,7 +110,10 @@ def test_bad_requests_are_rejected_and_the_run_continues(run, store, is_started)
 def test_coordinator_replaces_the_late_address_of_a_dead_one(run, store):
     with socket.socket() as dead_coordinator:
         dead_coordinator.bind(("127.0.0.1", 0))  # It does not listen, so it refuses connections.
-        run.rendezvous.publish_address(dead_coordinator.getsockname()[1], "earlier token")
+        address, port = run.rendezvous.find_address(), dead_coordinator.getsockname()[1]
+        run.rendezvous.publish_address(
+            replace(address, port=port, token="earlier", number=address.number + 10**6)
+        )
         check_run_commits(run, store)
 
 

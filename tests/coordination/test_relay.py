@@ -13,12 +13,15 @@ from msgspec.structs import replace
 
 from exactstream.coordination.transport import relay, relay_process, server
 from exactstream.options import TimeoutOptions
+from exactstream.processes import start_process
 from tests.coordination.loopback_run import SETTINGS, LoopbackRun
 from tests.coordination.test_live_coordinator import (
     UNAUTHENTICATED_REQUESTS,
     check_run_commits,
     read_rejection,
 )
+from tests.faults.scenarios import is_running
+from tests.support.loader_jobs import wait_until
 
 RELAY_COUNT = 2
 
@@ -29,7 +32,7 @@ def list_relays():
         child
         for child in children
         if child.info["ppid"] == psutil.Process().pid
-        and relay.__name__ in (child.info["cmdline"] or ())
+        and relay.__name__ in " ".join(child.info["cmdline"] or ())
     ]
 
 
@@ -87,40 +90,52 @@ def test_run_commits_after_its_relays_are_killed(run, store, caplog):
 
 
 def test_run_commits_if_no_relay_can_start(run, store, caplog, monkeypatch):
-    def fail_to_start(*_):
+    def fail_to_start(*_, **__):
         raise OSError(errno.ENOMEM, "Cannot allocate memory")
 
-    monkeypatch.setattr(relay_process, "_start_process", fail_to_start)
+    monkeypatch.setattr(relay_process, "start_process", fail_to_start)
     check_run_commits(run, store)
     assert "did not start" in caplog.text
 
 
+def test_hung_relays_are_replaced(run, store, caplog, monkeypatch):
+    run.start_all_workers()
+    monkeypatch.setattr(relay_process, "_PING_SECONDS", 0.4)
+    hung_relays = list_relays()
+    for process in hung_relays:
+        process.suspend()
+    check_run_commits(run, store)
+    assert "A relay process hung" in caplog.text
+    assert count_worker_sockets(set(list_relays()) - set(hung_relays)) == SETTINGS.world_size - 1
+
+
 def test_relay_exits_when_its_link_closes():
-    link_socket, child_socket = socket.socketpair()
-    with link_socket, child_socket, socket.create_server(("127.0.0.1", 0)) as listening_socket:
-        descriptors = (child_socket.fileno(), listening_socket.fileno())
-        process = relay_process._start_process(descriptors, backlog=1)
+    with socket.create_server(("127.0.0.1", 0)) as listening_socket:
+        process, link = start_process(relay.run_relay, {}, listening_socket.fileno())
+    with link:
+        link.send(1)
     assert process.wait(60) == 0
 
 
-def test_relay_ends_with_its_parent_although_its_link_stays_open():
-    link_socket, child_socket = socket.socketpair()
-    with link_socket, child_socket, socket.create_server(("127.0.0.1", 0)) as listening_socket:
-        descriptors = (child_socket.fileno(), listening_socket.fileno())
-        program = (
-            f"from {relay_process.__name__} import _start_process; "
-            f"process = _start_process({descriptors}, 1); input()"
-        )
-        command = [sys.executable, "-c", program]
-        with (
-            subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=descriptors) as parent,
-            socket.create_connection(listening_socket.getsockname()),
-        ):
-            child_socket.close()
-            link_socket.settimeout(60)
-            assert link_socket.recv(4096)  # The running relay reports the connection.
-            parent.kill()
-            assert link_socket.recv(4096) == b""
+def test_relay_ends_with_its_parent_although_a_fork_keeps_its_link_open():
+    program = f"""
+import os, socket, sys
+from exactstream.processes import start_process
+from {relay.__name__} import run_relay
+listening_socket = socket.create_server(("127.0.0.1", 0))
+process, link = start_process(run_relay, {{}}, listening_socket.fileno())
+link.send(1)
+connection = socket.create_connection(listening_socket.getsockname())
+link.recv_bytes()  # The running relay reports the connection.
+if os.fork():
+    print(process.pid, flush=True)
+sys.stdin.read()
+"""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", program], **pipes) as parent:
+        process = psutil.Process(int(parent.stdout.readline()))
+        parent.kill()
+        wait_until(lambda: not is_running(process))
 
 
 def test_description_of_many_workers_is_abbreviated():

@@ -264,7 +264,8 @@ def inject_overlapping_launch(job, fault):
     run_id = RUN_IDS[fault.variant]
     with launch_until_stage(job, fault, LONG_TIMEOUTS, run_id=run_id) as (old_launch, rank, _):
         breakpoints = {0: [Breakpoint("before-start-record")]}
-        with job.start_launch(2, breakpoints, LONG_TIMEOUTS, run_id=run_id) as launch:
+        options = f"{LONG_TIMEOUTS} --supersede"
+        with job.start_launch(2, breakpoints, options, run_id=run_id) as launch:
             assert launch.wait_for_breakpoint(0) is not None, "the new launch failed"
             old_launch.release_breakpoint(rank)
             check_undisturbed(old_launch)

@@ -111,7 +111,7 @@ def test_a_new_run_fences_the_old_one_but_a_read_only_loader_does_not(arguments)
         with Loader(**arguments, read_only=True) as reader:
             assert next(reader).row_ids == next(old).row_ids
         old.save_checkpoint().result()
-        with Loader(**arguments), pytest.raises(RunSupersededError):
+        with Loader(**arguments, supersede=True), pytest.raises(RunSupersededError):
             old.save_checkpoint().result()
     assert [c.step for c in list_checkpoints(arguments["checkpoint_location"])] == [1, 2]
 

@@ -61,6 +61,7 @@ def create_loader(start, arguments):
         drop_last=job.drop_last,
         prefetch_rows=random.choice([0, 30, 500, 20_000]),
         read_only=start.read_only,
+        supersede=True,  # The start record alone must keep the promises beside a live run.
         packing=packing if job.is_packed else None,
         options=exactstream.LoaderOptions(
             retained_checkpoint_count=job.retained_checkpoint_count,

@@ -63,7 +63,9 @@ class Launch:
     def find_relay(self):
         children = psutil.Process(self.processes[0].pid).children()
         (relay,) = (
-            c for c in children if "exactstream.coordination.transport.relay" in c.cmdline()
+            c
+            for c in children
+            if "exactstream.coordination.transport.relay" in " ".join(c.cmdline())
         )
         return relay
 

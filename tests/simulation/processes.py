@@ -5,7 +5,7 @@ from functools import partial
 
 from exactstream.checkpoint.history import append_rollback
 from exactstream.checkpoint.run_log import RunDescription, RunLog
-from exactstream.coordination.channel import decode_frame, get_silence_seconds
+from exactstream.coordination.channel import decode_frame, get_idle_timeout_seconds
 from exactstream.coordination.coordinator import Coordinator
 from exactstream.coordination.messages import ErrorDescription, Leave
 from exactstream.coordination.worker import WorkerSession
@@ -85,7 +85,7 @@ class CoordinatorHost:
     def _is_lost(self, member, now):
         launch = self.run.launch
         silence_seconds = now - member.receive_time
-        return launch.may_fail and silence_seconds > 2 * get_silence_seconds(launch.timeouts)
+        return launch.may_fail and silence_seconds > 2 * get_idle_timeout_seconds(launch.timeouts)
 
     def _receive_frame(self, endpoint, frame):
         state = f"coordinator: receive {type(decode_frame(frame).message).__name__}"

@@ -138,6 +138,7 @@ def _create_loader(arguments: argparse.Namespace) -> "exactstream.Loader":
         prefetch_rows=arguments.prefetch_rows,
         max_bad_row_fraction=arguments.max_bad_row_fraction,
         read_only=arguments.read_only,
+        supersede=arguments.supersede,
         columns=arguments.columns,
         packing=PackingOptions(length, arguments.separator_token_id) if length else None,
         options=create_loader_options(arguments),

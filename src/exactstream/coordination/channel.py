@@ -47,7 +47,7 @@ def get_heartbeat_seconds(timeouts: TimeoutOptions) -> float:
     return min(_MAX_HEARTBEAT_SECONDS, shortest / (2 * _SILENT_HEARTBEAT_COUNT))
 
 
-def get_silence_seconds(timeouts: TimeoutOptions) -> float:
+def get_idle_timeout_seconds(timeouts: TimeoutOptions) -> float:
     """Return the time without a frame after which a connection counts as cut."""
     return _SILENT_HEARTBEAT_COUNT * get_heartbeat_seconds(timeouts)
 

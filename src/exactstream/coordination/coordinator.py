@@ -1,8 +1,6 @@
 """The coordinator's state machine."""
 
-import heapq
 import logging
-import time
 from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
@@ -10,32 +8,38 @@ from typing import Any
 
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.run_log import ResumePoint, RunLog
-from exactstream.checkpoint.status import RunStatus, write_run_status
+from exactstream.checkpoint.status import write_run_status
 from exactstream.coordination.channel import (
     Connection,
     Envelope,
     decode_frame,
     encode_frame,
-    get_silence_seconds,
+    get_idle_timeout_seconds,
 )
 from exactstream.coordination.collector import CheckpointCollector
+from exactstream.coordination.departures import Departures
+from exactstream.coordination.liveness import LivenessCheck
 from exactstream.coordination.membership import Member, Membership, describe_difference
 from exactstream.coordination.messages import (
     Abort,
     Assignment,
     CheckpointKey,
-    ConfirmationEnd,
     CursorReport,
+    Dismissal,
     ErrorDescription,
     Heartbeat,
     HeartbeatReply,
     Join,
     Leave,
+    Liveness,
+    Probe,
+    ProbeReply,
+    Reconnection,
     Rejection,
-    Release,
     RunSettings,
     StopProposal,
 )
+from exactstream.coordination.run_status import create_run_status
 from exactstream.coordination.stopping import StopCollector
 from exactstream.errors import ConfigurationError, CoordinationError, RunSupersededError
 from exactstream.options import TimeoutOptions
@@ -44,7 +48,8 @@ from exactstream.order.planner import Planner
 from exactstream.order.resume import create_initial_state
 
 _STATUS_SECONDS = 5.0
-_STALL_SECONDS = 1.0
+# Replaces `reconnect_seconds` where a closing worker or a new launch is waiting.
+_URGENT_EXIT_SECONDS = 0.5
 
 # Runs blocking functions one at a time, in order. Each callback runs later, in the caller's thread.
 SubmitTask = Callable[[Callable[[], Any], Callable[[Future[Any]], None]], None]
@@ -56,7 +61,8 @@ class Coordinator:
     """Admits the workers, starts the run, and relays their messages to planner and collector.
 
     `now` is a monotonic time in seconds. A run that saves no checkpoints appends no start record,
-    so it starts without waiting for all workers.
+    so it starts without waiting for all workers. `submit_task` runs the methods of `run_log` that
+    read or append records. `submit_maintenance` runs the writes that no commit should wait for.
     """
 
     def __init__(
@@ -66,6 +72,7 @@ class Coordinator:
         timeouts: TimeoutOptions,
         run_log: RunLog | None,
         submit_task: SubmitTask,
+        submit_maintenance: SubmitTask | None = None,
     ) -> None:
         self.membership = Membership(settings, token)
         self.error: ErrorDescription | None = None
@@ -73,21 +80,28 @@ class Coordinator:
         self._timeouts = timeouts
         self._run_log = run_log if settings.saves_checkpoints else None
         self._submit_task = submit_task
+        self._submit_maintenance = submit_maintenance or submit_task
+        self._start_blocker: str | None = None
         self._resume_point: ResumePoint | None = None
         self._run_number: int | None = None
         self._planner: Planner | None = None
         self._collector: CheckpointCollector | None = None
-        self._leaving: list[tuple[int, int]] = []  # A heap of (required round, worker).
-        self._leave_count = 0
+        self._departures: Departures | None = None
+        self._liveness_check = LivenessCheck(self.membership, self._check_fence)
+        self._unfinished_commit_count = 0
         self._stop_collector = StopCollector(settings, self.membership, timeouts.checkpoint_seconds)
         self._awaited: str | None = None  # Cached between timer checks: it takes a pass over all.
-        self._is_confirmation_ended = False
+        self._is_dismissed = False
         self._status_time: float | None = None
-        self._is_publishing_status = False
+        self._unfinished_status_count = 0  # Status writes and fence checks.
         if run_log:
             submit_task(run_log.read_resume_point, self._finish_reading)
         else:
             self._start_run(ResumePoint(None, create_initial_state(settings.job)))
+
+    @property
+    def _is_committing(self) -> bool:
+        return self._unfinished_commit_count > 0
 
     def receive_frame(self, connection: Connection, frame: bytes, now: float) -> None:
         """Process one frame. A peer that breaks the protocol is rejected and disconnected."""
@@ -95,6 +109,9 @@ class Coordinator:
             envelope = decode_frame(frame)
             member = self.membership.find_member(connection)
             if member is None:
+                if isinstance(envelope.message, Probe):
+                    self._answer_probe(connection, envelope.message, now)
+                    return
                 if not isinstance(envelope.message, Join):
                     raise CoordinationError("the first message must be Join")
                 member = self.membership.admit_worker(connection, envelope.message)
@@ -103,6 +120,7 @@ class Coordinator:
             self.reject_connection(connection, str(error))
             return
         member.receive_time = now
+        self.membership.unanswered_workers.discard(member.worker)
         if is_new:
             try:
                 self._handle_message(member, envelope.message, now)
@@ -114,20 +132,46 @@ class Coordinator:
         self.membership.remove_connection(connection)
 
     def check_timers(self, now: float) -> None:
-        self.membership.remove_silent_connections(now - get_silence_seconds(self._timeouts))
+        self.membership.remove_idle_connections(now - get_idle_timeout_seconds(self._timeouts))
         self._awaited = None
-        if self.error or self._collector is None:
+        if self.error or self._is_dismissed or not (self._collector and self._departures):
             return
         self._collector.check_timeouts(now)
         if timeout_error := self._stop_collector.find_timeout(now):
             self.abort_run(timeout_error)
+        self.remove_exited_workers(now, is_urgent=False)
+        self._departures.check_confirmation()
         self._advance_run()
-        self._check_closed_workers()
         if self._status_time is None or now - self._status_time >= _STATUS_SECONDS:
             self._status_time = now
-            if self._run_log and not self._is_publishing_status:
-                self._submit_task(self._run_log.check_fence, self._finish_maintenance)
+            if not self._unfinished_status_count:
+                self._check_fence(lambda _: None)
                 self.publish_status(now)
+
+    def set_start_blocker(self, description: str | None) -> None:
+        """Withhold the start record while waiting for `description`. None allows it."""
+        self._start_blocker = description
+        self._append_start_record()
+
+    def disconnect_waiting_workers(self) -> None:
+        """Make the workers of a run that has not started look for the newest coordinator."""
+        for member in list(self.membership.members.values()):
+            if member.worker and member.channel.connection and not self.membership.is_fixed:
+                self.reject_connection(member.channel.connection, "a newer launch is starting")
+
+    def remove_exited_workers(self, now: float, *, is_urgent: bool) -> None:
+        if self._departures and self.membership.hangup_times and not self._is_dismissed:
+            seconds = _URGENT_EXIT_SECONDS if is_urgent else self._timeouts.reconnect_seconds
+            self._departures.remove_exited_workers(now - seconds)
+            self._advance_run()
+
+    def dismiss_workers(self) -> None:
+        """End the run without an error. Workers raise only if they need the coordinator again."""
+        if self._is_committing:
+            self.abort_run(CoordinationError("rank 0 closed during a commit"))
+        self._is_dismissed = True
+        for worker in self.membership.members:
+            self.membership.send_message(worker, Dismissal("rank 0 closed"))
 
     def abort_run(self, error: BaseException) -> None:
         """Make every worker raise `error`, including those that join later."""
@@ -135,28 +179,58 @@ class Coordinator:
             self.error = ErrorDescription.from_error(error)
             self.membership.is_fixed = True
             for worker in self.membership.members:
-                self.membership.send_message(worker, Abort(self.error))
+                self.membership.send_message(worker, Abort(self.error, self._is_committing))
 
     def publish_status(self, now: float) -> None:
-        if self._run_log and self._collector:
-            self._is_publishing_status = True
-            status = self._create_status(self._run_log.run_number, self._collector, now)
+        if self._run_log and self._planner and self._collector:
+            status = create_run_status(
+                self._settings,
+                self._run_log.run_number,
+                self.membership.members.values(),
+                self._planner,
+                self._collector.list_pending(now),
+                self.error,
+                now - get_idle_timeout_seconds(self._timeouts),
+            )
+            self._unfinished_status_count += 1
             task = partial(write_run_status, self._run_log.store, status)
-            self._submit_task(task, self._finish_status)
+            self._submit_maintenance(task, self._finish_status)
+
+    def _answer_probe(self, connection: Connection, probe: Probe, now: float) -> None:
+        self.membership.check_token(probe.token)
+        connection.send_frame(encode_frame(Envelope(0, 0, ProbeReply(self._get_liveness(now)))))
+        connection.close()
+
+    def _get_liveness(self, now: float) -> Liveness:
+        if self.error or self._is_dismissed or self._run_log is None:
+            return Liveness.ENDED
+        if self._departures is None:
+            return Liveness.STARTING
+        hangup_time = next(iter(self.membership.hangup_times.values()), now)
+        if self._departures.leave_count or now - hangup_time > _URGENT_EXIT_SECONDS:
+            return Liveness.UNCONFIRMED if self._is_committing else Liveness.ENDED
+        return self._liveness_check.get_state(now)
+
+    def _check_fence(self, handle_result: Callable[[bool], None]) -> None:
+        def finish_check(future: Future[None]) -> None:
+            self._finish_status(future)
+            handle_result(future.exception() is None)
+
+        if self._run_log:
+            self._unfinished_status_count += 1
+            self._submit_task(self._run_log.check_fence, finish_check)
 
     def _handle_message(self, member: Member, message: Message, now: float) -> None:
         if isinstance(message, Join):
             self._handle_join(member, message)
         elif isinstance(message, Heartbeat):
-            self._handle_heartbeat(member, message)
-        elif self.error:
+            self._handle_heartbeat(member, message, now)
+        elif isinstance(message, Reconnection) and member.channel.connection:
+            self.membership.remove_connection(member.channel.connection)
+        elif self.error or self._is_dismissed or member.has_exited:
             return
-        elif isinstance(message, Leave) and self._collector and not member.leave:
-            member.leave = message
-            self._leave_count += 1
-            heapq.heappush(self._leaving, (message.required_round, member.worker))
-            self._collector.close_worker(member.worker)
-            self._stop_collector.close_worker(member.worker)
+        elif isinstance(message, Leave) and self._departures and not member.leave:
+            self._departures.add_leave(member, message)
         elif isinstance(message, StopProposal) and self._planner:
             self._stop_collector.add_proposal(member.worker, message.step, now)
         elif isinstance(message, CursorReport) and self._collector and self._run_log:
@@ -178,11 +252,18 @@ class Coordinator:
         member.channel.resend_messages()
         self._stop_collector.query_worker(member.worker)
         if self.error:
-            member.channel.send_unnumbered(Abort(self.error))
+            member.channel.send_unnumbered(Abort(self.error, self._is_committing))
+        elif member.has_exited:
+            error = CoordinationError("the run ended without this rank, which reconnected too late")
+            member.channel.send_unnumbered(Abort(ErrorDescription.from_error(error)))
+        elif self._resume_point is None:  # Any answer stops the worker's search for an address.
+            member.channel.send_unnumbered(HeartbeatReply("the checkpoint location"))
         self._append_start_record()
 
-    def _handle_heartbeat(self, member: Member, heartbeat: Heartbeat) -> None:
+    def _handle_heartbeat(self, member: Member, heartbeat: Heartbeat, now: float) -> None:
         member.heartbeat = heartbeat
+        if heartbeat.is_closing:
+            self.remove_exited_workers(now, is_urgent=True)
         awaited = ""
         if self._planner is None or heartbeat.is_waiting_for_peers:
             if self._awaited is None:
@@ -193,22 +274,8 @@ class Coordinator:
     def _describe_awaited_workers(self) -> str:
         if self._planner:
             return self._settings.describe_workers(self._planner.list_awaited_workers())
-        absent = self.membership.list_absent_workers()
-        return self._settings.describe_workers(absent) or "the checkpoint location"
-
-    def _check_closed_workers(self) -> None:
-        """Tell the others once the next confirmation needs a worker that has closed."""
-        if self._planner is None or not self._leave_count or self._is_confirmation_ended:
-            return
-        members = self.membership.members
-        awaited = (members[w] for w in self._planner.list_awaited_workers() if w in members)
-        if closed := [member for member in awaited if member.is_released]:
-            self._is_confirmation_ended = True
-            reason = f"{self._settings.describe_workers(m.worker for m in closed)} closed"
-            if (leave := closed[0].leave) and leave.error:
-                reason += f" after {leave.error.type_name}: {leave.error.message}"
-            for worker in members:
-                self.membership.send_message(worker, ConfirmationEnd(reason))
+        absent = self._settings.describe_workers(self.membership.list_absent_workers())
+        return absent or self._start_blocker or "the checkpoint location"
 
     def _send_assignment(self, member: Member) -> None:
         if point := self._resume_point:
@@ -232,7 +299,8 @@ class Coordinator:
 
     def _append_start_record(self) -> None:
         membership, point = self.membership, self._resume_point
-        if self._run_log and point and membership.is_complete and not membership.is_fixed:
+        is_ready = membership.is_complete and not (membership.is_fixed or self._start_blocker)
+        if self._run_log and point and is_ready:
             membership.is_fixed = True
             self._submit_task(partial(self._run_log.start_run, point), self._finish_start)
 
@@ -252,32 +320,32 @@ class Coordinator:
         self._collector = CheckpointCollector(
             settings, self._planner, self._timeouts.checkpoint_seconds, send_message
         )
+        self._departures = Departures(
+            settings, self.membership, self._planner, self._collector, self._stop_collector
+        )
         self._announce_resume_point(point)
         if self._run_log:
             self._submit_task(self._run_log.maintain_location, self._finish_maintenance)
-            self._submit_task(self._run_log.write_file_tables, self._finish_maintenance)
+            self._submit_maintenance(self._run_log.write_file_tables, self._finish_maintenance)
 
     def _advance_run(self) -> None:
         """Commit the checkpoints and release the workers that no longer wait for anything."""
-        if self.error or self._planner is None or self._collector is None:
+        if self.error or not (self._planner and self._collector and self._departures):
             return
         if self._run_log:
             for merged in self._collector.take_merged():
                 task = partial(self._run_log.commit_checkpoint, *merged[1:])
+                self._unfinished_commit_count += 1
                 self._submit_task(task, partial(self._finish_commit, self._collector, merged.key))
                 self._submit_task(self._run_log.maintain_location, self._finish_maintenance)
         else:
             self._planner.release_phases(self._planner.phase_index)
-        have_all_left = self._leave_count == self._settings.worker_count
-        confirmed_round = self._planner.confirmed_round
-        while self._leaving and (have_all_left or self._leaving[0][0] <= confirmed_round):
-            _, worker = heapq.heappop(self._leaving)
-            self.membership.send_message(worker, Release())
-            self.membership.members[worker].is_released = True
+        self._departures.release_workers()
 
     def _finish_commit(
         self, collector: CheckpointCollector, key: CheckpointKey, future: Future[CheckpointEntry]
     ) -> None:
+        self._unfinished_commit_count -= 1
         error = future.exception()
         if isinstance(error, RunSupersededError):
             self.abort_run(error)
@@ -292,39 +360,5 @@ class Coordinator:
             logger.warning("Maintenance of the checkpoint location failed: %s", error)
 
     def _finish_status(self, future: Future[None]) -> None:
-        self._is_publishing_status = False
+        self._unfinished_status_count -= 1
         self._finish_maintenance(future)
-
-    def _create_status(
-        self, run_number: int, collector: CheckpointCollector, now: float
-    ) -> RunStatus:
-        members = self.membership.members.values()
-
-        def select_ranks(predicate: Callable[[Member], object]) -> list[int]:
-            return self._settings.get_ranks(m.worker for m in members if predicate(m))
-
-        first_step = self._resume_point.state.step if self._resume_point else 0
-        steps = [max(first_step, member.heartbeat.step) for member in members]
-        min_step, max_step = min(steps), max(steps)
-        awaited = []
-        if self._planner and any(member.heartbeat.is_waiting_for_peers for member in members):
-            awaited = self._planner.list_awaited_workers()
-        return RunStatus(
-            run_number=run_number,
-            time=time.time(),
-            world_size=self._settings.world_size,
-            min_step=min_step,
-            max_step=max_step,
-            slowest_ranks=select_ranks(lambda m: m.heartbeat.step <= min_step < max_step),
-            stalled_ranks=select_ranks(
-                lambda m: (
-                    m.heartbeat.wait_seconds > _STALL_SECONDS
-                    and not m.heartbeat.is_waiting_for_peers
-                )
-            ),
-            awaited_ranks=self._settings.get_ranks(awaited),
-            disconnected_ranks=select_ranks(lambda m: not m.channel.connection and not m.leave),
-            closed_ranks=select_ranks(lambda m: m.leave),
-            pending_checkpoints=collector.list_pending(now),
-            error=self.error.message if self.error else None,
-        )

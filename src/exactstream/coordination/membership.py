@@ -2,6 +2,7 @@
 
 import hmac
 from dataclasses import dataclass, field
+from itertools import takewhile
 
 from msgspec import Struct
 from msgspec.structs import asdict
@@ -11,22 +12,28 @@ from exactstream.coordination.messages import (
     PROTOCOL_VERSION,
     CoordinatorMessage,
     Heartbeat,
+    HeartbeatRequest,
     Join,
     Leave,
     RunSettings,
 )
 from exactstream.errors import CoordinationError
 
+WRONG_TOKEN_REASON = "the token does not belong to this coordinator"
+
 
 @dataclass(slots=True)
 class Member:
     worker: int
     nonce: str
+    host_name: str = ""
     receive_time: float = 0.0
     channel: Channel = field(default_factory=Channel)
     heartbeat: Heartbeat = field(default_factory=Heartbeat)
     leave: Leave | None = None
     is_released: bool = False
+    has_hung_up: bool = False  # Its connection closed without `Reconnection`, as when it exits.
+    has_exited: bool = False  # It hung up without `Leave`, and did not reconnect in time.
 
 
 def describe_difference(expected: Struct, actual: Struct, worker_name: str) -> str:
@@ -39,11 +46,21 @@ def describe_difference(expected: Struct, actual: Struct, worker_name: str) -> s
 
 
 class Membership:
-    """A claim lasts as long as its connection until `is_fixed` is set, and then for good."""
+    """The workers that have joined.
+
+    Until `is_fixed` is set, a worker that disconnects frees its rank for another process. From then
+    on, only the process that holds a rank may reconnect with it.
+
+    Attributes:
+        unanswered_workers: Those from which nothing has arrived since `request_heartbeats`.
+        hangup_times: By worker, oldest first, until it reconnects or counts as exited.
+    """
 
     def __init__(self, settings: RunSettings, token: str) -> None:
         self.members: dict[int, Member] = {}
         self.is_fixed = False
+        self.unanswered_workers: set[int] = set()
+        self.hangup_times: dict[int, float] = {}
         self._settings = settings
         self._token = token
         self._connections: dict[Connection, Member] = {}
@@ -69,7 +86,9 @@ class Membership:
     def admit_worker(self, connection: Connection, join: Join) -> Member:
         """Bind `connection` to its rank, or raise `CoordinationError` with the reason."""
         self._check_join(join)
-        member = self.members.setdefault(join.worker, Member(join.worker, join.nonce))
+        member = self.members.setdefault(
+            join.worker, Member(join.worker, join.nonce, join.host_name)
+        )
         if member.nonce != join.nonce:
             name = self._settings.describe_workers([join.worker])
             raise CoordinationError(f"{name} is already claimed by another process")
@@ -77,6 +96,8 @@ class Membership:
             del self._connections[member.channel.connection]
             member.channel.close_connection()
         member.channel.connection = connection
+        member.has_hung_up = False
+        self.hangup_times.pop(member.worker, None)
         self._connections[connection] = member
         return member
 
@@ -87,14 +108,38 @@ class Membership:
             if not self.is_fixed:
                 del self.members[member.worker]
 
-    def remove_silent_connections(self, cutoff_time: float) -> None:
+    def record_hangup(self, connection: Connection, now: float) -> None:
+        """Note that the peer closed `connection`. Call this before `remove_connection`."""
+        if self.is_fixed and (member := self._connections.get(connection)):
+            member.has_hung_up = True
+            self.hangup_times[member.worker] = now
+
+    def take_exited_members(self, cutoff_time: float) -> list[Member]:
+        """Return, once, each member that hung up before `cutoff_time` and has not reconnected."""
+        hangups = list(takewhile(lambda item: item[1] < cutoff_time, self.hangup_times.items()))
+        for worker, _ in hangups:
+            del self.hangup_times[worker]
+        return [self.members[worker] for worker, _ in hangups]
+
+    def request_heartbeats(self) -> None:
+        self.unanswered_workers = {w for w, member in self.members.items() if not member.leave}
+        for worker in self.unanswered_workers:
+            self.members[worker].channel.send_unnumbered(HeartbeatRequest())
+
+    def remove_idle_connections(self, cutoff_time: float) -> None:
+        """Free the ranks of silent workers. Once fixed, keep them connected to see them exit."""
+        if self.is_fixed:
+            return
         for connection, member in list(self._connections.items()):
             if member.receive_time < cutoff_time:
                 self.remove_connection(connection)
 
+    def check_token(self, token: str) -> None:
+        if not hmac.compare_digest(token.encode(), self._token.encode()):
+            raise CoordinationError(WRONG_TOKEN_REASON)
+
     def _check_join(self, join: Join) -> None:
-        if not hmac.compare_digest(join.token.encode(), self._token.encode()):
-            raise CoordinationError("the token does not belong to this coordinator")
+        self.check_token(join.token)
         for name, expected, actual in (
             ("protocol version", PROTOCOL_VERSION, join.protocol_version),
             ("world_size", self._settings.world_size, join.settings.world_size),

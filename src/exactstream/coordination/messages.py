@@ -1,6 +1,7 @@
 """The messages between a worker and the coordinator."""
 
 from collections.abc import Iterable
+from enum import Enum
 from itertools import groupby
 
 import msgspec
@@ -11,7 +12,7 @@ from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.order.events import Message, PlannerEvent, SequencerEvent
 from exactstream.order.state import JobSettings, JobState, SourceCursors
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 # Descriptions are sent to every worker, so a complete list would make the traffic quadratic.
 _MAX_RANK_LIST_CHARACTERS = 400
 
@@ -72,19 +73,25 @@ class ErrorDescription(msgspec.Struct, frozen=True):
 
 
 class Join(Message, frozen=True):
-    """The first message on every connection."""
+    """The first message on every connection of a worker."""
 
     protocol_version: int
     token: str
     worker: int
     nonce: str
     settings: RunSettings
+    host_name: str = ""
 
 
 class Heartbeat(Message, frozen=True):
     step: int = 0
     wait_seconds: float = 0.0  # Of the current `next()` call.
     is_waiting_for_peers: bool = False
+    is_closing: bool = False
+
+
+class Reconnection(Message, frozen=True):
+    """The worker closes this connection to open another, and is not exiting."""
 
 
 class CursorReport(Message, frozen=True):
@@ -146,21 +153,54 @@ class ConfirmationEnd(Message, frozen=True):
 
 class Abort(Message, frozen=True):
     error: ErrorDescription
+    is_committing: bool = False  # Whether a reported checkpoint may still be saved.
 
 
 class Release(Message, frozen=True):
     """The answer to `Leave`."""
 
 
-WorkerMessage = Join | Heartbeat | CursorReport | Leave | StopProposal | SequencerEvent
+class HeartbeatRequest(Message, frozen=True):
+    """Asks for a `Heartbeat` at once."""
+
+
+class Dismissal(Message, frozen=True):
+    """The coordinator exits without an error. It has sent every confirmation and outcome."""
+
+    reason: str
+
+
+class Liveness(Enum):
+    STARTING = "starting"
+    LIVE = "live"  # It can commit.
+    UNCONFIRMED = "unconfirmed"  # A worker or the store has yet to answer.
+    ENDED = "ended"  # It will never commit again.
+
+
+class Probe(Message, frozen=True):
+    """The only message from another launch, which asks whether this run is live."""
+
+    token: str
+
+
+class ProbeReply(Message, frozen=True):
+    state: Liveness
+
+
+WorkerMessage = (
+    Join | Probe | Heartbeat | Reconnection | CursorReport | Leave | StopProposal | SequencerEvent
+)
 CoordinatorMessage = (
     Rejection
     | Assignment
+    | ProbeReply
+    | HeartbeatRequest
     | HeartbeatReply
     | CheckpointOutcome
     | ConfirmationEnd
     | Abort
     | Release
+    | Dismissal
     | StopQuery
     | StopDecision
     | PlannerEvent

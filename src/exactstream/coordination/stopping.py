@@ -23,6 +23,11 @@ class StopParticipant:
         self._has_proposed = False
         self._decision: Future[int | None] = Future()
 
+    @property
+    def is_stopping(self) -> bool:
+        """Whether any worker has requested a stop."""
+        return self.is_requested or self._has_proposed
+
     def should_stop(self, step: int) -> bool:
         with self._lock:
             if not (self.is_requested or self._has_proposed):

@@ -3,13 +3,15 @@
 import math
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.coordination.channel import (
     Channel,
     Connection,
     decode_frame,
     get_heartbeat_seconds,
-    get_silence_seconds,
+    get_idle_timeout_seconds,
 )
 from exactstream.coordination.messages import (
     PROTOCOL_VERSION,
@@ -19,10 +21,13 @@ from exactstream.coordination.messages import (
     CheckpointOutcome,
     ConfirmationEnd,
     CursorReport,
+    Dismissal,
     Heartbeat,
     HeartbeatReply,
+    HeartbeatRequest,
     Join,
     Leave,
+    Reconnection,
     Rejection,
     Release,
     RunSettings,
@@ -35,10 +40,15 @@ from exactstream.errors import (
     CheckpointOutcomeUnknownError,
     CoordinationError,
     RunSupersededError,
+    TooManyBadRowsError,
+    TransformError,
 )
 from exactstream.options import TimeoutOptions
-from exactstream.order.events import Message, PlannerEvent, SequencerEvent
+from exactstream.order.events import Confirmation, Message, PlannerEvent, SequencerEvent
 from exactstream.order.state import JobState
+
+# A leaving worker stops waiting for a coordinator that has been silent for this long.
+_LEAVE_IDLE_SECONDS = 40.0
 
 
 class WorkerListener(Protocol):
@@ -66,9 +76,8 @@ class WorkerListener(Protocol):
 class WorkerSession:
     """Joins one run and stays in it. `now` is a monotonic time in seconds.
 
-    While `channel.connection` is None and the session is not finished, the transport connects and
-    calls `attach_connection`: to the newest published coordinator until `is_started`, and then
-    only to the same one.
+    While `needs_connection` is true, the transport connects and calls `attach_connection`: to the
+    newest published coordinator until `is_started`, and then only to the same one.
     """
 
     def __init__(
@@ -79,16 +88,21 @@ class WorkerSession:
         timeouts: TimeoutOptions,
         listener: WorkerListener,
         now: float,
+        host_name: str = "",
     ) -> None:
         self.channel = Channel()
         self.stop_participant = StopParticipant()
         self.is_admitted = False
         self.is_started = False
+        self.is_closing = False
         self.is_finished = False
+        self.admission_count = 0
+        self.confirmed_round = 0
         self.connection_problem = "it has published no address"
         self._settings = settings
         self._worker = worker
         self._nonce = nonce
+        self._host_name = host_name
         self._timeouts = timeouts
         self._listener = listener
         self._create_time = self._attach_time = self._receive_time = self._heartbeat_time = now
@@ -100,17 +114,24 @@ class WorkerSession:
         self._report_times: dict[CheckpointKey, float] = {}  # Of those without an outcome.
         self._awaited = ""
         self._confirmation_end: str | None = None
-        self._final_error: Exception | None = None  # For reports after the session has finished.
+        self._final_error: Exception | None = None  # Set once no report can be committed.
+
+    @property
+    def needs_connection(self) -> bool:
+        return not (self.channel.connection or self._final_error)
 
     def attach_connection(self, connection: Connection, token: str, now: float) -> None:
         self.detach_connection("it does not answer")
         self.channel.connection = connection
         self._attach_time = now
-        join = Join(PROTOCOL_VERSION, token, self._worker, self._nonce, self._settings)
+        join = Join(
+            PROTOCOL_VERSION, token, self._worker, self._nonce, self._settings, self._host_name
+        )
         self.channel.send_unnumbered(join)
         self.channel.resend_messages()
 
     def detach_connection(self, problem: str) -> None:
+        self.channel.send_unnumbered(Reconnection())
         self.channel.close_connection()
         self.is_admitted = False
         self.connection_problem = problem
@@ -126,12 +147,13 @@ class WorkerSession:
             self.detach_connection(str(error))
             return
         self._receive_time = now
+        self.admission_count += not self.is_admitted
         self.is_admitted = True
         if is_new:
             self._handle_message(envelope.message)
 
     def send_event(self, generation: int, event: SequencerEvent) -> None:
-        if generation == self._generation and not self.is_finished:
+        if generation == self._generation and not self._final_error:
             if self.is_started:
                 self.channel.send_message(event)
             else:
@@ -148,10 +170,14 @@ class WorkerSession:
         if self.is_started and (proposal := self.stop_participant.create_proposal()):
             self.channel.send_message(proposal)
 
+    def send_heartbeat(self) -> None:
+        heartbeat = self._listener.get_heartbeat()
+        self.channel.send_unnumbered(replace(heartbeat, is_closing=self.is_closing))
+
     def leave_run(self, leave: Leave, now: float) -> None:
-        self._leave_time = now
-        if self.is_started:
-            self.channel.send_unnumbered(self._listener.get_heartbeat())
+        self._leave_time, self.is_closing = now, True
+        if self.is_started and not self._final_error:
+            self.send_heartbeat()
             self.channel.send_message(leave)
         else:
             self.finish_session(None)
@@ -164,17 +190,17 @@ class WorkerSession:
         heartbeat, silence_seconds = self._listener.get_heartbeat(), now - self._receive_time
         if now - self._heartbeat_time >= get_heartbeat_seconds(self._timeouts):
             self._heartbeat_time = now
-            self.channel.send_unnumbered(heartbeat)
-        connection_silence_seconds = min(silence_seconds, now - self._attach_time)
-        if self.channel.connection and connection_silence_seconds > get_silence_seconds(
-            self._timeouts
-        ):
+            self.send_heartbeat()
+        idle_seconds = min(silence_seconds, now - self._attach_time)
+        if self.channel.connection and idle_seconds > get_idle_timeout_seconds(self._timeouts):
             self.detach_connection("it does not answer")
         if silence_seconds > self._timeouts.checkpoint_seconds:
             self._abandon_checkpoints(f"no answer from {self.describe_awaited()}")
         self._abandon_stalled_commits(now)
         if error := self._find_timeout(heartbeat, now):
             self.finish_session(error)
+        elif self._leave_time is not None and silence_seconds > _LEAVE_IDLE_SECONDS:
+            self.finish_session(None)
 
     def finish_session(self, error: Exception | None) -> None:
         if self.is_finished:
@@ -183,10 +209,8 @@ class WorkerSession:
         self.channel.close_connection()
         cause = str(error or "the loader is closed")
         if isinstance(error, RunSupersededError):
-            self._final_error = error
-            for key in list(self._report_times):
-                self._finish_checkpoint(key, error)
-        else:
+            self._refuse_checkpoints(error)
+        elif not self._final_error:
             self._final_error = CheckpointError(f"the checkpoint was refused: {cause}")
             self._abandon_checkpoints(cause)
         self.stop_participant.set_decision(None, error)
@@ -194,6 +218,8 @@ class WorkerSession:
 
     def _handle_message(self, message: Message) -> None:
         if isinstance(message, PlannerEvent):
+            if isinstance(message, Confirmation):
+                self.confirmed_round = message.confirmed_round
             self._listener.handle_event(message)
         elif isinstance(message, Assignment):
             self._handle_assignment(message)
@@ -209,8 +235,27 @@ class WorkerSession:
         elif isinstance(message, StopDecision):
             self.stop_participant.set_decision(message.step)
         elif isinstance(message, Abort):
-            self.finish_session(message.error.to_error())
+            error = message.error.to_error()
+            if (
+                isinstance(error, TooManyBadRowsError | TransformError)
+                and not message.is_committing
+            ):
+                self._refuse_checkpoints(error)
+            self.finish_session(error)
         elif isinstance(message, Release):
+            self.finish_session(None)
+        elif isinstance(message, HeartbeatRequest):
+            self.send_heartbeat()
+        elif isinstance(message, Dismissal):
+            self._continue_alone(message.reason)
+
+    def _continue_alone(self, reason: str) -> None:
+        """Deliver the steps that need no further confirmation, and refuse everything else."""
+        self.channel.close_connection()
+        self._confirmation_end = self._confirmation_end or reason
+        self._refuse_checkpoints(CheckpointError(f"the checkpoint was refused: {reason}"))
+        self.stop_participant.set_decision(None)
+        if self._leave_time is not None:
             self.finish_session(None)
 
     def _handle_assignment(self, assignment: Assignment) -> None:
@@ -239,6 +284,12 @@ class WorkerSession:
         del self._report_times[key]
         self._listener.finish_checkpoint(key, result)
 
+    def _refuse_checkpoints(self, error: Exception) -> None:
+        """Fail the pending checkpoints and all later ones, none of which can be saved."""
+        self._final_error = error
+        for key in list(self._report_times):
+            self._finish_checkpoint(key, error)
+
     def _abandon_checkpoints(self, cause: str, cutoff_time: float = math.inf) -> None:
         for key in [key for key, time in self._report_times.items() if time < cutoff_time]:
             message = f"the checkpoint at step {key[0]} may or may not be saved: {cause}"
@@ -257,6 +308,8 @@ class WorkerSession:
             return CoordinationError(
                 f"step {heartbeat.step} cannot be confirmed: {self._confirmation_end}"
             )
+        if self._final_error:
+            return None
         name, limit = "peer_seconds", self._timeouts.peer_seconds
         if not self.is_started:
             name, limit = "join_seconds", self._timeouts.join_seconds

@@ -89,9 +89,16 @@ def resolve_sources(
     if not any(source.weight for source in index_location.values()):
         raise ConfigurationError("a mixture needs a source with a positive weight")
     return {
-        name: replace(source, columns=columns if source.columns is None else source.columns)
+        convert_text(name): replace(
+            source, columns=columns if source.columns is None else source.columns
+        )
         for name, source in sorted(index_location.items())
     }
+
+
+def convert_text(text: str) -> str:
+    """Return a plain `str`: msgspec encodes no subclass, such as `numpy.str_`."""
+    return str.__str__(text)
 
 
 def _open_source(options: LoaderOptions, source: Source) -> Index:
@@ -120,7 +127,7 @@ def describe_source(name: str, source: Source, index: Index) -> SourceSettings:
         float(source.weight),
         check_optional_count("epoch_count", source.epoch_count),
         bool(source.ends_job),
-        tuple(sorted(source.columns)) if source.columns else None,
+        tuple(sorted(map(convert_text, source.columns))) if source.columns else None,
     )
 
 

@@ -4,7 +4,6 @@ import os
 import sys
 from types import ModuleType
 
-from exactstream.coordination.transport.rendezvous import Rendezvous
 from exactstream.errors import ConfigurationError
 
 # Rank and world size. Schedulers come last, since MPI's processes inherit the batch script's.
@@ -73,19 +72,3 @@ def detect_run_id() -> str:
         job_id = os.environ.get("SLURM_ARRAY_JOB_ID", os.environ["SLURM_JOB_ID"])
         return f"slurm-{job_id}"
     return ""
-
-
-def find_process_group_rendezvous(key: str) -> Rendezvous | None:
-    """Return a value in the default process group's store, if there is such a group."""
-    if (distributed := _find_torch_distributed()) is None:
-        return None
-    # A store client serves one call at a time, and the training thread can block in it (in
-    # `new_group`, for example) while waiting for a rank that waits for this value.
-    store, name = distributed.group.WORLD.get_group_store().clone(), f"exactstream/{key}"
-
-    def read_value() -> bytes:
-        if not store.check([name]):
-            raise FileNotFoundError(name)
-        return bytes(store.get(name))
-
-    return Rendezvous(lambda data: store.set(name, data), read_value)

@@ -3,32 +3,23 @@
 import atexit
 import logging
 import os
-import secrets
 import sys
 import threading
 import time
-from collections import Counter
-from dataclasses import dataclass
+from enum import Enum, auto
 from functools import partial
 from queue import Empty
 
-import xxhash
-
 from exactstream.checkpoint.records import Checkpoint, CheckpointEntry
-from exactstream.checkpoint.run_log import FileTable, RunDescription, RunLog
 from exactstream.coordination.messages import CheckpointKey, CursorReport, Heartbeat, RunSettings
 from exactstream.coordination.transport.network import NetworkThread
-from exactstream.coordination.transport.rendezvous import Rendezvous
 from exactstream.errors import ConfigurationError, TooManyBadRowsError, TransformError
-from exactstream.index import describe_corpus_difference
-from exactstream.options import LoaderOptions
 from exactstream.order.events import PlannerEvent
 from exactstream.order.state import JobState
-from exactstream.pipeline.prefetcher import PipelineSettings, PrefetchedStep, Prefetcher
-from exactstream.runtime.configuration import Topology, warn_about_balance, warn_about_memory
-from exactstream.runtime.environment import detect_run_id, find_process_group_rendezvous
+from exactstream.pipeline.prefetcher import PrefetchedStep, Prefetcher
+from exactstream.runtime.configuration import warn_about_balance, warn_about_memory
+from exactstream.runtime.launch import RunConfiguration, create_rendezvous, create_run_log
 from exactstream.runtime.saver import CheckpointSaver
-from exactstream.storage import Store, open_store
 
 OTHER_PROCESS_MESSAGE = (
     "a Loader works only in the process that created it. Iterate over it directly instead of "
@@ -36,63 +27,28 @@ OTHER_PROCESS_MESSAGE = (
     "TransformOptions(process_count=...) for parallel transforms"
 )
 _POLL_SECONDS = 0.1
+# How long pending checkpoints may delay an exception of the consumer.
+_ERROR_CHECKPOINT_SECONDS = 5.0
+# How long a process that may be failing waits for the other ranks to confirm its steps.
+_EXIT_RELEASE_SECONDS = 10.0
 
 logger = logging.getLogger(__name__)
 
-# Tells apart the loaders without checkpoints that a worker opens for the same corpus.
-_reader_counts: Counter[tuple[str, int]] = Counter()
+
+class RunState(Enum):
+    """A run moves only down this list, and may skip states."""
+
+    STARTING = auto()  # Waiting for the other workers. Prefetch may have begun.
+    RUNNING = auto()
+    FAILED = auto()  # Every use raises the same error.
+    CLOSED = auto()
 
 
-@dataclass(frozen=True)
-class RunConfiguration:
-    pipeline: PipelineSettings
-    topology: Topology
-    options: LoaderOptions
-    checkpoint_store: Store | None
-    saves_checkpoints: bool
-
-
-def _create_rendezvous(configuration: RunConfiguration) -> Rendezvous:
-    topology, options = configuration.topology, configuration.options
-    store, identity = configuration.checkpoint_store, detect_run_id()
-    if not configuration.saves_checkpoints:
-        fingerprints = [source.fingerprint for source in configuration.pipeline.job.sources]
-        identity = f"{identity} {fingerprints} {topology.world_size}"
-        _reader_counts[identity, topology.worker] += 1
-        identity += f" {_reader_counts[identity, topology.worker]}"
-    if store is not None and options.rendezvous_location is not None:
-        identity += f" {store.location}"  # Other jobs may use the same rendezvous location.
-    key = xxhash.xxh3_64_hexdigest(os.fsencode(identity))
-    if options.rendezvous_location is not None:
-        store = open_store(options.rendezvous_location, options.storage)
-    elif not configuration.saves_checkpoints and (shared := find_process_group_rendezvous(key)):
-        return shared
-    if store is None:
-        raise ConfigurationError(
-            f"the workers of world_size={topology.world_size} cannot find each other: pass "
-            "checkpoint_location, initialize torch.distributed first, or set "
-            "LoaderOptions.rendezvous_location"
-        )
-    return Rendezvous.from_store(store, key)
-
-
-def _create_run_log(configuration: RunConfiguration, settings: RunSettings) -> RunLog | None:
-    if configuration.checkpoint_store is None or configuration.topology.worker:
-        return None
-    file_tables = {
-        name: FileTable(index.encode_file_table, partial(describe_corpus_difference, index=index))
-        for name, index in configuration.pipeline.indexes.items()
-    }
-    description = RunDescription(
-        settings.job,
-        settings.world_size,
-        secrets.token_hex(16),
-        time.time(),
-        settings.requested_checkpoint_id,
-        configuration.options.retained_checkpoint_count,
-        file_tables,
-    )
-    return RunLog(configuration.checkpoint_store, description)
+def is_failure(error: BaseException | None) -> bool:
+    """Return whether `error` is more than a way to end a loop or a successful program."""
+    if isinstance(error, SystemExit):
+        return bool(error.code)
+    return not isinstance(error, GeneratorExit | StopIteration | None)
 
 
 class Run:
@@ -110,16 +66,15 @@ class Run:
         self.row_count = 0
         self.bad_row_count = 0
         self.dropped_row_ids: dict[int, list[int]] = {}
-        self.is_started = False
         self.saver = CheckpointSaver(self._send_report, timeouts.commit_after_seconds)
         self._configuration = configuration
         self._process_id = os.getpid()
         self._create_time = time.monotonic()
         self._wait_start_time: float | None = None
+        self._visited_states = [RunState.STARTING]
+        self._state_change = threading.Condition()
         self._error: Exception | None = None
-        self._start_outcome = threading.Event()
         self._close_lock = threading.Lock()
-        self._is_closed = False
         settings = RunSettings(
             configuration.pipeline.job,
             topology.world_size,
@@ -127,14 +82,23 @@ class Run:
             configuration.saves_checkpoints,
             checkpoint_id,
         )
-        rendezvous = _create_rendezvous(configuration) if settings.worker_count > 1 else None
-        run_log = _create_run_log(configuration, settings)
+        rendezvous = create_rendezvous(configuration, settings.worker_count)
+        run_log = create_run_log(configuration, settings)
         self._network = NetworkThread(
             settings, topology.worker, timeouts, self, rendezvous, run_log
         )
         self._network.start()
         self.saver.start_threads()
         atexit.register(self._close_at_exit)
+
+    @property
+    def state(self) -> RunState:
+        return self._visited_states[-1]
+
+    @property
+    def is_started(self) -> bool:
+        """Whether the run is running or was."""
+        return RunState.RUNNING in self._visited_states
 
     @property
     def has_iterated(self) -> bool:
@@ -147,17 +111,16 @@ class Run:
     def wait_until_started(self) -> None:
         if not self.is_in_own_process:
             raise ConfigurationError(OTHER_PROCESS_MESSAGE)
-        if not self.is_started:
-            self._start_outcome.wait()
+        if self.state is RunState.STARTING:
+            with self._state_change:
+                self._state_change.wait_for(lambda: self.state is not RunState.STARTING)
         if not self.is_started:
             raise self._error or ConfigurationError("the loader is closed")
 
     def check_usable(self) -> None:
         self.wait_until_started()
-        if self._error:
-            raise self._error
-        if self._is_closed:
-            raise ConfigurationError("the loader is closed")
+        if self.state is not RunState.RUNNING:
+            raise self._error or ConfigurationError("the loader is closed")
         self.saver.check_failures()
 
     def take_step(self) -> PrefetchedStep | None:
@@ -188,34 +151,63 @@ class Run:
         self.check_usable()
         return self._network.session.stop_participant.should_stop(step)
 
-    def close(self, error: BaseException | None = None) -> None:
-        """Wait for pending checkpoints and leave the run. `error` is the consumer's exception."""
+    def close(self, error: BaseException | None = None, *, is_exiting: bool = False) -> None:
+        """Wait for pending checkpoints and leave the run.
+
+        Args:
+            error: The consumer's exception. Pending checkpoints then get only a few seconds.
+            is_exiting: Whether the interpreter is exiting, with an exit code that is unknown here.
+
+        Raises:
+            CheckpointError: The last checkpoint failed unobserved, and there is no `error`.
+        """
         if not self.is_in_own_process:
             return
+        active_error = error or sys.exception()  # As in `finally: loader.close()`.
+        release_seconds = _EXIT_RELEASE_SECONDS if is_exiting or is_failure(active_error) else None
         with self._close_lock:
-            if self._is_closed:
+            if not self._enter_state(RunState.CLOSED):
                 return
-            self._is_closed, checkpoint_error = True, None
+            self._network.announce_closing()
             try:
-                if not isinstance(error, KeyboardInterrupt):
-                    checkpoint_error = self.saver.wait_for_outcomes()
+                timeout_seconds = self._choose_checkpoint_timeout(active_error)
+                checkpoint_error = self.saver.wait_for_outcomes(timeout_seconds)
             except BaseException as interruption:
                 error = interruption
                 raise
             finally:
-                self._stop_threads(error or self._error)
+                self._stop_threads(error or self._error, release_seconds)
         if checkpoint_error and not error:
             raise checkpoint_error
 
-    def _stop_threads(self, error: BaseException | None) -> None:
-        self._network.close(self.prefetcher.get_required_round() if self.is_started else 0, error)
+    def _choose_checkpoint_timeout(self, error: BaseException | None) -> float | None:
+        if isinstance(error, SystemExit) and self._network.session.stop_participant.is_stopping:
+            return None  # A preempted job exits with a nonzero code so that it is restarted.
+        return _ERROR_CHECKPOINT_SECONDS if is_failure(error) else None
+
+    def _stop_threads(self, error: BaseException | None, release_seconds: float | None) -> None:
+        required_round = self.prefetcher.get_required_round() if self.is_started else 0
+        self._network.close(required_round, error, release_seconds)
         if self.split_count:
             self.prefetcher.close()
         self.saver.close()
         atexit.unregister(self._close_at_exit)
 
     def _close_at_exit(self) -> None:
-        self.close(getattr(sys, "last_value", None))
+        self.close(getattr(sys, "last_value", None), is_exiting=True)
+
+    def _enter_state(self, state: RunState) -> bool:
+        """Return False, and change nothing, if the run has reached or passed `state`."""
+        with self._state_change:
+            if state.value <= self.state.value:
+                return False
+            self._visited_states.append(state)
+            self._state_change.notify_all()
+            return True
+
+    def _fail_run(self, error: Exception) -> None:
+        self._error = self._error or error
+        self._enter_state(RunState.FAILED)
 
     def _consume_step(self, entry: PrefetchedStep) -> bool:
         """Account for a step, and return whether the consumer receives it."""
@@ -256,8 +248,7 @@ class Run:
             warn_about_balance(
                 pipeline.world_size, self.split_count, pipeline.job.global_batch_size
             )
-        self.is_started = True
-        self._start_outcome.set()
+        self._enter_state(RunState.RUNNING)
 
     def handle_event(self, event: PlannerEvent) -> None:
         self.prefetcher.handle_event(event)
@@ -269,16 +260,16 @@ class Run:
         cause = self.split_count and self.prefetcher.evaluator.recorder.describe_main_cause()
         if isinstance(error, TooManyBadRowsError) and cause:
             error = TooManyBadRowsError(f"{error}. The most frequent cause on this rank: {cause}")
-        self._error = self._error or error
+        if error:
+            self._fail_run(error)
         self.saver.interrupt_waits()
-        self._start_outcome.set()
 
     def check_timers(self, now: float) -> None:
         if pool := self._configuration.pipeline.transform_pool:
             try:
                 pool.check_timeouts(now)
             except TransformError as error:
-                self._error = self._error or error
+                self._fail_run(error)
 
     def get_heartbeat(self) -> Heartbeat:
         if not self.is_started:

@@ -13,7 +13,12 @@ from typing import Any
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.checkpoint.records import Checkpoint, CheckpointEntry
 from exactstream.coordination.messages import CheckpointKey, CursorReport
-from exactstream.errors import CheckpointError, ConfigurationError, format_message
+from exactstream.errors import (
+    CheckpointError,
+    CheckpointOutcomeUnknownError,
+    ConfigurationError,
+    format_message,
+)
 from exactstream.order.state import BadRow
 from exactstream.order.steps import Step, StepBoundary
 from exactstream.threads import DaemonThreadPool
@@ -63,8 +68,10 @@ class CheckpointSaver:
         self._bad_rows: deque[tuple[int, list[BadRow]]] = deque()
         self._requests: dict[CheckpointKey, _SaveRequest] = {}
         self._last_request: _SaveRequest | None = None
-        self._consecutive_failure_count = 0
-        self._fatal_error: CheckpointError | None = None
+        # Outcomes are counted in call order, although a refusal can overtake an earlier commit.
+        self._uncounted_outcomes: dict[CheckpointKey, CheckpointEntry | Exception | None] = {}
+        self._consecutive_failures: list[Exception] = []
+        self._report_error: CheckpointError | None = None
         self._is_interrupted = False
         self._wakeup = threading.Event()  # Of the current wait for a `commit_after` future.
         self._report_thread = DaemonThreadPool(1, "report")
@@ -103,6 +110,7 @@ class CheckpointSaver:
             key, boundary, bad_rows, metadata_json, commit_after, time.monotonic(), future
         )
         self._requests[key] = self._last_request = request
+        self._uncounted_outcomes[key] = None
         self._report_thread.submit_task(partial(self._report_checkpoint, request))
         return future
 
@@ -110,20 +118,30 @@ class CheckpointSaver:
         self._callback_thread.submit_task(partial(self._resolve_request, key, result))
 
     def check_failures(self) -> None:
-        if self._fatal_error:
-            raise self._fatal_error
+        """Raise `CheckpointError` if the job should not go on without saving checkpoints."""
+        if self._report_error:
+            raise self._report_error
+        if len(failures := self._consecutive_failures) >= _MAX_CONSECUTIVE_FAILURES:
+            raise CheckpointError(
+                f"{_MAX_CONSECUTIVE_FAILURES} checkpoints in a row failed; the last: {failures[-1]}"
+            )
 
     def interrupt_waits(self) -> None:
         """Stop waiting for `commit_after` futures, because the run has ended."""
         self._is_interrupted = True
         self._wakeup.set()
 
-    def wait_for_outcomes(self) -> BaseException | None:
+    def wait_for_outcomes(self, timeout_seconds: float | None) -> BaseException | None:
         """Wait for all checkpoints. Return the last one's error if nobody has seen it."""
-        wait([request.future for request in list(self._requests.values())])
-        if self._last_request and not self._last_request.future.is_observed:
-            return self._last_request.future.exception()
-        return None
+        wait([request.future for request in list(self._requests.values())], timeout_seconds)
+        if (request := self._last_request) is None or request.future.is_observed:
+            return None
+        if request.future.done():
+            return request.future.exception()
+        return CheckpointOutcomeUnknownError(
+            f"the checkpoint at step {request.key[0]} may or may not be saved: the loader was "
+            "closed during an exception. Wait for the checkpoint's future before close()"
+        )
 
     def close(self) -> None:
         """End the threads after their queued tasks, which resolve the remaining futures."""
@@ -137,28 +155,26 @@ class CheckpointSaver:
         self._callback_thread.close()
 
     def _report_checkpoint(self, request: _SaveRequest) -> None:
-        boundary = request.boundary
         try:
-            self.check_failures()
-            cursors = boundary.cursor_table.get_cursors(boundary.slot)
-            chunks = encode_bad_rows(row for rows in request.bad_rows for row in rows)
-        except Exception as error:
+            if self._report_error:
+                raise self._report_error
+            self._send_report(self._create_report(request))
+        except BaseException as error:
             # A later checkpoint would lack this one's bad rows, so none may be reported.
-            failure = CheckpointError(f"step {boundary.step} could not be reported: {error!r}")
-            self._fatal_error = self._fatal_error or failure
+            failure = CheckpointError(f"step {request.key[0]} could not be reported: {error!r}")
+            self._report_error = self._report_error or failure
             self.finish_checkpoint(request.key, failure)
-            return
-        refusal = self._wait_for_dependency(request.commit_after) if request.commit_after else None
-        self._send_report(
-            CursorReport(
-                request.key,
-                boundary.slot,
-                boundary.phase_index,
-                cursors,
-                chunks,
-                request.metadata_json,
-                refusal,
-            )
+
+    def _create_report(self, request: _SaveRequest) -> CursorReport:
+        boundary = request.boundary
+        return CursorReport(
+            request.key,
+            boundary.slot,
+            boundary.phase_index,
+            boundary.cursor_table.get_cursors(boundary.slot),
+            encode_bad_rows(row for rows in request.bad_rows for row in rows),
+            request.metadata_json,
+            self._wait_for_dependency(request.commit_after) if request.commit_after else None,
         )
 
     def _wait_for_dependency(self, commit_after: Future[Any]) -> str | None:
@@ -180,19 +196,25 @@ class CheckpointSaver:
 
     def _resolve_request(self, key: CheckpointKey, result: CheckpointEntry | Exception) -> None:
         request = self._requests[key]
+        self._count_outcome(key, result)
         if isinstance(result, CheckpointEntry):
             self.saved_count += 1
-            self._consecutive_failure_count = 0
             self.last_latency_seconds = time.monotonic() - request.start_time
             logger.info("Saved checkpoint %s at step %d", result.checkpoint_id, result.step)
             request.future.set_result(result.to_checkpoint())
         else:
             self.failed_count += 1
-            self._consecutive_failure_count += 1
             logger.warning("A checkpoint failed: %s", result)
-            if self._consecutive_failure_count == _MAX_CONSECUTIVE_FAILURES:
-                self._fatal_error = CheckpointError(
-                    f"{_MAX_CONSECUTIVE_FAILURES} checkpoints in a row failed; the last: {result}"
-                )
             request.future.set_exception(result)
         del self._requests[key]
+
+    def _count_outcome(self, key: CheckpointKey, result: CheckpointEntry | Exception) -> None:
+        self._uncounted_outcomes[key] = result
+        for oldest_key, outcome in self._uncounted_outcomes.copy().items():
+            if outcome is None:
+                break
+            del self._uncounted_outcomes[oldest_key]
+            if isinstance(outcome, Exception):
+                self._consecutive_failures.append(outcome)
+            else:
+                self._consecutive_failures = []

@@ -6,56 +6,92 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import TYPE_CHECKING, cast
 
+from exactstream.processes import close_in_forks
+
 if TYPE_CHECKING:  # A relay process starts faster without the message types.
     from exactstream.coordination.channel import Connection
 
 MAX_JOIN_BYTES = 1 << 20
 MAX_FRAME_BYTES = 1 << 30
-_HEADER_BYTES = 4
+HEADER_BYTES = 4
+HANGUP_REASON = "it closed the connection"  # The peer's kernel did, so its machine is reachable.
+
+_MIN_READ_BYTES = 4 << 10
+_MAX_READ_BYTES = 256 << 10
+_KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 10, "TCP_KEEPINTVL": 15, "TCP_KEEPCNT": 127}
 
 FrameHandler = Callable[["Connection", bytes], None]
 CloseHandler = Callable[["Connection", str], None]
 
 
-class SocketConnection(asyncio.Protocol):
+def add_frame_header(frame: bytes) -> bytes:
+    return len(frame).to_bytes(HEADER_BYTES) + frame
+
+
+class SocketConnection(asyncio.BufferedProtocol):
     """Unless `close` was called first, `handle_close` receives the reason and must call it."""
 
     _transport: asyncio.Transport
 
     def __init__(
-        self, handle_frame: FrameHandler, handle_close: CloseHandler, max_first_frame_bytes: int
+        self,
+        handle_frame: FrameHandler,
+        handle_close: CloseHandler,
+        max_first_frame_bytes: int,
+        handle_open: "Callable[[SocketConnection], None] | None" = None,
     ) -> None:
-        self.has_received_frame = False
+        self.is_closed = False
         self._handle_frame = handle_frame
         self._handle_close = handle_close
+        self._handle_open = handle_open
         self._max_frame_bytes = max_first_frame_bytes
         self._buffer = bytearray()
-        self._is_closed = False
+        self._read_buffer = bytearray()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        # asyncio sets this only on sockets that were created with an explicit protocol number.
-        with suppress(OSError):
-            transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connected_socket = transport.get_extra_info("socket")
+        close_in_forks(self)
+        with suppress(OSError, AttributeError):
+            # asyncio sets this only on sockets that were created with an explicit protocol number.
+            connected_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            # A machine that restarted after a power loss answers a keepalive packet with a reset.
+            connected_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            for name, value in _KEEPALIVE_OPTIONS.items():
+                connected_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+        if self._handle_open:
+            self._handle_open(self)
+
+    def fileno(self) -> int:
+        return int(self._transport.get_extra_info("socket").fileno())
 
     def connection_lost(self, error: Exception | None) -> None:
-        if not self._is_closed:
-            self._is_closed = True
-            self._handle_close(self, str(error or "it closed the connection"))
+        if not self.is_closed:
+            self.is_closed = True
+            is_hangup = error is None or isinstance(error, ConnectionError)
+            self._handle_close(self, HANGUP_REASON if is_hangup else str(error))
 
-    def data_received(self, data: bytes) -> None:
+    def get_buffer(self, sizehint: int) -> bytearray:
+        """A plain `asyncio.Protocol` allocates 256 KiB for each read of a few bytes."""
+        self._read_buffer = bytearray(min(_MIN_READ_BYTES + len(self._buffer), _MAX_READ_BYTES))
+        return self._read_buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
+        data, self._read_buffer = self._read_buffer[:nbytes], bytearray()
+        self.data_received(data)
+
+    def data_received(self, data: bytes | bytearray) -> None:
         self._buffer += data
-        while not self._is_closed and len(self._buffer) >= _HEADER_BYTES:
-            size = int.from_bytes(self._buffer[:_HEADER_BYTES])
+        while not self.is_closed and len(self._buffer) >= HEADER_BYTES:
+            size = int.from_bytes(self._buffer[:HEADER_BYTES])
             if size > self._max_frame_bytes:
                 reason = f"a message of {size} bytes exceeds the limit of {self._max_frame_bytes}"
-                self._is_closed = True
+                self.is_closed = True
                 self._transport.pause_reading()
                 self._handle_close(self, reason)
-            elif len(self._buffer) >= _HEADER_BYTES + size:
-                frame = bytes(self._buffer[_HEADER_BYTES : _HEADER_BYTES + size])
-                del self._buffer[: _HEADER_BYTES + size]
-                self.has_received_frame = True
+            elif len(self._buffer) >= HEADER_BYTES + size:
+                frame = bytes(self._buffer[HEADER_BYTES : HEADER_BYTES + size])
+                del self._buffer[: HEADER_BYTES + size]
                 self._max_frame_bytes = max(self._max_frame_bytes, MAX_FRAME_BYTES)
                 self._handle_frame(self, frame)
             else:
@@ -63,10 +99,10 @@ class SocketConnection(asyncio.Protocol):
 
     def send_frame(self, frame: bytes) -> None:
         if not self._transport.is_closing():
-            self._transport.write(len(frame).to_bytes(_HEADER_BYTES) + frame)
+            self._transport.write(add_frame_header(frame))
 
     def close(self) -> None:
-        self._is_closed = True
+        self.is_closed = True
         if self._transport.get_write_buffer_size():
             self._transport.abort()  # The peer is not reading, so a flush could last forever.
         else:
@@ -99,4 +135,4 @@ class LocalConnection:
     def _receive_close(self) -> None:
         if not self._is_closed:
             self._is_closed = True
-            self._handle_close(self, "it closed the connection")
+            self._handle_close(self, HANGUP_REASON)

@@ -7,9 +7,10 @@ not decode frames, and has no state that a reconnect does not restore.
 
 import asyncio
 import itertools
+import os
 import socket
-import sys
 from collections.abc import Callable
+from multiprocessing.connection import Connection
 
 import msgspec
 
@@ -22,6 +23,8 @@ from exactstream.processes import exit_with_parent
 
 # A frame, the reason why the connection is closed, or None for a new connection.
 LinkEvent = bytes | str | None
+
+PING_ID = -1  # A relay answers an event for this connection ID with the same event.
 
 _BATCH_BYTES = 1 << 18
 _EVENT_OVERHEAD_BYTES = 8
@@ -91,22 +94,27 @@ class _Relay:
         def forward_event(_: object, event: LinkEvent) -> None:
             self._link.send_event(connection_id, event)
 
-        connection = SocketConnection(forward_event, forward_event, MAX_JOIN_BYTES)
-        self._connections[connection_id] = connection
-        forward_event(connection, None)
-        return connection
+        def add_connection(connection: SocketConnection) -> None:
+            self._connections[connection_id] = connection
+            forward_event(connection, None)
+
+        return SocketConnection(forward_event, forward_event, MAX_JOIN_BYTES, add_connection)
 
     def _handle_event(self, connection_id: int, event: LinkEvent) -> None:
-        if isinstance(event, bytes):
+        if connection_id == PING_ID:
+            self._link.send_event(PING_ID, event)
+        elif isinstance(event, bytes):
             self._connections[connection_id].send_frame(event)
         else:
             self._connections.pop(connection_id).close()
 
 
-async def main() -> None:
+def run_relay(link: Connection, listening_descriptor: int) -> None:
+    """The main function of a relay process. The first message on `link` is the backlog."""
     exit_with_parent()  # A fork of rank 0 would keep the link open.
-    await _Relay().serve_workers(*map(int, sys.argv[1:]))
+    backlog = link.recv()
 
+    async def serve_workers() -> None:
+        await _Relay().serve_workers(os.dup(link.fileno()), listening_descriptor, backlog)
 
-if __name__ == "__main__":
-    asyncio.run(main())
+    asyncio.run(serve_workers())

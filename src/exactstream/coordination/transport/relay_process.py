@@ -1,18 +1,19 @@
 """The coordinator's side of a relay process."""
 
 import asyncio
-import signal
+import os
 import socket
-import subprocess
-import sys
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 from exactstream.coordination.transport import relay
 from exactstream.coordination.transport.framing import CloseHandler, FrameHandler
+from exactstream.processes import start_process
 
 _MAX_DIRECT_WORKER_COUNT = 64
 _WORKERS_PER_RELAY = 4096
+_PING_SECONDS = 1.0
+_MAX_UNANSWERED_PING_COUNT = 10
 
 
 def choose_relay_count(worker_count: int) -> int:
@@ -21,7 +22,7 @@ def choose_relay_count(worker_count: int) -> int:
 
 
 class RelayedConnection:
-    __slots__ = ("_connection_id", "_link", "_open_connections", "has_received_frame")
+    __slots__ = ("_connection_id", "_link", "_open_connections")
 
     def __init__(
         self,
@@ -29,7 +30,6 @@ class RelayedConnection:
         connection_id: int,
         open_connections: dict[int, "RelayedConnection"],
     ) -> None:
-        self.has_received_frame = False
         self._link = link
         self._connection_id = connection_id
         self._open_connections = open_connections
@@ -58,43 +58,44 @@ class RelayProcess:
         self._handle_close = handle_close
         self._connections: dict[int, RelayedConnection] = {}
         self._exited = asyncio.Event()
+        self._unanswered_ping_count = 0
         self._link = relay.RelayLink(self._handle_event, lambda _: self._exited.set())
 
-    async def serve_workers(self, listening_socket: socket.socket, backlog: int) -> int:
-        """Return the exit code if the process ends. Cancellation kills it."""
+    async def serve_workers(self, listening_socket: socket.socket, backlog: int) -> str:
+        """Run the process until it exits or hangs, and describe that. Cancellation kills it."""
         with ExitStack() as stack:
-            link_socket, child_socket = map(stack.enter_context, socket.socketpair())
-            process = _start_process((child_socket.fileno(), listening_socket.fileno()), backlog)
+            process, link = start_process(
+                relay.run_relay, {}, listening_socket.fileno(), blocks_signals=True
+            )
             stack.callback(process.wait)
             stack.callback(process.kill)
-            child_socket.close()
+            with link:
+                link.send(backlog)
+                link_socket = stack.enter_context(socket.socket(fileno=os.dup(link.fileno())))
             await self._link.attach_socket(link_socket)
             stack.callback(self._link.close)
-            await self._exited.wait()
+            await self._wait_for_failure()
         for connection in list(self._connections.values()):
             self._handle_close(connection, "the relay process has exited")
-        return process.returncode
+        return f"exited with code {process.returncode}" if self._exited.is_set() else "hung"
+
+    async def _wait_for_failure(self) -> None:
+        """Count pings instead of seconds, so that a pause of the whole job is no failure."""
+        while self._unanswered_ping_count < _MAX_UNANSWERED_PING_COUNT:
+            self._unanswered_ping_count += 1
+            self._link.send_event(relay.PING_ID, None)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_PING_SECONDS):
+                    await self._exited.wait()
+                return
 
     def _handle_event(self, connection_id: int, event: relay.LinkEvent) -> None:
-        if event is None:
+        if connection_id == relay.PING_ID:
+            self._unanswered_ping_count = 0
+        elif event is None:
             self._handle_accept(RelayedConnection(self._link, connection_id, self._connections))
         elif connection := self._connections.get(connection_id):
             if isinstance(event, bytes):
-                connection.has_received_frame = True
                 self._handle_frame(connection, event)
             else:
                 self._handle_close(connection, event)
-
-
-def _start_process(descriptors: tuple[int, int], backlog: int) -> "subprocess.Popen[bytes]":
-    # The child inherits the mask. A preemption signal to the whole job must not end it, because
-    # the last checkpoint follows that signal.
-    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-    try:
-        return subprocess.Popen(
-            [sys.executable, "-P", "-m", relay.__name__, *map(str, (*descriptors, backlog))],
-            stdin=subprocess.DEVNULL,
-            pass_fds=descriptors,
-        )
-    finally:
-        signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)

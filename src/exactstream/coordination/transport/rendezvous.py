@@ -1,62 +1,102 @@
-"""How workers learn their coordinator's address and token."""
+"""Where a coordinator publishes its address, and where workers and later launches find it."""
 
-import os
-import socket
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Annotated, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 
+from exactstream.coordination.transport.address import Address
 from exactstream.storage import Store
 
-_LOOPBACK_HOST = "127.0.0.1"
+# The keys of coordinators that commit to the location in which their address is.
+WRITER_KEY_PREFIX = "run-"
+_DIRECTORY = "coordinators"
+_SEPARATOR = "="
 
 
-class Address(msgspec.Struct, frozen=True):
-    host: str
-    port: Annotated[int, msgspec.Meta(gt=0, lt=65536)]
-    token: str
-    # Workers on this machine connect through loopback. None if the user chose `host`.
-    machine_name: str | None
+class AddressEntry(NamedTuple):
+    """A published address. `key` is the same on all workers of a launch."""
 
-    def get_connect_host(self) -> str:
-        return _LOOPBACK_HOST if self.machine_name == socket.gethostname() else self.host
+    key: str
+    address: Address
+
+    @classmethod
+    def parse_name(cls, name: str) -> "AddressEntry":
+        """Invert `format_name`, or raise `ValueError`."""
+        text = name.removeprefix(f"{_DIRECTORY}/").replace("!", ":")
+        key, number, token, port, *hosts = text.split(_SEPARATOR)
+        fields = {"hosts": hosts, "port": int(port), "token": token, "number": int(number)}
+        return cls(key, msgspec.convert(fields, Address))
+
+    def format_name(self) -> str:
+        address = self.address
+        fields = map(str, (self.key, address.number, address.token, address.port, *address.hosts))
+        return f"{_DIRECTORY}/{_SEPARATOR.join(fields)}".replace(":", "!")  # SMB forbids colons.
 
 
-class Rendezvous(NamedTuple):
-    """One shared value. Both functions block; `read` raises `FileNotFoundError` if it is unset."""
+class StoreRendezvous(NamedTuple):
+    """Each address is the name of a new object, which workers find with one listing.
+
+    No worker reads an object: on a store that locks, such as a distributed MinIO, the reads of a
+    few hundred polling workers keep a write to the same name from ever getting its lock. All
+    methods block on storage.
+    """
+
+    store: Store
+    key: str
+
+    def publish_address(self, address: Address) -> None:
+        name = AddressEntry(self.key, address).format_name()
+        self.store.write_object(name, msgspec.json.encode(address))
+
+    def find_address(self) -> Address | None:
+        """Return the address with the highest number under `key`."""
+        return self.select_address(self.list_entries())
+
+    def select_address(self, entries: list[AddressEntry]) -> Address | None:
+        addresses = (entry.address for entry in entries if entry.key == self.key)
+        return max(addresses, key=lambda address: address.number, default=None)
+
+    def list_entries(self) -> list[AddressEntry]:
+        """Return the addresses under all keys."""
+        entries = []
+        for info in self.store.list_objects(_DIRECTORY):
+            with suppress(ValueError):
+                entries.append(AddressEntry.parse_name(info.name))
+        return entries
+
+    def delete_entries(self, entries: list[AddressEntry]) -> None:
+        self.store.delete_objects([entry.format_name() for entry in entries])
+
+
+class ValueRendezvous(NamedTuple):
+    """One value in a process group's store. Both functions block; `read` returns b"" if unset."""
 
     write: Callable[[bytes], None]
     read: Callable[[], bytes]
 
-    @classmethod
-    def from_store(cls, store: Store, key: str) -> "Rendezvous":
-        name = f"coordinators/{key}"
-        return cls(lambda data: store.write_object(name, data), lambda: store.read_object(name))
-
-    def publish_address(self, port: int, token: str) -> None:
-        if host := get_configured_host():
-            address = Address(host, port, token, None)
-        else:
-            address = Address(_get_default_host(), port, token, socket.gethostname())
+    def publish_address(self, address: Address) -> None:
         self.write(msgspec.json.encode(address))
 
     def find_address(self) -> Address | None:
         try:
             return msgspec.json.decode(self.read(), type=Address)
-        except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             return None  # The next coordinator replaces a damaged address.
 
 
-def get_configured_host() -> str | None:
-    return os.environ.get("EXACTSTREAM_HOST")
+class Rendezvous(NamedTuple):
+    """All locations of one launch's address.
 
+    Attributes:
+        in_store: Where workers look unless `in_process_group` gives them the address.
+        in_process_group: Costs no storage request.
+        in_checkpoints: Where later launches look for a live run. Set if the run saves checkpoints.
+        supersede: Whether to start without waiting for a live run.
+    """
 
-def _get_default_host() -> str:
-    """Prefer the IP address: other Kubernetes pods cannot resolve a pod's host name."""
-    name = socket.gethostname()
-    with suppress(OSError):
-        if not (address := socket.gethostbyname(name)).startswith("127."):
-            return address
-    return name
+    in_store: StoreRendezvous | None = None
+    in_process_group: ValueRendezvous | None = None
+    in_checkpoints: StoreRendezvous | None = None
+    supersede: bool = False

@@ -1,24 +1,23 @@
 """Runs the coordinator's state machine in an event loop, with a listening socket and storage."""
 
 import asyncio
-import errno
 import logging
-import os
-import resource
-import secrets
 import socket
 from collections.abc import Callable
 from concurrent.futures import Future
-from contextlib import closing, suppress
+from contextlib import closing
 from functools import partial
 from typing import Any
 
 from exactstream.checkpoint.run_log import RunLog
-from exactstream.coordination.channel import Connection, get_heartbeat_seconds, get_silence_seconds
+from exactstream.coordination.channel import Connection, get_idle_timeout_seconds
 from exactstream.coordination.coordinator import Coordinator
+from exactstream.coordination.membership import Member
 from exactstream.coordination.messages import RunSettings
+from exactstream.coordination.transport.address import get_backlog
 from exactstream.coordination.transport.clock import RunningClock
 from exactstream.coordination.transport.framing import (
+    HANGUP_REASON,
     MAX_JOIN_BYTES,
     LocalConnection,
     SocketConnection,
@@ -28,56 +27,59 @@ from exactstream.coordination.transport.relay_process import (
     RelayProcess,
     choose_relay_count,
 )
-from exactstream.coordination.transport.rendezvous import Address, Rendezvous, get_configured_host
-from exactstream.errors import ConfigurationError, CoordinationError
+from exactstream.errors import CoordinationError
 from exactstream.options import TimeoutOptions
 from exactstream.threads import DaemonThreadPool
 
-_PORT_COUNT = 16  # From EXACTSTREAM_PORT on, since each open loader has a coordinator.
 _LINGER_SECONDS = 5.0
-_PROBE_SECONDS = 4.0
+# A closing rank 0 does not block on a worker that takes longer than this to answer.
+_ANSWER_SECONDS = 0.4
 _POLL_SECONDS = 0.005
+_MAX_RELAY_START_COUNT = 3  # In a row, of relays that each fail within `_STABLE_RELAY_SECONDS`.
+_STABLE_RELAY_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
 
 
 class CoordinatorServer:
-    """Create and use it in the event loop's thread."""
+    """Create and use it in the event loop's thread, which must call `check_timers` regularly."""
 
     def __init__(
         self,
         settings: RunSettings,
+        token: str,
         timeouts: TimeoutOptions,
         run_log: RunLog | None,
         clock: RunningClock,
     ) -> None:
-        self.token = secrets.token_hex(16)
         self._settings = settings
         self._timeouts = timeouts
         self._clock = clock
-        self._listening_task: asyncio.Task[None] | None = None
+        self._backlog = get_backlog(settings.worker_count)
         self._is_direct = asyncio.Event()  # Whether this process accepts connections itself.
-        self._new_connections: dict[SocketConnection | RelayedConnection, float] = {}
-        self._storage_thread = DaemonThreadPool(1, "commit")
-        self._last_task: asyncio.Future[Any] | None = None
-        self.coordinator = Coordinator(settings, self.token, timeouts, run_log, self._submit_task)
+        # The accept time of each connection that has sent no complete frame, oldest first.
+        self._new_connections: dict[Connection, float] = {}
+        self._commit_thread = DaemonThreadPool(1, "commit")
+        self._maintenance_thread = DaemonThreadPool(1, "maintenance")
+        self._last_tasks: dict[DaemonThreadPool, asyncio.Future[Any]] = {}
+        self.coordinator = Coordinator(
+            settings,
+            token,
+            timeouts,
+            run_log,
+            partial(self._submit_task, self._commit_thread),
+            partial(self._submit_task, self._maintenance_thread),
+        )
+        self.coordinator.set_start_blocker("the checkpoint location")
 
-    async def start_listening(self, rendezvous: Rendezvous, thread: DaemonThreadPool) -> None:
-        _raise_descriptor_limit(self._settings.worker_count)
-        listening_socket = _bind_socket()
-        self._listening_task = asyncio.create_task(self._accept_workers(listening_socket))
-        port = listening_socket.getsockname()[1]
-        publish_address = partial(rendezvous.publish_address, port, self.token)
-        await asyncio.wrap_future(thread.submit_task(publish_address))
-        # The write of an earlier launch's address can take effect after this one.
-        while True:
-            await asyncio.sleep(get_heartbeat_seconds(self._timeouts))
-            membership = self.coordinator.membership
-            if self.coordinator.error or (membership.is_complete and membership.is_fixed):
-                return
-            address = await asyncio.wrap_future(thread.submit_task(rendezvous.find_address))
-            if not (address and (address.token == self.token or await _is_listening(address))):
-                await asyncio.wrap_future(thread.submit_task(publish_address))
+    async def accept_workers(self, listening_socket: socket.socket) -> None:
+        """Serve `listening_socket` until cancelled."""
+        if not (relay_count := choose_relay_count(self._settings.worker_count)):
+            self._is_direct.set()
+        await asyncio.gather(
+            self._accept_directly(listening_socket),
+            *(self._run_relay(listening_socket) for _ in range(relay_count)),
+        )
 
     def connect_locally(self, connection: LocalConnection) -> None:
         connection.peer = LocalConnection(self._receive_frame, self.coordinator.reject_connection)
@@ -86,152 +88,153 @@ class CoordinatorServer:
     def check_timers(self, now: float) -> None:
         self.coordinator.check_timers(now)
         for connection, accept_time in list(self._new_connections.items()):
-            if now - accept_time > get_silence_seconds(self._timeouts):
-                del self._new_connections[connection]
-                if not connection.has_received_frame:
-                    self.coordinator.reject_connection(connection, "no Join message arrived")
+            if now - accept_time > get_idle_timeout_seconds(self._timeouts):
+                self._handle_close(connection, "no Join message arrived")
 
-    async def shut_down(self, error: BaseException | None) -> None:
-        """Serve until all workers have closed or, after an error, until they have been told."""
+    async def end_run(self, error: BaseException | None, release_seconds: float) -> None:
+        """Serve until rank 0 may return from `close`. Call `finish_serving` afterwards.
+
+        Args:
+            error: Why rank 0 closes. Every worker raises it.
+            release_seconds: The timeout for the others to confirm the rounds that rank 0 consumed.
+        """
+        coordinator, membership = self.coordinator, self.coordinator.membership
         if error:
             message = f"rank 0 closed after {type(error).__name__}: {error}"
-            self.coordinator.abort_run(CoordinationError(message))
-        await self._wait_until(self._is_unneeded, self._timeouts.peer_seconds)
-        membership = self.coordinator.membership
-        open_workers = [w for w, member in membership.members.items() if not member.leave]
-        if missing := self._settings.describe_workers(
-            open_workers + membership.list_absent_workers()
-        ):
-            if not self.coordinator.error:
-                logger.warning("The coordinator stops although %s did not close", missing)
-            self.coordinator.abort_run(CoordinationError(f"rank 0 stopped waiting for {missing}"))
-        # A run that saves checkpoints cannot start without all ranks, so late ones need the error.
-        needs_all = self._settings.saves_checkpoints and not isinstance(error, KeyboardInterrupt)
+            coordinator.abort_run(CoordinationError(message))
         await self._wait_until(
-            lambda: not membership.connection_count and (membership.is_complete or not needs_all),
-            _LINGER_SECONDS,
+            lambda: bool(coordinator.error) or membership.is_complete, self._timeouts.peer_seconds
         )
-        self.coordinator.publish_status(self._clock.get_time())
-        if self._last_task:
-            await asyncio.wait([self._last_task], timeout=_LINGER_SECONDS)
+        if not coordinator.error:
+            await self._dismiss_workers(release_seconds)
+        # A run that saves checkpoints cannot start without all ranks, so late ones need the error.
+        if self._settings.saves_checkpoints and not isinstance(error, KeyboardInterrupt):
+            await self._wait_until(lambda: membership.is_complete, _LINGER_SECONDS)
+        coordinator.publish_status(self._clock.get_time())
+        if coordinator.error:
+            await self._wait_until(lambda: not membership.connection_count, _ANSWER_SECONDS)
+        if self._last_tasks:
+            await asyncio.wait(self._last_tasks.values(), timeout=_LINGER_SECONDS)
+
+    def has_unfinished_workers(self) -> bool:
+        """Return whether a paused or disconnected worker may still ask for its last messages."""
+        members = self.coordinator.membership.members.values()
+        return not self.coordinator.error and any(
+            member.worker and self._may_reconnect(member) for member in members
+        )
+
+    async def finish_serving(self) -> None:
+        await self._wait_until(
+            lambda: not self.has_unfinished_workers(), self._timeouts.peer_seconds
+        )
 
     def close(self) -> None:
-        if self._listening_task:
-            self._listening_task.cancel()
         for member in self.coordinator.membership.members.values():
             member.channel.close_connection()
-        self._storage_thread.close()
+        for connection in self._new_connections:
+            connection.close()
+        self._commit_thread.close()
+        self._maintenance_thread.close()
 
-    def _is_unneeded(self) -> bool:
-        if self.coordinator.error:
-            return True
-        membership = self.coordinator.membership
-        # A worker that was cut off reconnects within this time, if it can.
-        cutoff_time = self._clock.get_time() - 2 * get_silence_seconds(self._timeouts)
-        return membership.is_complete and all(
-            member.leave or member.receive_time < cutoff_time
-            for member in membership.members.values()
+    async def _dismiss_workers(self, release_seconds: float) -> None:
+        coordinator, membership = self.coordinator, self.coordinator.membership
+        members = membership.members
+
+        def list_open_members() -> list[Member]:
+            coordinator.remove_exited_workers(self._clock.get_time(), is_urgent=True)
+            return [] if coordinator.error else [m for m in members.values() if not m.leave]
+
+        def is_rank_0_unneeded() -> bool:
+            open_members = list_open_members()
+            return members[0].is_released or not any(map(self._is_recently_heard, open_members))
+
+        if absent := self._settings.describe_workers(membership.list_absent_workers()):
+            logger.warning("The coordinator stops although %s did not join", absent)
+            coordinator.abort_run(CoordinationError(f"rank 0 stopped waiting for {absent}"))
+            return
+        membership.request_heartbeats()
+        await self._wait_until(lambda: not list_open_members(), _ANSWER_SECONDS)
+        await self._wait_until(is_rank_0_unneeded, release_seconds)
+        await self._wait_until(
+            lambda: all(m.worker in membership.unanswered_workers for m in list_open_members()),
+            _LINGER_SECONDS,
         )
+        coordinator.dismiss_workers()
+        await self._wait_until(lambda: not self.has_unfinished_workers(), 10 * _POLL_SECONDS)
+
+    def _is_recently_heard(self, member: Member) -> bool:
+        """A worker that was cut off reconnects within two idle timeouts, if it can."""
+        idle_seconds = self._clock.get_time() - member.receive_time
+        return idle_seconds <= 2 * get_idle_timeout_seconds(self._timeouts)
+
+    def _may_reconnect(self, member: Member) -> bool:
+        return not member.has_hung_up and self._is_recently_heard(member)
 
     async def _wait_until(self, predicate: Callable[[], bool], timeout_seconds: float) -> None:
-        deadline = self._clock.get_time() + timeout_seconds
-        while not predicate() and self._clock.get_time() < deadline:
-            await asyncio.sleep(_POLL_SECONDS)
+        start_time = self._clock.get_time()
+        while (
+            not predicate() and (seconds := self._clock.get_time() - start_time) < timeout_seconds
+        ):
+            await asyncio.sleep(min(_POLL_SECONDS + seconds / 20, 20 * _POLL_SECONDS))
 
-    async def _accept_workers(self, listening_socket: socket.socket) -> None:
-        if not (relay_count := choose_relay_count(self._settings.worker_count)):
-            self._is_direct.set()
-        with listening_socket:
-            listening_socket.listen(backlog := self._settings.worker_count + 64)
-            await asyncio.gather(
-                self._accept_directly(listening_socket, backlog),
-                *(self._run_relay(listening_socket, backlog) for _ in range(relay_count)),
-            )
-
-    async def _accept_directly(self, listening_socket: socket.socket, backlog: int) -> None:
+    async def _accept_directly(self, listening_socket: socket.socket) -> None:
         await self._is_direct.wait()
         loop = asyncio.get_running_loop()
         listener = await loop.create_server(
-            self._accept_connection, sock=listening_socket, backlog=backlog
+            lambda: SocketConnection(
+                self._receive_frame, self._handle_close, MAX_JOIN_BYTES, self._add_connection
+            ),
+            sock=listening_socket,
+            backlog=self._backlog,
         )
+        # asyncio accepts `backlog` connections at a time. The kernel's queue costs no descriptors.
+        listening_socket.listen(max(self._backlog, socket.SOMAXCONN))
         with closing(listener):
             await loop.create_future()
 
-    async def _run_relay(self, listening_socket: socket.socket, backlog: int) -> None:
-        reject_connection = self.coordinator.reject_connection
-        relay = RelayProcess(self._add_connection, self._receive_frame, reject_connection)
-        try:
-            problem = f"exited with code {await relay.serve_workers(listening_socket, backlog)}"
-        except OSError as error:
-            problem = f"did not start ({error})"
-        logger.warning("A relay process %s; rank 0 accepts connections itself", problem)
+    async def _run_relay(self, listening_socket: socket.socket) -> None:
+        """Keep one relay running, and accept connections in this process if that keeps failing."""
+        start_count = 0
+        while start_count < _MAX_RELAY_START_COUNT:
+            relay = RelayProcess(self._add_connection, self._receive_frame, self._handle_close)
+            start_time = self._clock.get_time()
+            try:
+                problem = await relay.serve_workers(listening_socket, self._backlog)
+            except OSError as error:
+                problem = f"did not start ({error})"
+            logger.warning("A relay process %s; its workers will reconnect", problem)
+            was_stable = self._clock.get_time() - start_time > _STABLE_RELAY_SECONDS
+            start_count = 0 if was_stable else start_count + 1
         self._is_direct.set()
 
-    def _accept_connection(self) -> SocketConnection:
-        reject_connection = self.coordinator.reject_connection
-        connection = SocketConnection(self._receive_frame, reject_connection, MAX_JOIN_BYTES)
-        self._add_connection(connection)
-        return connection
-
     def _add_connection(self, connection: SocketConnection | RelayedConnection) -> None:
+        """Idle connections, as from a port scanner, must not use up the file descriptors."""
         self._new_connections[connection] = self._clock.get_time()
+        if len(self._new_connections) > 2 * self._backlog:
+            self._handle_close(next(iter(self._new_connections)), "no Join message arrived")
 
     def _receive_frame(self, connection: Connection, frame: bytes) -> None:
+        self._new_connections.pop(connection, None)
         self.coordinator.receive_frame(connection, frame, self._clock.get_time())
 
+    def _handle_close(self, connection: Connection, reason: str) -> None:
+        self._new_connections.pop(connection, None)
+        if reason == HANGUP_REASON:
+            self.coordinator.membership.record_hangup(connection, self._clock.get_time())
+        self.coordinator.reject_connection(connection, reason)
+
     def _submit_task(
-        self, function: Callable[[], Any], callback: Callable[[Future[Any]], None]
+        self,
+        thread: DaemonThreadPool,
+        function: Callable[[], Any],
+        callback: Callable[[Future[Any]], None],
     ) -> None:
-        future = self._storage_thread.submit_task(function)
+        future = thread.submit_task(function)
 
         def finish_task(task: asyncio.Future[Any]) -> None:
             if not task.cancelled():
                 task.exception()  # Marks it as retrieved; `callback` handles it.
                 callback(future)
 
-        self._last_task = asyncio.wrap_future(future)
-        self._last_task.add_done_callback(finish_task)
-
-
-async def _is_listening(address: Address) -> bool:
-    try:
-        async with asyncio.timeout(_PROBE_SECONDS):
-            _, writer = await asyncio.open_connection(address.get_connect_host(), address.port)
-    except OSError:
-        return False
-    writer.close()
-    return True
-
-
-def _raise_descriptor_limit(worker_count: int) -> None:
-    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if 0 <= hard_limit < worker_count + 64:
-        raise ConfigurationError(
-            f"rank 0 needs a socket for each of {worker_count} workers, but its limit of open "
-            f"files (ulimit -Hn) is {hard_limit}"
-        )
-    required = 2 * worker_count + 1024
-    if 0 <= soft_limit < required:
-        with suppress(ValueError, OSError):
-            soft_limit = required if hard_limit < 0 else min(required, hard_limit)
-            resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
-
-
-def _bind_socket() -> socket.socket:
-    host, port_text = get_configured_host() or "", os.environ.get("EXACTSTREAM_PORT") or "0"
-    if not port_text.isdecimal() or int(port_text) > 65536 - _PORT_COUNT:
-        raise ConfigurationError(f"EXACTSTREAM_PORT must be a port number, got {port_text!r}")
-    is_loopback = host == "localhost" or host.startswith("127.")
-    is_dual_stack = not is_loopback and socket.has_dualstack_ipv6()
-    ports = range(int(port_text), int(port_text) + _PORT_COUNT) if int(port_text) else [0]
-    for port in ports:
-        try:
-            return socket.create_server(
-                (host if is_loopback else "", port),
-                family=socket.AF_INET6 if is_dual_stack else socket.AF_INET,
-                dualstack_ipv6=is_dual_stack,
-            )
-        except OSError as error:
-            if error.errno != errno.EADDRINUSE:
-                raise
-    raise ConfigurationError(f"{len(ports)} ports from EXACTSTREAM_PORT={port_text} on are in use")
+        self._last_tasks[thread] = asyncio.wrap_future(future)
+        self._last_tasks[thread].add_done_callback(finish_task)

@@ -1,0 +1,71 @@
+"""How workers leave a started run: by closing their loader, or because their process ended."""
+
+import heapq
+
+from exactstream.coordination.collector import CheckpointCollector
+from exactstream.coordination.membership import Member, Membership
+from exactstream.coordination.messages import ConfirmationEnd, Leave, Release, RunSettings
+from exactstream.coordination.stopping import StopCollector
+from exactstream.order.planner import Planner
+
+
+class Departures:
+    """Makes sure that no worker waits for one that has left."""
+
+    def __init__(
+        self,
+        settings: RunSettings,
+        membership: Membership,
+        planner: Planner,
+        collector: CheckpointCollector,
+        stop_collector: StopCollector,
+    ) -> None:
+        self.leave_count = 0
+        self._settings = settings
+        self._membership = membership
+        self._planner = planner
+        self._collector = collector
+        self._stop_collector = stop_collector
+        self._leaving: list[tuple[int, int]] = []  # A heap of (required round, worker).
+        self._confirmation_end: str | None = None
+
+    def add_leave(self, member: Member, leave: Leave) -> None:
+        member.leave = leave
+        self.leave_count += 1
+        heapq.heappush(self._leaving, (leave.required_round, member.worker))
+        self._collector.close_worker(member.worker)
+        self._stop_collector.close_worker(member.worker)
+
+    def remove_exited_workers(self, cutoff_time: float) -> None:
+        """Treat workers that hung up before `cutoff_time`, and did not reconnect, as gone."""
+        for member in self._membership.take_exited_members(cutoff_time):
+            member.is_released = True
+            if not member.leave:
+                member.has_exited = True
+                self.add_leave(member, Leave(0))
+
+    def release_workers(self) -> None:
+        """Let the leaving workers exit whose consumed rounds the planner will not ask about."""
+        is_over = self._confirmation_end or self.leave_count == self._settings.worker_count
+        while self._leaving and (is_over or self._leaving[0][0] <= self._planner.confirmed_round):
+            _, worker = heapq.heappop(self._leaving)
+            self._membership.send_message(worker, Release())
+            self._membership.members[worker].is_released = True
+
+    def check_confirmation(self) -> None:
+        """Tell the others once the next confirmation needs a worker that has left."""
+        if self.leave_count and not self._confirmation_end:
+            members = self._membership.members
+            awaited = (members[w] for w in self._planner.list_awaited_workers() if w in members)
+            if departed := [member for member in awaited if member.is_released]:
+                self._confirmation_end = self._describe_departure(departed)
+                for worker in members:
+                    self._membership.send_message(worker, ConfirmationEnd(self._confirmation_end))
+
+    def _describe_departure(self, members: list[Member]) -> str:
+        if exited := [member.worker for member in members if member.has_exited]:
+            return f"{self._settings.describe_workers(exited)} exited without closing the loader"
+        reason = f"{self._settings.describe_workers(member.worker for member in members)} closed"
+        if (leave := members[0].leave) and leave.error:
+            reason += f" after {leave.error.type_name}: {leave.error.message}"
+        return reason

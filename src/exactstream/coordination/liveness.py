@@ -1,0 +1,45 @@
+"""How a started run answers a new launch that asks whether it can still commit."""
+
+from collections.abc import Callable
+
+from exactstream.coordination.membership import Membership
+from exactstream.coordination.messages import Liveness
+
+# A waiting launch asks ten times a second. The workers and the store are asked only this often.
+_RESULT_LIFETIME_SECONDS = 2.0
+
+
+class LivenessCheck:
+    """A run is live if all workers and the store have answered since the launch began to ask.
+
+    Open connections are no evidence, because a machine that loses power closes none.
+
+    Args:
+        check_store: Starts a request to the checkpoint location. Its argument must be called with
+            whether the request succeeded.
+    """
+
+    def __init__(
+        self, membership: Membership, check_store: Callable[[Callable[[bool], None]], None]
+    ) -> None:
+        self._membership = membership
+        self._check_store = check_store
+        self._is_in_progress = False
+        self._has_store_answered = False
+        self._expiry_time = 0.0
+
+    def get_state(self, now: float) -> Liveness:
+        """Return `LIVE` or `UNCONFIRMED`, and start a check if there is no recent one."""
+        if self._has_store_answered and not self._membership.unanswered_workers:
+            self._is_in_progress = self._has_store_answered = False
+            self._expiry_time = now + _RESULT_LIFETIME_SECONDS
+        if now < self._expiry_time:
+            return Liveness.LIVE
+        if not self._is_in_progress:
+            self._is_in_progress = True
+            self._membership.request_heartbeats()
+            self._check_store(self._finish_store_check)
+        return Liveness.UNCONFIRMED
+
+    def _finish_store_check(self, has_succeeded: bool) -> None:
+        self._is_in_progress = self._has_store_answered = has_succeeded

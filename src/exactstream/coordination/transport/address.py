@@ -1,0 +1,139 @@
+"""The coordinator's listening socket, and the address at which other machines reach it."""
+
+import errno
+import fcntl
+import ipaddress
+import os
+import resource
+import socket
+import struct
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+from exactstream.errors import ConfigurationError
+from exactstream.processes import close_in_forks, raise_descriptor_limit
+
+_PORT_COUNT = 16  # From EXACTSTREAM_PORT on, since each open loader has a coordinator.
+_SPARE_CONNECTION_COUNT = 64
+_SIOCGIFADDR = 0x8915
+
+
+class Address(msgspec.Struct, frozen=True):
+    """Where a coordinator listens.
+
+    Attributes:
+        hosts: IP addresses or names of its machine, in the order in which to try them.
+        token: Random text that a worker must present to join.
+        number: Workers join the coordinator with the highest. It starts as the launch time in
+            milliseconds, and is raised if an earlier launch's clock was ahead.
+    """
+
+    hosts: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
+    port: Annotated[int, msgspec.Meta(gt=0, lt=65536)]
+    token: str
+    number: int
+
+
+def create_address(port: int, token: str) -> Address:
+    """Return the address of `port` on this machine. This can block on name resolution."""
+    return Address(_list_hosts(), port, token, time.time_ns() // 1_000_000)
+
+
+def get_backlog(worker_count: int) -> int:
+    """Return how many connections can arrive at once."""
+    return worker_count + _SPARE_CONNECTION_COUNT
+
+
+def open_listening_socket(worker_count: int) -> socket.socket:
+    """Listen as `EXACTSTREAM_HOST` and `EXACTSTREAM_PORT` specify.
+
+    Raises:
+        ConfigurationError: No port is free, or the limit of open files is below `worker_count`.
+    """
+    _raise_descriptor_limit(worker_count)
+    host, port_text = _get_configured_host(), os.environ.get("EXACTSTREAM_PORT") or "0"
+    if not port_text.isdecimal() or int(port_text) > 65536 - _PORT_COUNT:
+        raise ConfigurationError(f"EXACTSTREAM_PORT must be a port number, got {port_text!r}")
+    is_loopback = host in ("localhost", "::1") or host.startswith("127.")
+    is_dual_stack = not is_loopback and socket.has_dualstack_ipv6()
+    ports = range(int(port_text), int(port_text) + _PORT_COUNT) if int(port_text) else [0]
+    for port in ports:
+        try:
+            listening_socket = socket.create_server(
+                (host if is_loopback else "", port),
+                family=socket.AF_INET6 if is_dual_stack or ":" in host else socket.AF_INET,
+                backlog=get_backlog(worker_count),
+                dualstack_ipv6=is_dual_stack,
+            )
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
+        else:
+            close_in_forks(listening_socket)
+            return listening_socket
+    raise ConfigurationError(f"{len(ports)} ports from EXACTSTREAM_PORT={port_text} on are in use")
+
+
+def _raise_descriptor_limit(worker_count: int) -> None:
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if 0 <= hard_limit < get_backlog(worker_count):
+        raise ConfigurationError(
+            f"rank 0 needs a socket for each of {worker_count} workers, but its limit of open "
+            f"files (ulimit -Hn) is {hard_limit}"
+        )
+    with suppress(ValueError, OSError):
+        raise_descriptor_limit(6 * get_backlog(worker_count) + 1024)
+
+
+def _get_configured_host() -> str:
+    return os.environ.get("EXACTSTREAM_HOST", "").strip("[]")
+
+
+def _list_hosts() -> tuple[str, ...]:
+    """Prefer an IP address: a host name may be unknown to other machines, or shared by them."""
+    if host := _get_configured_host():
+        return (host,)
+    name = socket.gethostname()
+    with suppress(OSError, UnicodeError):
+        for *_, socket_address in sorted(socket.getaddrinfo(name, None), key=lambda e: e[0]):
+            if _is_own_external_address(host := str(socket_address[0])):
+                return (host,)
+    for host in filter(_is_own_external_address, _iterate_interface_addresses()):
+        return (host, name)
+    return ("127.0.0.1", name)
+
+
+def _is_own_external_address(host: str) -> bool:
+    address = ipaddress.ip_address(host)
+    if address.is_loopback or address.is_link_local:
+        return False
+    try:
+        with socket.socket(socket.AF_INET if address.version == 4 else socket.AF_INET6) as trial:
+            trial.bind((host, 0))
+    except OSError:
+        return False
+    return True
+
+
+def _iterate_interface_addresses() -> Iterator[str]:
+    """Yield the addresses of Linux's interfaces, first those with a default route."""
+    default_names = [row[0] for row in _read_network_table("route") if row[1] == "0" * 8]
+    default_names += [row[-1] for row in _read_network_table("ipv6_route") if row[1] == "00"]
+    ipv6_rows = _read_network_table("if_inet6")
+    for name in [*default_names, *(name for _, name in socket.if_nameindex())]:
+        with suppress(OSError), socket.socket() as query_socket:
+            reply = fcntl.ioctl(query_socket, _SIOCGIFADDR, struct.pack("40s", os.fsencode(name)))
+            yield socket.inet_ntoa(reply[20:24])
+        yield from (str(ipaddress.IPv6Address(int(r[0], 16))) for r in ipv6_rows if r[-1] == name)
+
+
+def _read_network_table(name: str) -> list[list[str]]:
+    try:
+        return [line.split() for line in Path("/proc/net", name).read_text().splitlines()]
+    except OSError:
+        return []

@@ -1,0 +1,65 @@
+"""An event loop in which no failure of a task or callback goes unnoticed."""
+
+import asyncio
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from typing import Any
+
+from exactstream.coordination.channel import get_heartbeat_seconds
+from exactstream.coordination.transport.clock import RunningClock
+from exactstream.options import TimeoutOptions
+
+
+class SupervisedLoop:
+    """Only `call_soon` is thread-safe.
+
+    Args:
+        check_timers: Called with the time of `clock`, at least once per heartbeat interval.
+        handle_failure: Receives the exception of any task or callback. The loop keeps running.
+    """
+
+    def __init__(
+        self,
+        timeouts: TimeoutOptions,
+        check_timers: Callable[[float], None],
+        handle_failure: Callable[[BaseException], None],
+    ) -> None:
+        self._timer_seconds = min(1.0, get_heartbeat_seconds(timeouts))
+        self.clock = RunningClock(2 * self._timer_seconds)
+        self._check_timers = check_timers
+        self._handle_failure = handle_failure
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._loop = asyncio.SelectorEventLoop()
+        self._loop.set_exception_handler(self._handle_loop_error)
+
+    def run_until_complete(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        """Run `coroutine` in this thread, then cancel all tasks and close the loop."""
+        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            self._loop.call_later(self._timer_seconds, self._run_timers)
+            runner.run(coroutine)
+
+    def call_soon(self, function: Callable[..., object], *arguments: object) -> None:
+        with suppress(RuntimeError):  # The loop is closed.
+            self._loop.call_soon_threadsafe(function, *arguments)
+
+    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        task = self._loop.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._finish_task)
+        return task
+
+    def _run_timers(self) -> None:
+        self._loop.call_later(self._timer_seconds, self._run_timers)
+        self._check_timers(self.clock.get_time())
+
+    def _finish_task(self, task: asyncio.Task[None]) -> None:
+        self._tasks.remove(task)
+        if not task.cancelled() and (error := task.exception()):
+            self._handle_failure(error)
+
+    def _handle_loop_error(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        # With "socket", `accept` failed for lack of resources, and asyncio tries it again.
+        if (error := context.get("exception")) and "socket" not in context:
+            self._handle_failure(error)
+        else:
+            loop.default_exception_handler(context)

@@ -1,0 +1,117 @@
+"""Asks the coordinators of earlier launches whether their runs can still commit.
+
+The answers only delay a start or refuse it. The start record fences a run whatever it answered.
+"""
+
+import logging
+import socket
+import time
+from dataclasses import dataclass
+
+from exactstream.coordination.channel import Envelope, decode_frame, encode_frame
+from exactstream.coordination.messages import Liveness, Probe, ProbeReply
+from exactstream.coordination.transport.address import Address
+from exactstream.coordination.transport.framing import HEADER_BYTES, add_frame_header
+from exactstream.errors import CoordinationError
+from exactstream.threads import map_requests
+
+# A machine that lost power or is cut off answers nothing. The second attempt covers a lost packet.
+_CONNECT_SECONDS = (0.2, 0.4)
+# The kernel of a paused process still accepts connections.
+_REPLY_SECONDS = 1.5
+_MAX_REPLY_BYTES = 1024
+# How long a run may take to hear from its workers and its store: at first, and once it was live.
+_FIRST_CONFIRMATION_SECONDS = 3.0
+_LATER_CONFIRMATION_SECONDS = 15.0
+
+logger = logging.getLogger(__name__)
+
+
+def probe_coordinator(address: Address) -> Liveness | None:
+    """Return the coordinator's answer, `ENDED` if it has exited, or None if nothing answers."""
+    for connect_seconds in _CONNECT_SECONDS:
+        try:
+            connection = socket.create_connection((address.hosts[0], address.port), connect_seconds)
+        except ConnectionRefusedError:
+            return Liveness.ENDED
+        except (OSError, UnicodeError):
+            continue
+        try:
+            with connection, connection.makefile("rb") as stream:
+                connection.settimeout(_REPLY_SECONDS)
+                request = encode_frame(Envelope(0, 0, Probe(address.token)))
+                connection.sendall(add_frame_header(request))
+                size = min(int.from_bytes(stream.read(HEADER_BYTES)), _MAX_REPLY_BYTES)
+                reply = decode_frame(stream.read(size)).message
+        except TimeoutError:
+            return None
+        except (OSError, CoordinationError):
+            continue
+        return reply.state if isinstance(reply, ProbeReply) else Liveness.ENDED
+    return None
+
+
+@dataclass
+class _EarlierLaunch:
+    address: Address
+    confirmation_time: float  # When it was last live or starting, or else when probing began.
+    was_live: bool = False
+    is_starting: bool = False
+
+
+class LiveRunMonitor:
+    """Follows the launches at `addresses` until each has ended or stopped answering."""
+
+    def __init__(self, addresses: list[Address], location: str, timeout_seconds: float) -> None:
+        self._launches = [_EarlierLaunch(address, time.monotonic()) for address in addresses]
+        self._location = location
+        self._timeout_seconds = timeout_seconds
+        self._deadline: float | None = None
+
+    @property
+    def has_launches(self) -> bool:
+        return bool(self._launches)
+
+    def list_starting_addresses(self) -> list[Address]:
+        return [launch.address for launch in self._launches if launch.is_starting]
+
+    def find_blocking_run(self) -> str | None:
+        """Probe each launch once. Describe a run for which this launch must wait, if any.
+
+        Raises:
+            CoordinationError: A run has been live for longer than `timeout_seconds`.
+        """
+        results = map_requests(self._probe_launch, self._launches, is_concurrent=True)
+        self._launches = [launch for launch in results if launch]
+        running = (launch for launch in self._launches if not launch.is_starting)
+        return next((self._describe_run(launch.address) for launch in running), None)
+
+    def _probe_launch(self, launch: _EarlierLaunch) -> _EarlierLaunch | None:
+        state, now = probe_coordinator(launch.address), time.monotonic()
+        launch.is_starting = state is Liveness.STARTING
+        if state is Liveness.LIVE:
+            launch.was_live = True
+            self._check_deadline(launch.address, now)
+        if state in (Liveness.LIVE, Liveness.STARTING):
+            launch.confirmation_time = now
+        if state is Liveness.ENDED or (state is None and not launch.was_live):
+            return None
+        limit = _LATER_CONFIRMATION_SECONDS if launch.was_live else _FIRST_CONFIRMATION_SECONDS
+        return launch if now - launch.confirmation_time <= limit else None
+
+    def _check_deadline(self, address: Address, now: float) -> None:
+        remedy = (
+            "Pass read_only=True to read its checkpoints, another checkpoint_location for a "
+            "separate job, or supersede=True to end that run and take over"
+        )
+        run, seconds = self._describe_run(address), self._timeout_seconds
+        if self._deadline is None:
+            self._deadline = now + seconds
+            logger.warning("Waiting up to %g s for %s to end. %s", seconds, run, remedy)
+        elif now > self._deadline:
+            raise CoordinationError(
+                f"{run} did not end within live_run_seconds={seconds:g}. {remedy}"
+            )
+
+    def _describe_run(self, address: Address) -> str:
+        return f"the live run on {self._location} (rank 0 at {address.hosts[0]})"

@@ -1,0 +1,134 @@
+"""Polls for the coordinator's address, with one poller for all workers of a machine."""
+
+import asyncio
+import os
+import random
+import socket
+import struct
+import sys
+import time
+from collections.abc import Callable
+from contextlib import closing, suppress
+
+import msgspec
+import xxhash
+
+from exactstream.coordination.transport.address import Address
+from exactstream.coordination.transport.rendezvous import StoreRendezvous
+from exactstream.processes import close_in_forks
+from exactstream.threads import DaemonThreadPool
+
+_MAX_INTERVAL_SECONDS = 0.4
+_ACKNOWLEDGEMENT_SECONDS = 0.5
+_REPLY_SECONDS = 3.0
+
+
+class Backoff:
+    """Retry intervals that start short, but longer the more workers share the store or port."""
+
+    def __init__(self, worker_count: int) -> None:
+        self._seconds = 0.01 + worker_count / 5000
+        self._random = random.Random()  # The global generator belongs to the training code.
+
+    def take_interval(self) -> float:
+        seconds = min(self._seconds, _MAX_INTERVAL_SECONDS)
+        self._seconds = 1.25 * seconds
+        return seconds * self._random.uniform(0.75, 1.25)
+
+
+class AddressLookup:
+    """Calls the blocking `find_address` in a thread, at most once per backoff interval."""
+
+    def __init__(self, find_address: Callable[[], Address | None], worker_count: int) -> None:
+        self._find_address = find_address
+        self._backoff = Backoff(worker_count)
+        self._thread = DaemonThreadPool(1, "rendezvous")
+        self._address: Address | None = None
+        self._read_task: asyncio.Task[None] | None = None
+        # When all workers start at once, this lets rank 0's write precede their first request.
+        self._next_read_time = time.monotonic() + min(0.1, worker_count / 5000)
+
+    async def find_address(self, known_token: str) -> Address | None:
+        """Return the last result if its token is not `known_token`, and else the next result."""
+        if self._address is None or self._address.token == known_token:
+            if self._read_task is None or self._read_task.done():
+                self._read_task = asyncio.create_task(self._read_address())
+            await asyncio.shield(self._read_task)
+        return self._address
+
+    def close(self) -> None:
+        self._thread.close()
+        if self._read_task:
+            self._read_task.cancel()
+
+    async def _read_address(self) -> None:
+        await asyncio.sleep(self._next_read_time - time.monotonic())
+        try:
+            self._address = await asyncio.wrap_future(self._thread.submit_task(self._find_address))
+        finally:
+            self._next_read_time = time.monotonic() + self._backoff.take_interval()
+
+
+class SharedAddressLookup(AddressLookup):
+    """The first worker of a machine polls the store, and the others ask that worker.
+
+    They meet at an abstract Unix socket, which leaves no file behind, and talk only to processes
+    of the same user. A worker that gets no answer in time polls the store itself from then on.
+    """
+
+    def __init__(self, rendezvous: StoreRendezvous, worker_count: int) -> None:
+        super().__init__(rendezvous.find_address, worker_count)
+        identity = f"{os.getuid()} {rendezvous.store.location} {rendezvous.key} {worker_count}"
+        # Workers of one launch have one parent. Another job's equal URL may name another endpoint.
+        identity += f" {os.getppid()}"
+        self._socket_name = f"\0exactstream-{xxhash.xxh3_128_hexdigest(os.fsencode(identity))}"
+        self._server: asyncio.Server | None = None
+        self._is_polling = sys.platform != "linux"
+
+    async def find_address(self, known_token: str) -> Address | None:
+        if not self._is_polling:
+            try:
+                await self._start_server()
+            except OSError:
+                with suppress(OSError, ValueError, EOFError):
+                    return await self._ask_poller(known_token)
+            self._is_polling = True
+        return await super().find_address(known_token)
+
+    def close(self) -> None:
+        super().close()
+        if self._server:
+            self._server.close()
+
+    async def _start_server(self) -> None:
+        listening_socket = socket.create_server(self._socket_name, family=socket.AF_UNIX)
+        close_in_forks(listening_socket)
+        self._server = await asyncio.start_unix_server(
+            self._answer_worker, sock=listening_socket, backlog=socket.SOMAXCONN
+        )
+
+    async def _ask_poller(self, known_token: str) -> Address | None:
+        reader, writer = await asyncio.open_unix_connection(self._socket_name)
+        with closing(writer):
+            _check_peer_user(writer)
+            writer.write(f"{known_token}\n".encode())
+            await asyncio.wait_for(reader.readexactly(1), _ACKNOWLEDGEMENT_SECONDS)
+            reply = await asyncio.wait_for(reader.readline(), _REPLY_SECONDS)
+        address: Address | None = msgspec.json.decode(reply, type=Address | None)
+        return address
+
+    async def _answer_worker(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        # After any failure the other worker polls itself, and so raises a storage error itself.
+        with closing(writer), suppress(Exception, asyncio.CancelledError):
+            _check_peer_user(writer)
+            writer.write(b"\n")
+            known_token = (await reader.readline()).decode().strip()
+            writer.write(msgspec.json.encode(await super().find_address(known_token)) + b"\n")
+
+
+def _check_peer_user(writer: asyncio.StreamWriter) -> None:
+    peer = writer.get_extra_info("socket").getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
+    if (user_id := struct.unpack("iII", peer)[1]) != os.geteuid():
+        raise PermissionError(f"the peer belongs to user {user_id}")

@@ -1,0 +1,100 @@
+"""Builds what a run needs to find its coordinator and its checkpoints."""
+
+import os
+import secrets
+import time
+from collections import Counter
+from dataclasses import dataclass
+from functools import partial
+
+import xxhash
+
+from exactstream.checkpoint.run_log import FileTable, RunDescription, RunLog
+from exactstream.coordination.messages import RunSettings
+from exactstream.coordination.transport.rendezvous import (
+    WRITER_KEY_PREFIX,
+    Rendezvous,
+    StoreRendezvous,
+)
+from exactstream.errors import ConfigurationError
+from exactstream.index import describe_corpus_difference
+from exactstream.options import LoaderOptions
+from exactstream.pipeline.prefetcher import PipelineSettings
+from exactstream.runtime.configuration import Topology
+from exactstream.runtime.environment import detect_run_id
+from exactstream.runtime.process_group import find_process_group_rendezvous
+from exactstream.storage import Store, open_store
+
+# Tells apart the loaders without checkpoints that a worker opens for the same corpus.
+_reader_counts: Counter[tuple[str, int]] = Counter()
+
+
+@dataclass(frozen=True)
+class RunConfiguration:
+    pipeline: PipelineSettings
+    topology: Topology
+    options: LoaderOptions
+    checkpoint_store: Store | None
+    saves_checkpoints: bool
+    supersede: bool = False
+
+
+def create_rendezvous(configuration: RunConfiguration, worker_count: int) -> Rendezvous:
+    """Choose where rank 0 publishes its address, or raise `ConfigurationError` if nowhere."""
+    options, store = configuration.options, configuration.checkpoint_store
+    identity = _describe_launch(configuration) if worker_count > 1 else "single worker"
+    in_store = in_checkpoints = None
+    if store is not None:
+        prefix = WRITER_KEY_PREFIX if configuration.saves_checkpoints else ""
+        in_store = StoreRendezvous(store, prefix + _compute_key(identity))
+        in_checkpoints = in_store if configuration.saves_checkpoints else None
+    if worker_count == 1:
+        return Rendezvous(None, None, in_checkpoints, configuration.supersede)
+    if store is not None and (in_checkpoints or options.rendezvous_location is not None):
+        identity += f" {store.location}"  # Other jobs may use the same location or process group.
+    key = _compute_key(identity)
+    if options.rendezvous_location is not None:
+        in_store = StoreRendezvous(open_store(options.rendezvous_location, options.storage), key)
+    elif not in_checkpoints and (in_group := find_process_group_rendezvous(key)):
+        return Rendezvous(in_process_group=in_group)  # A read-only loader then writes nothing.
+    if in_store is None:
+        raise ConfigurationError(
+            f"the workers of world_size={configuration.topology.world_size} cannot find each "
+            "other: pass checkpoint_location, initialize torch.distributed first, or set "
+            "LoaderOptions.rendezvous_location"
+        )
+    in_group = find_process_group_rendezvous(key, min_group_size=worker_count)
+    return Rendezvous(in_store, in_group, in_checkpoints, configuration.supersede)
+
+
+def _describe_launch(configuration: RunConfiguration) -> str:
+    topology, identity = configuration.topology, detect_run_id()
+    if not configuration.saves_checkpoints:
+        fingerprints = [source.fingerprint for source in configuration.pipeline.job.sources]
+        identity = f"{identity} {fingerprints} {topology.world_size}"
+        _reader_counts[identity, topology.worker] += 1
+        identity += f" {_reader_counts[identity, topology.worker]}"
+    return identity
+
+
+def _compute_key(identity: str) -> str:
+    return xxhash.xxh3_64_hexdigest(os.fsencode(identity))
+
+
+def create_run_log(configuration: RunConfiguration, settings: RunSettings) -> RunLog | None:
+    if configuration.checkpoint_store is None or configuration.topology.worker:
+        return None
+    file_tables = {
+        name: FileTable(index.encode_file_table, partial(describe_corpus_difference, index=index))
+        for name, index in configuration.pipeline.indexes.items()
+    }
+    description = RunDescription(
+        settings.job,
+        settings.world_size,
+        secrets.token_hex(16),
+        time.time(),
+        settings.requested_checkpoint_id,
+        configuration.options.retained_checkpoint_count,
+        file_tables,
+    )
+    return RunLog(configuration.checkpoint_store, description)

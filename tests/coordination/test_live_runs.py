@@ -1,0 +1,116 @@
+"""A new launch on a checkpoint location whose earlier run is live, dead, paused or cut off."""
+
+import signal
+import socket
+import threading
+from contextlib import ExitStack, closing
+from itertools import islice
+
+import pytest
+
+from exactstream import (
+    Loader,
+    LoaderOptions,
+    RunSupersededError,
+    TimeoutOptions,
+    roll_back_to_checkpoint,
+)
+from exactstream.coordination.transport.address import Address
+from exactstream.coordination.transport.rendezvous import StoreRendezvous
+from exactstream.errors import CoordinationError
+from exactstream.storage import open_store
+from tests.coordination.worker_process import IDLE_PROGRAM
+from tests.support.loader_jobs import start_ranks, wait_until
+
+# A launch with these options raises as soon as it has found a live run twice.
+NO_WAIT = LoaderOptions(timeouts=TimeoutOptions(live_run_seconds=0.001))
+
+
+@pytest.mark.parametrize(("old_size", "new_size"), [(1, 1), (3, 1), (1, 2), (2, 2)])
+@pytest.mark.parametrize("difference", [None, "run ID", "rendezvous_location"])
+def test_new_launch_raises_and_the_live_run_still_commits(
+    arguments, old_size, new_size, difference, monkeypatch, tmp_path
+):
+    location = tmp_path / "rendezvous" if difference == "rendezvous_location" else None
+    options = LoaderOptions(rendezvous_location=location)
+    with ExitStack() as stack:
+        loaders = [
+            Loader(**arguments, rank=rank, world_size=old_size, options=options)
+            for rank in range(old_size)
+        ]
+        for loader in loaders:
+            next(stack.enter_context(loader))
+        if difference == "run ID":
+            monkeypatch.setenv("EXACTSTREAM_RUN_ID", "notebook")
+        for future in start_ranks(new_size, next, **arguments, options=NO_WAIT):
+            with pytest.raises(CoordinationError, match=r"live run.*read_only.*supersede=True"):
+                future.result()
+        futures = [loader.save_checkpoint() for loader in loaders]
+        assert {future.result().step for future in futures} == {1}
+
+
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_new_launch_resumes_from_the_last_checkpoint_of_the_run_that_it_awaited(
+    arguments, is_remote, request, caplog
+):
+    if is_remote:
+        arguments["checkpoint_location"] = request.getfixturevalue("bucket").url
+    with Loader(**arguments) as old:
+        next(old)
+        old.save_checkpoint().result()
+        new = Loader(**arguments)
+        wait_until(lambda: "Waiting up to 180 s for the live run" in caplog.text)
+        list(islice(old, 4))
+        old.save_checkpoint()
+        expected_row_ids = next(old).row_ids
+    with new:
+        assert (new.resumed_checkpoint.step, next(new).row_ids) == (5, expected_row_ids)
+
+
+@pytest.mark.parametrize("means", ["supersede", "rollback"])
+def test_live_run_can_be_ended_on_purpose(arguments, means):
+    with Loader(**arguments) as old:
+        next(old)
+        checkpoint = old.save_checkpoint().result()
+        if means == "rollback":
+            roll_back_to_checkpoint(arguments["checkpoint_location"], checkpoint.checkpoint_id)
+        with Loader(**arguments, supersede=means == "supersede", options=NO_WAIT) as new:
+            assert next(new).step == 1
+            with pytest.raises(RunSupersededError):
+                old.save_checkpoint().result()
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=lambda s: s.name)
+def test_relaunch_after_a_fault_needs_no_flag(arguments, start_worker, signal_number, rank):
+    workers = [start_worker(IDLE_PROGRAM, rank=i, world_size=2) for i in range(2)]
+    for worker in workers:
+        worker.wait_until_blocked()
+    workers[rank].send_signal(signal_number)
+    with Loader(**arguments, options=NO_WAIT) as loader:
+        assert next(loader).step == 3
+
+
+def test_relaunch_does_not_wait_for_a_run_that_lost_its_store(arguments, monkeypatch):
+    release = threading.Event()
+    with Loader(**arguments) as old, ExitStack() as stack:
+        stack.callback(release.set)
+        store = old._configuration.checkpoint_store
+        read_object = store.read_object
+        monkeypatch.setattr(store, "read_object", lambda name: release.wait() and read_object(name))
+        with Loader(**arguments, options=NO_WAIT) as new:
+            assert new.run_number > old.run_number
+
+
+def test_address_of_a_machine_without_power_is_ignored_and_deleted(arguments):
+    """A listening socket with a full queue drops connection requests without an answer."""
+    with (
+        socket.create_server(("127.0.0.1", 0), backlog=0) as server,
+        socket.create_connection(server.getsockname()),
+        closing(open_store(arguments["checkpoint_location"])) as store,
+    ):
+        rendezvous = StoreRendezvous(store, "run-old")
+        rendezvous.publish_address(Address(("127.0.0.1",), server.getsockname()[1], "token", 1))
+        with Loader(**arguments, options=NO_WAIT):
+            wait_until(lambda: rendezvous.find_address() is None)
+        wait_until(lambda: rendezvous.list_entries() == [])

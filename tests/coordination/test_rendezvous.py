@@ -1,0 +1,133 @@
+"""How workers find their coordinator, and what that costs the store."""
+
+import asyncio
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+
+import pytest
+from msgspec.structs import replace
+
+from exactstream.coordination.transport import address as address_module
+from exactstream.coordination.transport.address import Address, create_address
+from exactstream.coordination.transport.lookup import SharedAddressLookup
+from exactstream.coordination.transport.rendezvous import StoreRendezvous
+from exactstream.storage import open_store
+from tests.support.loader_jobs import run_ranks
+
+ADDRESS = Address(("2001:db8::7", "train_0.example"), 4000, "token", 5)
+
+
+def test_finding_an_address_takes_one_request_and_reads_no_object(bucket):
+    with closing(open_store(bucket.url)) as store:
+        rendezvous = StoreRendezvous(store, "key")
+        rendezvous.publish_address(replace(ADDRESS, token="older", number=4))
+        rendezvous.publish_address(ADDRESS)
+        StoreRendezvous(store, "other").publish_address(replace(ADDRESS, number=6))
+        store.write_object("coordinators/key", b"an address of version 0.1")
+        before = store.statistics
+        assert rendezvous.find_address() == ADDRESS
+        assert store.statistics == before._replace(request_count=before.request_count + 1)
+        rendezvous.delete_entries(rendezvous.list_entries())
+        assert rendezvous.list_entries() == []
+
+
+@pytest.mark.parametrize("poller_state", ["running", "closed", "paused"])
+def test_workers_of_a_machine_share_one_listing(store, poller_state, monkeypatch):
+    rendezvous, listings = StoreRendezvous(store, "key"), []
+    rendezvous.publish_address(ADDRESS)
+    list_objects = store.list_objects
+    monkeypatch.setattr(store, "list_objects", lambda p: listings.append(p) or list_objects(p))
+
+    async def find_addresses():
+        with ExitStack() as stack:
+            lookups = [
+                stack.enter_context(closing(SharedAddressLookup(rendezvous, 8))) for _ in range(7)
+            ]
+            return await asyncio.gather(*(lookup.find_address("") for lookup in lookups))
+
+    async def run_workers():
+        with closing(SharedAddressLookup(rendezvous, 8)) as poller:
+            assert await poller.find_address("") == ADDRESS
+            if poller_state == "closed":
+                poller.close()
+            if poller_state != "paused":
+                return await find_addresses()
+            with ThreadPoolExecutor() as executor:  # This blocks the poller's event loop.
+                return executor.submit(asyncio.run, find_addresses()).result()
+
+    assert asyncio.run(run_workers()) == [ADDRESS] * 7
+    assert len(listings) == {"running": 1, "closed": 2, "paused": 8}[poller_state]
+
+
+def test_launch_starts_although_a_dead_one_had_a_later_clock(arguments):
+    with closing(open_store(arguments["checkpoint_location"])) as store:
+        list_entries = StoreRendezvous(store, "").list_entries
+        ((key, address),) = run_ranks(2, lambda _: list_entries(), **arguments)[0]
+        StoreRendezvous(store, key).publish_address(replace(address, number=2 * address.number))
+    assert run_ranks(2, lambda loader: next(loader).step, **arguments) == [0, 0]
+
+
+def test_workers_in_a_process_group_make_no_request_for_the_address(start_worker, tmp_path):
+    pytest.importorskip("torch")
+    program = f"""
+        import torch.distributed
+        from exactstream.coordination.transport import connector
+        connector._PROCESS_GROUP_SECONDS = 600
+        os.environ["GLOO_SOCKET_IFNAME"] = "lo"
+        torch.distributed.init_process_group(
+            "gloo", "file://{tmp_path}/group", rank=arguments["rank"], world_size=2
+        )
+        with Loader(**arguments) as loader:
+            print(loader._configuration.checkpoint_store.statistics.request_count)
+            torch.distributed.barrier()
+    """
+    workers = [start_worker(program, rank=rank, world_size=2) for rank in range(2)]
+    assert [int(worker.stdout.readline()) > 0 for worker in workers] == [True, False]
+
+
+def test_workers_join_over_ipv6(arguments, monkeypatch):
+    try:
+        socket.create_server(("::1", 0), family=socket.AF_INET6).close()
+    except OSError:
+        pytest.skip("this machine has no IPv6 loopback address")
+    monkeypatch.setenv("EXACTSTREAM_HOST", "::1")
+    assert run_ranks(2, lambda loader: next(loader).step, **arguments) == [0, 0]
+
+
+@pytest.mark.parametrize(
+    ("resolved_hosts", "own_hosts", "expected_hosts"),
+    [
+        (["2001:db8::1", "192.0.2.1"], ["2001:db8::1", "192.0.2.1"], ("192.0.2.1",)),
+        (["fe80::1", "2001:db8::1"], ["fe80::1", "2001:db8::1"], ("2001:db8::1",)),
+        ([], ["::1", "fe80::1", "2001:db8::1"], ("2001:db8::1", "trainer")),
+        (["127.0.1.1"], ["127.0.0.1", "192.0.2.1"], ("192.0.2.1", "trainer")),
+        (["192.0.2.2"], ["192.0.2.1"], ("192.0.2.1", "trainer")),
+        ([], ["127.0.0.1"], ("127.0.0.1", "trainer")),
+    ],
+    ids=["dual stack", "IPv6", "IPv6 without DNS", "loopback name", "shared name", "no network"],
+)
+def test_published_host_is_an_address_of_this_machine(
+    resolved_hosts, own_hosts, expected_hosts, monkeypatch
+):
+    """The resolver and the interfaces are replaced. Nothing connects to these addresses."""
+
+    def bind_socket(_, address):
+        if address[0] not in own_hosts:
+            raise OSError("Cannot assign requested address")
+
+    entries = [(socket.AF_INET6 if ":" in h else socket.AF_INET, (h, 0)) for h in resolved_hosts]
+    monkeypatch.delenv("EXACTSTREAM_HOST")
+    monkeypatch.setattr(socket, "gethostname", lambda: "trainer")
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_: entries)
+    monkeypatch.setattr(socket, "AF_INET6", socket.AF_INET)  # This kernel may lack IPv6.
+    monkeypatch.setattr(socket.socket, "bind", bind_socket)
+    monkeypatch.setattr(address_module, "_iterate_interface_addresses", lambda: own_hosts)
+    assert create_address(4000, "token").hosts == expected_hosts
+
+
+def test_interface_addresses_are_those_that_psutil_reports():
+    psutil = pytest.importorskip("psutil")
+    entries = [entry for entries in psutil.net_if_addrs().values() for entry in entries]
+    expected_hosts = {entry.address.partition("%")[0] for entry in entries}
+    assert {"127.0.0.1"} <= set(address_module._iterate_interface_addresses()) <= expected_hosts

@@ -1,0 +1,46 @@
+"""A worker in a process of its own, which a test can kill or pause."""
+
+import os
+import signal
+import subprocess
+import sys
+from contextlib import suppress
+from textwrap import dedent
+
+# Takes three steps, saves a checkpoint, and then stays as if blocked in a collective operation.
+IDLE_PROGRAM = """
+    loader = Loader(**arguments)
+    list(islice(loader, 3))
+    loader.save_checkpoint().result()
+    wait_for_test()
+"""
+_PRELUDE = """
+import os, sys
+from concurrent.futures import Future
+from itertools import islice
+from exactstream import Loader
+
+def wait_for_test():
+    print("waiting", flush=True)
+    sys.stdin.readline()
+"""
+
+
+class WorkerProcess(subprocess.Popen):
+    """Runs `program`, in which `arguments` holds those of a `Loader`."""
+
+    def __init__(self, program, arguments):
+        source = f"{_PRELUDE}\narguments = {arguments!r}\n{dedent(program)}"
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        super().__init__([sys.executable, "-c", source], **pipes, text=True, process_group=0)
+
+    def wait_until_blocked(self):
+        assert self.stdout.readline() == "waiting\n"
+
+    def unblock_program(self):
+        print(file=self.stdin, flush=True)
+
+    def close(self):
+        with suppress(ProcessLookupError):
+            os.killpg(self.pid, signal.SIGKILL)
+        self.communicate()
