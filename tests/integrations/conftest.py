@@ -6,7 +6,15 @@ from tests.integrations.jobs import create_corpus
 
 if sys.version_info >= (3, 15):  # The pinned torch has no wheel for it.
     collect_ignore = [
-        f"test_{name}.py" for name in ("examples", "huggingface", "lightning", "pytorch")
+        f"test_{name}.py"
+        for name in (
+            "checkpointer",
+            "examples",
+            "huggingface",
+            "lightning",
+            "pytorch",
+            "row_counts",
+        )
     ]
 
 

@@ -1,11 +1,13 @@
+import signal
+import time
 from functools import partial
 
 import pytest
 import torch
-from transformers import TrainingArguments
+from transformers import TrainerCallback, TrainingArguments
 
-from exactstream import Loader
-from exactstream.errors import ConfigurationError
+from exactstream import Loader, list_checkpoints, roll_back_to_checkpoint
+from exactstream.errors import ConfigurationError, RolledBackError
 from exactstream.integrations.huggingface import LoaderTrainer, find_last_checkpoint
 
 
@@ -102,3 +104,90 @@ def test_half_written_checkpoints_are_not_resumed(create_trainer, small_corpus, 
 def test_gradient_accumulation_steps_is_refused(create_trainer):
     with pytest.raises(ConfigurationError, match="gradient_accumulation_steps must be 1, got 4"):
         create_trainer(gradient_accumulation_steps=4)
+
+
+def call_at_event(trainer, event, step, function):
+    """Call `function` at a callback event of the loader's `step`, before the other callbacks."""
+
+    def handle_event(*_, **__):
+        if trainer.current_batch.step == step:
+            function()
+
+    callback = TrainerCallback()
+    setattr(callback, event, handle_event)
+    trainer.callback_handler.callbacks.insert(0, callback)
+
+
+@pytest.mark.parametrize("event", ["on_step_begin", "on_pre_optimizer_step", "on_step_end"])
+def test_sigterm_saves_after_the_optimizer_step(create_trainer, small_corpus, event):
+    def send_signal():
+        signal.raise_signal(signal.SIGTERM)
+        while not manager.is_checkpoint_requested:
+            time.sleep(0.001)
+
+    original_handler = signal.getsignal(signal.SIGTERM)
+    trainer = create_trainer(enable_jit_checkpoint=True, save_strategy="no")
+    manager = trainer.callback_handler.callbacks[-1].jit_manager
+    manager.kill_wait = 0
+    call_at_event(trainer, event, 4, send_signal)
+    assert trainer.train().global_step == 5
+    assert signal.getsignal(signal.SIGTERM) == original_handler
+    (trainer := create_trainer(save_strategy="no")).train(True)
+    assert_trained_two_epochs(trainer, small_corpus)
+
+
+@pytest.mark.parametrize("step", [0, 3])
+def test_checkpoint_within_a_step_excludes_its_batch(create_trainer, small_corpus, step):
+    trainer = create_trainer(save_strategy="no", max_steps=5)
+    save_checkpoint = partial(trainer._save_checkpoint, trainer.model, None)
+    call_at_event(trainer, "on_step_begin", step, save_checkpoint)
+    trainer.train()
+    (trainer := create_trainer(save_strategy="no")).train(True)
+    assert_trained_two_epochs(trainer, small_corpus)
+
+
+def test_partly_overwritten_directory_is_not_resumed(create_trainer, small_corpus, tmp_path):
+    class InterruptedTrainer(LoaderTrainer):
+        def _save_rng_state(self, directory):
+            raise InterruptedError
+
+    create_trainer(max_steps=3).train()
+    with pytest.raises(InterruptedError):
+        create_trainer(InterruptedTrainer).train(tmp_path / "model/checkpoint-2")
+    assert find_last_checkpoint(tmp_path / "model") == str(tmp_path / "model/checkpoint-2")
+    (trainer := create_trainer(save_strategy="no")).train(resume_from_checkpoint=True)
+    assert_trained_two_epochs(trainer, small_corpus)
+
+
+def test_discarded_directory_is_replaced_only_if_it_is_the_last(create_trainer, tmp_path):
+    create_trainer(max_steps=5).train()
+    roll_back_to_checkpoint(tmp_path / "data", list_checkpoints(tmp_path / "data")[1].checkpoint_id)
+    with pytest.raises(RolledBackError, match=r"resume_from_checkpoint='.*/checkpoint-2'"):
+        create_trainer().train(tmp_path / "model/checkpoint-4")
+    assert create_trainer(max_steps=3, save_strategy="no").train(True).global_step == 3
+    (tmp_path / "model/checkpoint-2/trainer_state.json").unlink()
+    with pytest.raises(RolledBackError, match="saved at loader step 2"):
+        create_trainer().train(True)
+
+
+@pytest.mark.parametrize("failing_step", [0, 2])
+def test_auto_find_batch_size_repeats_no_rows(create_trainer, small_corpus, failing_step):
+    def exhaust_memory():
+        if trainer._train_batch_size == 3:
+            raise RuntimeError("CUDA out of memory.")
+
+    trainer = create_trainer(auto_find_batch_size=True, save_strategy="no")
+    call_at_event(trainer, "on_step_begin", failing_step, exhaust_memory)
+    if failing_step:
+        with pytest.raises(ConfigurationError, match="per_device_train_batch_size of at most 2"):
+            trainer.train()
+    else:
+        trainer.train()
+        assert_trained_two_epochs(trainer, small_corpus)
+
+
+def test_tensor_parallelism_without_replicas_is_refused(create_trainer):
+    trainer = create_trainer()
+    trainer.model._tp_size = 2
+    with pytest.raises(ConfigurationError, match=r"over 2 processes.*replica_count=1"):
+        trainer.train()

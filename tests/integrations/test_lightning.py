@@ -1,13 +1,16 @@
 """The data module in one process, under the trainer settings that affect its data fetcher."""
 
+import os
+import signal
 from functools import partial
 
 import lightning
 import pytest
 import torch
 from lightning.pytorch.callbacks import ModelCheckpoint, OnExceptionCheckpoint
+from lightning.pytorch.plugins.environments import SLURMEnvironment
 
-from exactstream import Loader
+from exactstream import CheckpointError, Loader
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.lightning import LoaderDataModule
 
@@ -175,3 +178,44 @@ def test_training_step_with_an_iterator_is_refused(create_loader, create_trainer
 
     with pytest.raises(ConfigurationError, match="instead of `dataloader_iter`"):
         create_trainer().fit(IteratingRowCounter(), LoaderDataModule(create_loader))
+
+
+def test_slurm_requeue_signal_within_an_optimizer_step(
+    create_loader, create_trainer, expected_counts, tmp_path, monkeypatch
+):
+    class SignaledRowCounter(RowCounter):
+        def optimizer_step(self, *arguments):
+            super().optimizer_step(*arguments)
+            if self.global_step == 1:  # The weights are now one step ahead of `global_step`.
+                signal.raise_signal(signal.SIGUSR1)
+
+    (tmp_path / "scontrol").write_text('#!/bin/sh\necho "$@" >> "$0.log"\n')
+    (tmp_path / "scontrol").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+    for name, value in {"JOB_ID": 7, "NTASKS": 1, "PROCID": 0, "LOCALID": 0}.items():
+        monkeypatch.setenv(f"SLURM_{name}", str(value))
+    trainer = create_trainer(plugins=SLURMEnvironment(), enable_checkpointing=False)
+    trainer.fit(SignaledRowCounter(), LoaderDataModule(create_loader))
+    assert (tmp_path / "scontrol.log").read_text() == "requeue 7\n"
+    create_trainer().fit(model := RowCounter(), LoaderDataModule(create_loader), ckpt_path="hpc")
+    assert model.counts.tolist() == expected_counts
+
+
+def test_exception_between_two_optimizer_steps_saves_nothing(
+    create_loader, create_trainer, tmp_path
+):
+    class TwoOptimizers(RowCounter):
+        def configure_optimizers(self):
+            return [torch.optim.SGD(self.parameters(), lr=0.5) for _ in range(2)]
+
+        def training_step(self, batch):
+            self.manual_backward(super().training_step(batch))
+            self.optimizers()[0].step()
+            raise RuntimeError("injected failure")
+
+    model = TwoOptimizers()
+    model.automatic_optimization = False
+    trainer = create_trainer(callbacks=OnExceptionCheckpoint(tmp_path))
+    with pytest.raises(CheckpointError, match="after 1 of 2 optimizers"):
+        trainer.fit(model, LoaderDataModule(create_loader))
+    assert not list(tmp_path.glob("*.ckpt"))

@@ -191,6 +191,18 @@ def test_pin_results_reaches_nested_values(create_loader, monkeypatch):
     assert set(selected_devices) == {3}
 
 
+@pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a CUDA device")
+def test_pin_results_during_a_graph_capture():
+    collate, counter = pin_results(torch.zeros), torch.zeros(1, device="cuda")
+    graph = torch.cuda.CUDAGraph()
+    with ThreadPoolExecutor(1) as executor, torch.cuda.graph(graph):
+        pinned = executor.submit(collate, [1 << 24]).result()
+        counter += 1
+    graph.replay()
+    assert pinned.is_pinned()
+    assert counter.item() == 1
+
+
 def test_position_in_a_mesh_with_interleaved_dimensions(request):
     distributed.init_process_group("fake", store=FakeStore(), rank=113, world_size=120)
     request.addfinalizer(distributed.destroy_process_group)

@@ -94,6 +94,9 @@ class DistributedCheckpointer:
         if checkpoint := loader.resumed_checkpoint:
             self._load_model(checkpoint)
         self._trained_step_counts = dict.fromkeys(self._state.optimizers, 0)
+        # A lower bound of each optimizer's batches: its steps that followed a new batch.
+        self._trained_batch_counts = self._trained_step_counts.copy()
+        self._first_step = checkpoint.step if checkpoint else 0
         for observed_optimizer in self._state.optimizers:
             observed_optimizer.register_step_pre_hook(self._update_trackers)
             observed_optimizer.register_step_post_hook(self._record_optimizer_step)
@@ -108,12 +111,18 @@ class DistributedCheckpointer:
             The future of `Loader.save_checkpoint`. It fails if any process's upload fails.
 
         Raises:
-            ConfigurationError: An optimizer has not yet applied the gradients of `batch`.
+            ConfigurationError: `batch` is not the last one that the optimizers have applied.
         """
         if self._check_optimizer_step and not self._is_applied(batch):
             raise ConfigurationError(
                 f"optimizer.step() has not run since the loader returned step {batch.step}, so a "
                 "resume would lose that step's rows. Save after the step of every optimizer"
+            )
+        batch_count = max(self._trained_batch_counts.values(), default=0)
+        if self._check_optimizer_step and self._first_step + batch_count > batch.step + 1:
+            raise ConfigurationError(
+                f"the model has trained on batches after step {batch.step}, so a resume would "
+                "repeat their rows. Pass the last trained batch to save_checkpoint"
             )
         if self._upload:
             wait([self._upload])  # The process group's timeout ends this wait.
@@ -212,8 +221,11 @@ class DistributedCheckpointer:
                 tracker.record_optimizer_step()
 
     def _record_optimizer_step(self, optimizer: Optimizer, *_: object) -> None:
-        if not self._is_collecting_state:
-            self._trained_step_counts[optimizer] = self._loader.get_metrics().step
+        step_count = self._loader.get_metrics().step
+        previous_count = max(self._first_step, self._trained_step_counts[optimizer])
+        if step_count > previous_count and not self._is_collecting_state:
+            self._trained_step_counts[optimizer] = step_count
+            self._trained_batch_counts[optimizer] += 1
 
 
 def _create_process_group() -> distributed.ProcessGroup | None:

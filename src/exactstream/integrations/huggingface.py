@@ -263,7 +263,10 @@ class LoaderTrainer(Trainer):
         return self._loader or self._open_loader(state, self.state.global_step)
 
     def _open_loader(self, state: SavedState | None, global_step: int) -> Loader:
-        loader = open_training_loader(self._create_loader, state, global_step, self.args.world_size)
+        model_parallel_size = self.get_tp_size() * self.get_cp_size()
+        loader = open_training_loader(
+            self._create_loader, state, global_step, self.args.world_size, model_parallel_size
+        )
         self._loader = self._cleanup.push(loader)
         self._initial_loader_state = loader.state_dict()
         return loader

@@ -1,18 +1,23 @@
 """A Lightning data module whose checkpoints record exactly the batches that were trained on."""
 
+import signal
+import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, cast
 from zipfile import BadZipFile, ZipFile
 
 import torch
 from fsspec.core import url_to_fs  # type: ignore[import-untyped]
 from lightning.pytorch import LightningDataModule, Trainer
+from lightning.pytorch.plugins.environments import SLURMEnvironment  # type: ignore[attr-defined]
+from lightning.pytorch.trainer.connectors.signal_connector import _HandlersCompose
 
 from exactstream.batch import Batch
-from exactstream.errors import ConfigurationError, RolledBackError
+from exactstream.errors import CheckpointError, ConfigurationError, RolledBackError
 from exactstream.integrations.trainer_state import (
     DiscardedModelError,
     SavedState,
@@ -47,6 +52,7 @@ class _TrainingProgress:
         self._applied: Batch | None = None
         self._applied_global_step = trainer.global_step
         self._state = SavedState(global_step=trainer.global_step, loader=loader.state_dict())
+        self._requeue_job = _defer_requeue_signal(loader, trainer)
 
     def iterate_epoch(self) -> Iterator[Batch]:
         # Lightning discards the batch that it read ahead whenever it starts an epoch.
@@ -63,6 +69,9 @@ class _TrainingProgress:
         if not self._unstarted or self._unstarted.popleft() is not batch:
             raise ConfigurationError(_UNOBSERVED_BATCH_MESSAGE)
         self._update_applied_batch()
+        if self._requeue_job and self._started and self._loader.should_stop(self._started):
+            requeue_job, self._requeue_job = self._requeue_job, None
+            requeue_job()
         self._started = batch
         if batch.is_last_in_epoch:
             # With `limit_train_batches`, Lightning would discard the gradients accumulated so far.
@@ -71,6 +80,7 @@ class _TrainingProgress:
                 self._trainer.should_stop = True
 
     def save_state(self) -> SavedState:
+        self._check_optimizer_steps()
         self._update_applied_batch()
         if self._applied_global_step != self._state["global_step"]:
             if self._applied is None:
@@ -78,6 +88,18 @@ class _TrainingProgress:
             loader_state = self._loader.state_dict(after_batch=self._applied)
             self._state = SavedState(global_step=self._applied_global_step, loader=loader_state)
         return self._state
+
+    def _check_optimizer_steps(self) -> None:
+        """Raise if an exception ended `training_step` between the steps of its optimizers."""
+        step_count = self._trainer.global_step - self._applied_global_step
+        progress: Any = self._trainer.fit_loop.epoch_loop.batch_progress.current
+        is_interrupted = sys.exception() and progress.processed < progress.started
+        if is_interrupted and 0 < step_count < len(self._trainer.optimizers):
+            raise CheckpointError(
+                f"training_step raised after {step_count} of {len(self._trainer.optimizers)} "
+                "optimizers had applied its batch, so a checkpoint would lose or repeat those "
+                "rows. Resume from the previous checkpoint"
+            )
 
     def _fetch_batch(self) -> Batch | None:
         if len(self._unstarted) >= _MAX_UNSTARTED_BATCH_COUNT:
@@ -140,7 +162,12 @@ class LoaderDataModule(LightningDataModule):
 
     def state_dict(self) -> dict[str, Any]:
         if self._progress:
-            self._state = self._progress.save_state()
+            try:
+                self._state = self._progress.save_state()
+            except CheckpointError as error:
+                if self.trainer.interrupted:  # Lightning then skips `on_exception`.
+                    self._close_loaders(error)
+                raise
         return dict(self._state or {})
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
@@ -163,9 +190,15 @@ class LoaderDataModule(LightningDataModule):
 
     def _open_training_loader(self) -> Loader:
         trainer = self.trainer
+        rank_count = (trainer.distributed_sampler_kwargs or {}).get("num_replicas")
+        model_parallel_size = trainer.world_size // (rank_count or trainer.world_size)
         try:
             return open_training_loader(
-                self._create_loader, self._state, trainer.global_step, trainer.world_size
+                self._create_loader,
+                self._state,
+                trainer.global_step,
+                trainer.world_size,
+                model_parallel_size,
             )
         except DiscardedModelError as error:
             if path := _find_checkpoint_file(trainer, error.loadable_ids):
@@ -181,6 +214,23 @@ class LoaderDataModule(LightningDataModule):
         self._progress = None
         for cleanup in (self._validation_cleanup, self._training_cleanup):
             cleanup.__exit__(type(error) if error else None, error, None)
+
+
+def _defer_requeue_signal(loader: Loader, trainer: Trainer) -> Callable[[], object] | None:
+    """Make Slurm's requeue signal request a stop, and return Lightning's handler of that signal.
+
+    The handler saves a checkpoint. Run by the signal, it could do so within an optimizer step, or
+    at a different step on each rank.
+    """
+    environment = trainer._accelerator_connector.cluster_environment
+    if not isinstance(environment, SLURMEnvironment) or not environment.auto_requeue:
+        return None
+    number = cast(signal.Signals, environment.requeue_signal)
+    handler = signal.getsignal(number)
+    if not isinstance(handler, _HandlersCompose):  # Lightning keeps a handler of the user's.
+        return None
+    signal.signal(number, lambda *_: loader.request_stop())  # `Trainer.fit` restores the original.
+    return partial(handler, number, sys._getframe())
 
 
 def _find_checkpoint_file(trainer: Trainer, checkpoint_ids: Sequence[str]) -> str | None:

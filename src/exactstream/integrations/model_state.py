@@ -24,6 +24,7 @@ from torch.distributed.checkpoint.stateful import Stateful
 from exactstream.integrations.replica_keys import SavedKeys, StatePath, list_leaves, nest_state
 
 _VERSION_1_GROUPS_PATH = ("optimizer", "param_groups")
+_WRAPPED_KEY = "wrapped_hyperparameters"  # In a parameter group, until `apply_values` unwraps it.
 
 
 class _OptimizerState(NamedTuple):
@@ -43,18 +44,17 @@ class ModelState(NamedTuple):
         values: dict[StatePath, Any] = {
             ("model", name): value for name, value in get_model_state_dict(self.model).items()
         }
-        for state_dict, keys in self.collect_optimizer_states():
+        optimizer_states = self.collect_optimizer_states()
+        for optimizer, (state_dict, keys) in zip(self.optimizers, optimizer_states, strict=True):
+            states = state_dict["state"] if optimizer.state else {}
             for group in state_dict["param_groups"]:
                 hyperparameters = {k: group[k] for k in group if k not in ("params", "param_names")}
+                wrapped = _wrap_state(hyperparameters)
                 for name in group["params"]:
-                    values["optimizer", "state", keys[name]] = state_dict["state"].get(name, {})
-                    values["optimizer", "hyperparameters", keys[name]] = hyperparameters
+                    values["optimizer", "state", keys[name]] = states.get(name, {})
+                    values["optimizer", "hyperparameters", keys[name]] = wrapped
         for name, extra_object in self.extra_objects.items():
-            state = extra_object.state_dict()
-            has_tensor = any(isinstance(leaf, torch.Tensor) for leaf in list_leaves(state))
-            # A tuple is stored whole. Flattening would turn keys into strings and drop those that
-            # a new object lacks.
-            values[name,] = state if has_tensor else (copy.deepcopy(state),)
+            values[name,] = _wrap_state(extra_object.state_dict())
         return values
 
     def collect_optimizer_states(self) -> list[_OptimizerState]:
@@ -116,6 +116,8 @@ class ModelStateLoadPlanner(DefaultLoadPlanner):
             target[key] = reduce(operator.getitem, path, self.original_state_dict)
         model, optimizers, extra_objects = self._state
         for optimizer, (state_dict, _) in zip(optimizers, self._optimizer_states, strict=True):
+            for group in state_dict["param_groups"]:
+                group.update(*group.pop(_WRAPPED_KEY, ()))
             set_optimizer_state_dict(model, optimizer, state_dict)
         set_model_state_dict(model, self._model_state)
         for name, state in self._extra_states.items():
@@ -135,9 +137,23 @@ class ModelStateLoadPlanner(DefaultLoadPlanner):
             self._targets[_VERSION_1_GROUPS_PATH] = optimizer.state_dict, "param_groups"
             return
         for group in optimizer.state_dict["param_groups"]:
-            paths = (
-                saved.resolve_path(("optimizer", "hyperparameters", optimizer.keys[name]), None)
-                for name in group["params"]
-            )
-            if path := next(filter(saved.list_children, paths), None):
-                self._targets |= {(*path, key): (group, key) for key in saved.list_children(path)}
+            for name in group["params"]:  # Each parameter has a copy of its group's values.
+                path = ("optimizer", "hyperparameters", optimizer.keys[name])
+                if self._request_group(group, saved.resolve_path(path, None), saved):
+                    break
+
+    def _request_group(self, group: dict[str, Any], path: StatePath, saved: SavedKeys) -> bool:
+        targets = {(*path, key): (group, key) for key in saved.list_children(path)}
+        if saved.has_value(path):
+            targets = {path: (group, _WRAPPED_KEY)}
+        self._targets |= targets
+        return bool(targets)
+
+
+def _wrap_state(state: dict[str, Any]) -> object:
+    """Return a state without tensors in a tuple, which a checkpoint stores as one value.
+
+    Flattening would turn its keys into strings, and load only those that a new object has.
+    """
+    has_tensor = any(isinstance(leaf, torch.Tensor) for leaf in list_leaves(state))
+    return state if has_tensor else (copy.deepcopy(state),)

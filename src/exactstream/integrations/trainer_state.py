@@ -32,6 +32,7 @@ def open_training_loader(
     state: SavedState | None,
     global_step: int,
     process_count: int,
+    model_parallel_size: int,
 ) -> Loader:
     """Return a loader at the trainer's `global_step`, whichever checkpoint is the latest.
 
@@ -52,6 +53,12 @@ def open_training_loader(
             raise ConfigurationError(
                 f"the trainer has {process_count} processes, but the loader has world_size="
                 f"{loader.world_size} and replica_count={loader.replica_count}"
+            )
+        if loader.replica_count % model_parallel_size:
+            raise ConfigurationError(
+                f"the trainer splits each forward pass over {model_parallel_size} processes, which "
+                f"need identical rows, but the loader has replica_count={loader.replica_count}. "
+                "Pass the result of get_mesh_position to Loader"
             )
         latest = loader.resumed_checkpoint
         try:

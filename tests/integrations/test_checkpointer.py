@@ -1,0 +1,220 @@
+"""What a `DistributedCheckpointer` restores, refuses and deletes."""
+
+import shutil
+from functools import partial
+from itertools import islice
+from pathlib import Path
+from unittest.mock import patch
+
+import pytest
+import torch
+import torch.distributed.checkpoint as distributed_checkpoint
+from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
+from torch.distributed.checkpoint.state_dict import get_state_dict
+from torch.optim import lr_scheduler
+
+from exactstream import Loader, LoaderOptions, list_checkpoints
+from exactstream.errors import ConfigurationError
+from exactstream.integrations.distributed_checkpoint import DistributedCheckpointer
+from tests.integrations.jobs import run_workers
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+SCHEDULERS = {
+    "exponential": partial(lr_scheduler.ExponentialLR, gamma=0.7),
+    "milestones": partial(lr_scheduler.MultiStepLR, milestones=[2, 5]),
+    "one_cycle": partial(lr_scheduler.OneCycleLR, max_lr=1, total_steps=9),
+    "sequential": lambda optimizer: lr_scheduler.SequentialLR(
+        optimizer, [lr_scheduler.LinearLR(optimizer), SCHEDULERS["exponential"](optimizer)], [3]
+    ),
+    "chained": lambda optimizer: lr_scheduler.ChainedScheduler(
+        [lr_scheduler.LinearLR(optimizer), SCHEDULERS["exponential"](optimizer)]
+    ),
+    "every_second_step": partial(lr_scheduler.StepLR, step_size=2),
+}
+
+
+@pytest.fixture
+def create_loader(small_corpus, tmp_path):
+    return partial(
+        Loader,
+        small_corpus.index_location,
+        global_batch_size=8,
+        checkpoint_location=tmp_path / "data",
+    )
+
+
+class Job:
+    """`late` has no gradient before step 3, and `unused` never has one."""
+
+    def __init__(
+        self, scheduler_name="exponential", parameter_names=(("early", "late", "unused"),)
+    ):
+        names = sorted({name for group in parameter_names for name in group})
+        self.model = torch.nn.ParameterDict({name: torch.ones(50) for name in names})
+        self.optimizers = [
+            torch.optim.AdamW([self.model[name] for name in group], betas=(0.9 / index, 0.99))
+            for index, group in enumerate(parameter_names, start=1)
+        ]
+        self.scheduler = SCHEDULERS[scheduler_name](self.optimizers[0])
+
+    def create_checkpointer(self, loader, directory, **arguments):
+        arguments["extra_state"] = {"scheduler": self.scheduler}
+        location = directory / "model"
+        return DistributedCheckpointer(loader, self.model, self.optimizers, location, **arguments)
+
+    def compute_gradients(self, batch):
+        self.model.zero_grad()
+        for name in {"early", "late" if batch.step >= 3 else "early"} & self.model.keys():
+            self.model[name][batch.row_ids].square().sum().backward()
+
+    def run_steps(self, batches, checkpointer=None, order="optimize schedule save", interval=1):
+        for batch in batches:
+            self.compute_gradients(batch)
+            for action in order.split():
+                if action == "optimize":
+                    for optimizer in self.optimizers:
+                        optimizer.step()
+                elif action == "schedule" and (batch.step + 1) % interval == 0:
+                    self.scheduler.step()
+                elif action == "save" and checkpointer:
+                    checkpointer.save_checkpoint(batch).result()
+        return self.model.state_dict()
+
+
+def assert_restarts_change_nothing(create_job, create_loader, directory, step_count=1, **loop):
+    with create_loader(checkpoint_location=None) as loader:
+        expected = create_job().run_steps(loader, **loop)
+    for _ in range(0, 7, step_count):
+        with create_loader() as loader:
+            checkpointer = (job := create_job()).create_checkpointer(loader, directory)
+            weights = job.run_steps(islice(loader, step_count), checkpointer, **loop)
+    torch.testing.assert_close(weights, expected, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("scheduler_name", list(SCHEDULERS)[:5])
+@pytest.mark.parametrize(
+    ("order", "step_count"),
+    [
+        ("optimize save schedule", 1),
+        ("optimize save schedule", 3),
+        ("optimize schedule save", 1),
+        ("schedule optimize save", 2),
+    ],
+)
+def test_scheduler_steps_before_or_after_the_save(
+    create_loader, tmp_path, scheduler_name, order, step_count
+):
+    create_job = partial(Job, scheduler_name)
+    assert_restarts_change_nothing(create_job, create_loader, tmp_path, step_count, order=order)
+
+
+@pytest.mark.parametrize("step_counts", [(1, 6), (2, 2, 3), (4, 3)])
+def test_scheduler_that_steps_less_often_gets_no_extra_step(create_loader, tmp_path, step_counts):
+    for step_count in step_counts:
+        with create_loader() as loader:
+            checkpointer = (job := Job("every_second_step")).create_checkpointer(loader, tmp_path)
+            weights = job.run_steps(islice(loader, step_count), checkpointer, interval=3)
+    with create_loader(checkpoint_location=None) as loader:
+        torch.testing.assert_close(weights, Job("every_second_step").run_steps(loader, interval=3))
+
+
+@pytest.mark.parametrize("second_names", [("late", "unused"), ("early", "late")])
+@pytest.mark.parametrize("step_count", [1, 4])
+def test_two_optimizers(create_loader, tmp_path, second_names, step_count):
+    create_job = partial(Job, parameter_names=[("early",), second_names])
+    assert_restarts_change_nothing(create_job, create_loader, tmp_path, step_count)
+
+
+def test_only_the_last_batch_that_all_optimizers_applied_is_saved(create_loader, tmp_path):
+    job = Job(parameter_names=[("early",), ("late",)])
+    with create_loader() as loader:
+        checkpointer = job.create_checkpointer(loader, tmp_path)
+        batches = []
+        for batch in islice(loader, 4):
+            batches.append(batch)
+            job.compute_gradients(batch)
+            job.optimizers[0].step()
+            if batch.step == 0:  # The second optimizer has no gradients to apply.
+                checkpointer.save_checkpoint(batch).result()
+        with pytest.raises(ConfigurationError, match="step of every optimizer"):
+            checkpointer.save_checkpoint(batches[3])
+        job.optimizers[1].step()
+        with pytest.raises(ConfigurationError, match="trained on batches after step 2"):
+            checkpointer.save_checkpoint(batches[2])
+        assert checkpointer.save_checkpoint(batches[3]).result().step == 4
+
+
+def test_model_checkpoint_in_the_layout_of_release_0_1(create_loader, tmp_path):
+    expected, resumed = (Job(parameter_names=[("early",)]) for _ in range(2))
+    with create_loader() as loader:
+        expected.run_steps(islice(loader, 3))
+        model, optimizer = get_state_dict(expected.model, expected.optimizers[0])
+        state = {"model": model, "optimizer": optimizer, "extra/scheduler": expected.scheduler}
+        distributed_checkpoint.save(state, checkpoint_id=tmp_path / "model/00000003-1-1")
+        loader.save_checkpoint({"model_checkpoint": "00000003-1-1"})
+        expected_weights = expected.run_steps(loader)
+    with create_loader() as loader:
+        resumed.run_steps(loader, resumed.create_checkpointer(loader, tmp_path))
+    dcp_to_torch_save(max((tmp_path / "model").iterdir()), tmp_path / "exported.pt")
+    weights = torch.load(tmp_path / "exported.pt")["model"]
+    torch.testing.assert_close(weights, dict(expected_weights), rtol=0, atol=0)
+
+
+def test_empty_checkpoint_location_beside_models_is_refused(create_loader, tmp_path):
+    with create_loader() as loader:
+        (job := Job()).run_steps(islice(loader, 1), job.create_checkpointer(loader, tmp_path))
+    (tmp_path / "data").rename(tmp_path / "unmounted")
+    for name in ("mistyped", "data", "data"):
+        with (
+            create_loader(checkpoint_location=tmp_path / name) as loader,
+            pytest.raises(ConfigurationError, match="holds the model checkpoint 00000001-1-1"),
+        ):
+            Job().create_checkpointer(loader, tmp_path)
+
+
+def list_model_steps(directory):
+    return sorted(int(path.name[:8]) for path in (directory / "model").iterdir())
+
+
+def test_model_without_a_commit_is_accepted_and_deleted(create_loader, tmp_path):
+    def fail_before_commit(loader, metadata, after_batch, commit_after):
+        commit_after.result()
+        raise InterruptedError
+
+    with (
+        create_loader() as loader,
+        patch.object(Loader, "save_checkpoint", fail_before_commit),
+        pytest.raises(InterruptedError),
+    ):
+        (job := Job()).run_steps(loader, job.create_checkpointer(loader, tmp_path))
+    assert list_model_steps(tmp_path) == [1]
+    with create_loader() as loader:
+        job = Job()
+        checkpointer = job.create_checkpointer(loader, tmp_path, delete_expired_models=True)
+        job.run_steps(islice(loader, 2), checkpointer)
+    assert list_model_steps(tmp_path) == [1, 2]
+
+
+def test_retention_deletes_only_the_expired_models_of_its_own_location(create_loader, tmp_path):
+    def run_job(name, step_count, **arguments):
+        options = LoaderOptions(retained_checkpoint_count=2)
+        for _ in range(step_count):  # Closing waits for the expiry that follows a commit.
+            with create_loader(checkpoint_location=tmp_path / name, options=options) as loader:
+                checkpointer = (job := Job()).create_checkpointer(loader, tmp_path, **arguments)
+                job.run_steps(islice(loader, 1), checkpointer)
+
+    run_job("data", 3)
+    assert list_model_steps(tmp_path) == [1, 2, 3]
+    shutil.copytree(tmp_path / "data", tmp_path / "copy")
+    run_job("copy", 4, delete_expired_models=True)
+    assert [checkpoint.step for checkpoint in list_checkpoints(tmp_path / "copy")] == [6, 7]
+    assert list_model_steps(tmp_path) == [1, 2, 3, 5, 6, 7]
+    run_job("data", 1, delete_expired_models=True)
+    assert list_model_steps(tmp_path) == [2, 3, 4, 5, 6, 7]
+
+
+def test_process_group_exceeds_the_soft_descriptor_limit(small_corpus, tmp_path):
+    script = Path(__file__).with_name("descriptor_limit_worker.py")
+    run_workers(6, script, small_corpus.index_location, tmp_path)
+    assert [checkpoint.step for checkpoint in list_checkpoints(tmp_path / "data")] == [1]
