@@ -131,7 +131,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--jobs", nargs="+", choices=JOBS, default=list(JOBS))
     parser.add_argument("--stage-interval", type=int, default=1, help="1 kills at every stage")
-    parser.add_argument("--row-count", type=int, default=3000)
+    parser.add_argument("--row-count", type=int, default=5000)
     parser.add_argument("--verbose", action="store_true", help="list the stage of each kill")
     arguments = parser.parse_args()
     os.environ.update(WORKER_ENVIRONMENT, DS_ACCELERATOR="cpu", HF_HUB_OFFLINE="1")
