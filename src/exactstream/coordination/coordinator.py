@@ -41,7 +41,12 @@ from exactstream.coordination.messages import (
 )
 from exactstream.coordination.run_status import create_run_status
 from exactstream.coordination.stopping import StopCollector
-from exactstream.errors import ConfigurationError, CoordinationError, RunSupersededError
+from exactstream.errors import (
+    ConfigurationError,
+    CoordinationError,
+    RunSupersededError,
+    TooManyBadRowsError,
+)
 from exactstream.options import TimeoutOptions
 from exactstream.order.events import Message, SequencerEvent
 from exactstream.order.planner import Planner
@@ -231,6 +236,8 @@ class Coordinator:
             return
         elif isinstance(message, Leave) and self._departures and not member.leave:
             self._departures.add_leave(member, message)
+            if message.error and message.error.type_name == TooManyBadRowsError.__name__:
+                raise message.error.to_error()  # It concerns the source, and so every rank.
         elif isinstance(message, StopProposal) and self._planner:
             self._stop_collector.add_proposal(member.worker, message.step, now)
         elif isinstance(message, CursorReport) and self._collector and self._run_log:

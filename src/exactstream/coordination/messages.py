@@ -66,8 +66,7 @@ class ErrorDescription(msgspec.Struct, frozen=True):
         return cls(type(error).__name__, errors.format_message(error))
 
     def to_error(self) -> errors.ExactStreamError:
-        error_type = getattr(errors, self.type_name, None)
-        if isinstance(error_type, type) and issubclass(error_type, errors.ExactStreamError):
+        if error_type := errors.find_error_type(self.type_name):
             return error_type(self.message)
         return errors.CoordinationError(f"the coordinator failed: {self.type_name}: {self.message}")
 

@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 
-from exactstream.errors import ConfigurationError, CoordinationError, DataError
+from exactstream.errors import ConfigurationError, CoordinationError, DataError, format_message
 from exactstream.index.layout import decode_object, encode_object
 from exactstream.index.publish import BuildPlan
 from exactstream.index.reader import read_root
@@ -50,7 +50,7 @@ def share_data_errors(plan: BuildPlan, store: Store) -> Iterator[None]:
     try:
         yield
     except DataError as error:
-        store.write_object(f"{SCAN_DIRECTORY}/{plan.key}", encode_object(str(error)))
+        store.write_object(f"{SCAN_DIRECTORY}/{plan.key}", encode_object(format_message(error)))
         raise
 
 

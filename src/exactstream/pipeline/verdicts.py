@@ -7,7 +7,7 @@ import math
 import time
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import chain
+from itertools import chain, cycle, islice
 from typing import Any, NamedTuple
 
 import xxhash
@@ -115,7 +115,7 @@ class VerdictResolver:
                     _sleep_before_retry(retry_count)
                     retry_count += 1
                     if self._controls:
-                        self._poll_control(self._controls[0])
+                        self._poll_rows([self._controls[0]])
             is_outdated = False
             values, failures = self.transform_rows(calls)
             for offset in offsets:
@@ -142,16 +142,15 @@ class VerdictResolver:
             for offset, row in enumerate(row for row in rows if not row.decode_error):
                 if (failure := self.transform_rows([row])[1].get(0)) is None:
                     return row
-                if offset == 0:
+                if offset < 2:
                     failed_rows.append(row)
                 example = example or f"{row.describe_location()}:\n{failure.traceback}"
             if saved_row := next(saved_rows, None):
                 return saved_row
         for retry_count in range(self._pool.options.retry_count):
             _sleep_before_retry(retry_count)
-            for row in failed_rows:
-                if not self.transform_rows([row])[1]:
-                    return row
+            if failed_rows and (good_row := self._poll_rows(failed_rows)):
+                return good_row
         raise TooManyBadRowsError(
             f"the transform failed on every row that was tried, across all of source "
             f"{self._source_name!r}. Fix the transform or its host. The first was {example}"
@@ -177,22 +176,23 @@ class VerdictResolver:
         for attempt in range(self._pool.options.retry_count + 1):
             if attempt:
                 _sleep_before_retry(attempt - 1)
-            if self._poll_control(control):
+            if self._poll_rows([control]):
                 self._record_recovery(failure)
                 return
         raise _create_host_error(control, failure, "which it accepted earlier")
 
-    def _poll_control(self, control: SourceRow) -> bool:
-        """Return whether the transform accepts `control` within the call and time limits."""
-        max_call_count = max(1, _MAX_RECOVERY_TASK_BYTES // control.byte_count)
-        deadline = time.monotonic() + _MAX_RECOVERY_SECONDS
+    def _poll_rows(self, rows: Sequence[SourceRow]) -> SourceRow | None:
+        """Return one of `rows` that the transform accepts within the call and time limits."""
+        max_call_count = max(1, _MAX_RECOVERY_TASK_BYTES // max(row.byte_count for row in rows))
+        deadline, repeated_rows = time.monotonic() + _MAX_RECOVERY_SECONDS, cycle(rows)
         for call_count in _RECOVERY_CALL_COUNTS:
-            calls = [control] * min(call_count, max_call_count)
-            if len(self.transform_rows(calls)[1]) < len(calls):
-                return True
+            calls = list(islice(repeated_rows, min(call_count, max_call_count)))
+            _, failures = self.transform_rows(calls)
+            if len(failures) < len(calls):
+                return next(row for offset, row in enumerate(calls) if offset not in failures)
             if time.monotonic() > deadline:
                 break
-        return False
+        return None
 
     def _check_retryable(self, row: SourceRow, failure: Failure, retry_count: int) -> None:
         if failure.kind is FailureKind.EXIT or retry_count >= self._pool.options.retry_count:

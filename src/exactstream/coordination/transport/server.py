@@ -27,7 +27,7 @@ from exactstream.coordination.transport.relay_process import (
     RelayProcess,
     choose_relay_count,
 )
-from exactstream.errors import CoordinationError
+from exactstream.errors import CoordinationError, TooManyBadRowsError, format_message
 from exactstream.options import TimeoutOptions
 from exactstream.threads import DaemonThreadPool
 
@@ -99,8 +99,10 @@ class CoordinatorServer:
             release_seconds: The timeout for the others to confirm the rounds that rank 0 consumed.
         """
         coordinator, membership = self.coordinator, self.coordinator.membership
-        if error:
-            message = f"rank 0 closed after {type(error).__name__}: {error}"
+        if isinstance(error, TooManyBadRowsError):
+            coordinator.abort_run(error)
+        elif error:
+            message = f"rank 0 closed after {type(error).__name__}: {format_message(error)}"
             coordinator.abort_run(CoordinationError(message))
         await self._wait_until(
             lambda: bool(coordinator.error) or membership.is_complete, self._timeouts.peer_seconds
