@@ -20,8 +20,8 @@ from tests.coordination.test_live_coordinator import (
     check_run_commits,
     read_rejection,
 )
-from tests.faults.scenarios import is_running
 from tests.support.loader_jobs import wait_until
+from tests.support.worker_processes import is_running
 
 RELAY_COUNT = 2
 
