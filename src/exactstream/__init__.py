@@ -13,6 +13,7 @@ from exactstream.errors import (
 # These load on first use, so that a worker, a command or a child process imports only its part.
 _LAZY_MODULES = {
     "batch": ("Batch", "Microbatch", "MicrobatchCollator"),
+    "checkpoint.fork": ("fork_checkpoint",),
     "checkpoint.history": ("iterate_bad_rows", "list_checkpoints", "roll_back_to_checkpoint"),
     "checkpoint.records": ("Checkpoint",),
     "index.build": ("build_index",),
@@ -35,6 +36,7 @@ _LAZY_MODULES = {
 
 if TYPE_CHECKING:
     from exactstream.batch import Batch, Microbatch, MicrobatchCollator
+    from exactstream.checkpoint.fork import fork_checkpoint
     from exactstream.checkpoint.history import (
         iterate_bad_rows,
         list_checkpoints,
@@ -92,6 +94,7 @@ __all__ = [
     "TooManyBadRowsError",
     "TransformOptions",
     "build_index",
+    "fork_checkpoint",
     "iterate_bad_rows",
     "list_checkpoints",
     "roll_back_to_checkpoint",

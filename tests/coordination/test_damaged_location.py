@@ -5,13 +5,13 @@ from itertools import combinations
 
 import pytest
 
-from exactstream.checkpoint.encoding import encode_object
+from exactstream.checkpoint.encoding import encode_object, read_object
 from exactstream.checkpoint.history import (
     iterate_bad_rows,
     list_checkpoints,
     roll_back_to_checkpoint,
 )
-from exactstream.checkpoint.log import get_record_name
+from exactstream.checkpoint.names import get_record_name
 from exactstream.errors import DamagedCheckpointError
 from tests.coordination.commit_log import commit_step, create_run_log, create_state, start_run
 
@@ -146,3 +146,28 @@ def test_rollback_refuses_a_damaged_checkpoint_and_recovers_an_older_one(store, 
     assert [info.name for info in store.list_objects("log")] == RECORD_NAMES
     roll_back_to_checkpoint(tmp_path, entries[1].checkpoint_id)
     assert read_resumed_state(store) == create_state(2)
+
+
+@pytest.mark.parametrize("copied_record_count", range(5))
+@pytest.mark.parametrize("omitted_directory", ["manifests", "bad-rows"])
+def test_partial_copy_is_refused(store, tmp_path, entries, copied_record_count, omitted_directory):
+    shutil.rmtree(tmp_path / omitted_directory)
+    store.delete_objects(["log-hint", *RECORD_NAMES[copied_record_count:]])
+    failing_readers = list_failing_readers(store, RECORD_NAMES[copied_record_count])
+    assert failing_readers == {"resume", "list", "bad_rows"}
+
+
+def test_kill_before_the_first_hint_needs_no_repair(store):
+    run_log = create_run_log(store)
+    run_log.start_run(run_log.read_resume_point())
+    assert read_resumed_state(store).step == 0
+
+
+def test_large_object_is_compressed_and_still_checked(store):
+    data = encode_object([0] * 100_000)
+    assert len(data) < 1000
+    store.write_object("large", data)
+    assert read_object(store, "large", list[int]) == [0] * 100_000
+    store.write_object("large", data[:-1])
+    with pytest.raises(DamagedCheckpointError, match="checksum"):
+        read_object(store, "large", list[int])

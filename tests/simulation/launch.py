@@ -1,6 +1,7 @@
 """One start of the job by a launcher, and the errors that its workers may raise."""
 
 from exactstream.checkpoint.run_log import NO_CHECKPOINT
+from exactstream.checkpoint.skips import describe_step_settings
 from exactstream.coordination.messages import RunSettings
 from exactstream.errors import (
     CheckpointError,
@@ -32,6 +33,7 @@ class Launch:
         self.fault_count = 0
         self.max_fault_count = 0 if is_last else random.choice([1, 2, 3, 6])
         self.is_delayed = self.may_fail = self.may_be_superseded = False
+        self.conflicts_with_skips = False
         self.has_long_timeouts = random.random() < 0.25
         self.timeouts = _LONG_TIMEOUTS if self.has_long_timeouts else _SHORT_TIMEOUTS
         self.settings = self._draw_settings(is_read_only, is_last)
@@ -89,6 +91,11 @@ class Launch:
             part in text for part in _INTERNAL_ERROR_TEXTS
         ):
             return False
+        if isinstance(error, ConfigurationError) and "mismatch: skip_steps" in text:
+            self.conflicts_with_skips = True
+            own = describe_step_settings(self.settings.job)
+            required = self.simulation.monitor.required_step_settings
+            return any(settings and (self.may_fail or settings != own) for settings in required)
         if isinstance(error, ConfigurationError):
             return self.may_fail and "mismatch: rank 0 has" in text
         # A worker that is late or cut off can miss the reason why its coordinator exited.
@@ -104,6 +111,9 @@ class Launch:
             retained_ids = self.simulation.monitor.list_retained_ids()
             requested_id = random.choice([NO_CHECKPOINT, *retained_ids])
         job = self.simulation.workload.draw_settings(has_all_sources=is_last)
+        if required := next(reversed(self.simulation.monitor.required_step_settings), None):
+            jobs = (launch.settings.job for launch in self.simulation.launches)
+            job = next(job for job in jobs if describe_step_settings(job) == required)
         world_size = random.choice([1, 1, 2, 2, 2, 2, 3, 3, 3, 5])
         replica_count = 2 if world_size < 3 and random.random() < 0.2 else 1
         return RunSettings(job, world_size, replica_count, not is_read_only, requested_id)

@@ -8,7 +8,7 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from exactstream.checkpoint.bad_rows import iterate_segments
-from exactstream.checkpoint.history import History
+from exactstream.checkpoint.history import History, read_retained
 from exactstream.checkpoint.log import read_record, read_records
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.records import CommitRecord, RollbackRecord, StartRecord
@@ -37,6 +37,10 @@ class SavedCheckpoint(NamedTuple):
     listed_bad_rows: tuple = ()
     skipped_steps: frozenset = frozenset()
 
+    @property
+    def pending_skips(self):
+        return {bounds for bounds in self.skipped_steps if bounds[1] > self.state.step}
+
 
 class RunHistory:
     """What the workers of one coordinator have reported and have been told."""
@@ -56,13 +60,15 @@ class RunHistory:
 
 class Monitor:
     location = "simulated://checkpoints"
-    is_remote = False
+    has_high_latency = False
 
     def __init__(self, simulation):
         self.objects = {}
         self.checkpoints = {None: SavedCheckpoint(ExpectedState(simulation.workload.model))}
         self.latest_ids = [None]  # Each checkpoint that has been the latest, in order.
         self.expired_ids = set()
+        self.required_step_settings = []  # After each record; None without pending skips.
+        self._root_ids = {}  # Each checkpoint's oldest ancestor.
         self.discarded_ids = set()  # By the last rollback. "" stands for step 0.
         self.ever_discarded_ids = set()
         self._simulation = simulation
@@ -92,8 +98,10 @@ class Monitor:
             self._apply_record(read_record(self, self._record_count), creator)
 
     def delete_object(self, name):
-        is_expired = name.removeprefix("manifests/") in self.expired_ids
-        check_condition(is_expired, f"promise 1: {name} was deleted without an expiry record")
+        directory, _, checkpoint_id = name.partition("/")
+        # A later commit of a deleted manifest fails in `_apply_commit`, which reads it.
+        is_unused = directory == "manifests" and checkpoint_id not in self.list_retained_ids()
+        check_condition(is_unused, f"promise 1: {name} was deleted without an expiry record")
         self.objects.pop(name, None)
 
     def check_start(self, run, process, checkpoint, run_number):
@@ -151,6 +159,8 @@ class Monitor:
         history = History(read_records(self))
         retained_ids = [entry.checkpoint_id for entry in history.list_retained()]
         check_equal(retained_ids, self.list_retained_ids(), "promise 1: the listed checkpoints")
+        from_snapshot = read_retained(self, history.last_record).list_retained()
+        check_equal(from_snapshot, history.list_retained(), "promise 1: the retention snapshot")
         for entry in history.list_retained():
             read_manifest(self, entry)
         listed = [row for entry in history.list_lineage() for row in self._read_bad_rows(entry)]
@@ -178,7 +188,9 @@ class Monitor:
             if isinstance(record, CommitRecord):
                 self._apply_commit(record.latest, run)
             else:
-                expected_ids = self.list_retained_ids()[: -run.launch.retained_checkpoint_count]
+                root_id = self._root_ids[self.latest_ids[-1]]
+                related_ids = [k for k in self.list_retained_ids() if self._root_ids[k] == root_id]
+                expected_ids = related_ids[: -run.launch.retained_checkpoint_count]
                 check_equal(record.expired_ids, expected_ids, "the expired checkpoints")
                 self.expired_ids.update(expected_ids)
         latest_id, entry = self.latest_ids[-1], record.latest
@@ -186,6 +198,8 @@ class Monitor:
         check_condition(latest_id not in self.expired_ids, "promise 1: the latest has expired")
         skipped_steps = self.checkpoints[latest_id].skipped_steps
         check_equal(set(entry.skipped_steps if entry else ()), skipped_steps, "skipped_steps")
+        has_pending_skips = self.checkpoints[latest_id].pending_skips
+        self.required_step_settings.append(entry.skip_settings if has_pending_skips else None)
 
     def _transfer_ownership(self, run, checkpoint_id):
         self._owner = run
@@ -207,9 +221,12 @@ class Monitor:
         rollback.record_count += 1
         self.discarded_ids = {key or "" for key in self.checkpoints} - {rollback.checkpoint_id}
         self.ever_discarded_ids |= self.discarded_ids
-        if steps := rollback.skip_steps:
+        if (steps := rollback.skip_steps) is not None:
             saved = self.checkpoints[rollback.checkpoint_id]
-            skipped_steps = saved.skipped_steps | {(steps.start, steps.stop)}
+            step = saved.state.step
+            skipped_steps = {(a, min(b, step)) for a, b in saved.skipped_steps if a < step}
+            if steps:
+                skipped_steps = saved.skipped_steps | {(steps.start, steps.stop)}
             self.checkpoints[rollback.checkpoint_id] = saved._replace(skipped_steps=skipped_steps)
         self._transfer_ownership(None, rollback.checkpoint_id)
 
@@ -232,6 +249,8 @@ class Monitor:
         check_equal(sorted(listed), state.list_bad_rows(), "promises 3 and 8: the listed bad rows")
         check_equal(entry.bad_row_count, len(listed), "promise 3: bad_row_count")
         self.checkpoints[entry.checkpoint_id] = SavedCheckpoint(state, listed, parent.skipped_steps)
+        root_id = self._root_ids.get(entry.parent_id, entry.checkpoint_id)
+        self._root_ids[entry.checkpoint_id] = root_id
         self.latest_ids.append(entry.checkpoint_id)
         run.committed_entries[key] = entry
 

@@ -234,7 +234,9 @@ class RollbackProcess(Process):
     def _check_result(self, future):
         if error := future.exception():
             is_expired = self.checkpoint_id in self.launch.simulation.monitor.expired_ids
-            is_refusal = is_expired and type(error) is CheckpointError and not self.record_count
+            is_beyond_change = self.skip_steps and "changed at step" in str(error)
+            is_refusal = (is_expired and type(error) is CheckpointError) or is_beyond_change
+            is_refusal = is_refusal and not self.record_count
             check_condition(is_refusal or "injected" in str(error), f"rollback raised {error!r}")
         else:
             check_condition(self.record_count == 1, "a rollback did not append exactly one record")

@@ -12,7 +12,7 @@ class SimulatedStore:
     """One process's client of the checkpoint location."""
 
     location = "simulated://checkpoints"
-    is_remote = False
+    has_high_latency = False
 
     def __init__(self, simulation, process):
         self._simulation = simulation

@@ -32,14 +32,21 @@ def encode_bad_rows(bad_rows: Iterable[BadRow]) -> list[BadRowChunk]:
 
 
 def iterate_segments(store: Store, entries: Iterable[CheckpointEntry]) -> Iterator[BadRow]:
-    """Yield the bad rows that each of `entries` added. Remote segments are read ahead."""
+    """Yield the bad rows that each of `entries` added."""
+    for chunk in iterate_chunks(store, entries):
+        yield from msgspec.json.decode(zlib.decompress(chunk.data), type=list[BadRow])
+
+
+def iterate_chunks(store: Store, entries: Iterable[CheckpointEntry]) -> Iterator[BadRowChunk]:
+    """Yield the chunks that each of `entries` added. Remote segments are read ahead."""
     segments = (entry.bad_row_segment for entry in entries if entry.bad_row_segment)
 
     def read_chunks(segment: ObjectReference) -> list[BadRowChunk]:
         return read_referenced_object(store, segment, list[BadRowChunk])
 
     chunk_lists = (
-        iterate_requests(read_chunks, segments) if store.is_remote else map(read_chunks, segments)
+        iterate_requests(read_chunks, segments)
+        if store.has_high_latency
+        else map(read_chunks, segments)
     )
-    for chunk in chain.from_iterable(chunk_lists):
-        yield from msgspec.json.decode(zlib.decompress(chunk.data), type=list[BadRow])
+    yield from chain.from_iterable(chunk_lists)

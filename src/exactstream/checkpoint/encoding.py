@@ -4,13 +4,16 @@ from typing import TypeVar
 
 import msgspec
 import xxhash
+import zstandard
 
 from exactstream.errors import DamagedCheckpointError, StorageError
 from exactstream.storage import Store
+from exactstream.threads import map_requests
 
 FORMAT_VERSION = 2
-# Version 2 only adds fields with defaults, so the same types decode both versions.
+# Version 2 adds compression and fields with defaults, so the same types decode both versions.
 _READABLE_VERSIONS = ("1", "2")
+_MAX_UNCOMPRESSED_BYTES = 1 << 16  # Smaller objects stay readable as text.
 
 T = TypeVar("T")
 
@@ -26,6 +29,8 @@ def compute_checksum(data: bytes) -> str:
 
 def encode_object(value: object) -> bytes:
     body = msgspec.json.encode(value) + b"\n"
+    if len(body) > _MAX_UNCOMPRESSED_BYTES:
+        body = zstandard.compress(body, 1)
     return f"exactstream {FORMAT_VERSION} {compute_checksum(body)}\n".encode() + body
 
 
@@ -47,16 +52,26 @@ def read_object(store: Store, name: str, value_type: type[T], checksum: str | No
     if checksum is not None and checksum != compute_checksum(data):
         raise DamagedCheckpointError(f"{path} is not the object that its checkpoint committed")
     try:
+        if body.startswith(zstandard.FRAME_HEADER):
+            body = zstandard.decompress(body)
         return msgspec.json.decode(body, type=value_type)
-    except (ValueError, RecursionError) as error:
+    except (ValueError, RecursionError, zstandard.ZstdError) as error:
         raise DamagedCheckpointError(f"{path} is damaged: {error}") from error
 
 
-def write_referenced_object(store: Store, name: str, value: object) -> ObjectReference:
-    data = encode_object(value)
-    if not store.create_object(name, data):
-        raise StorageError(f"{store.location}/{name} already exists with other content")
-    return ObjectReference(name, compute_checksum(data))
+class PendingObjects(dict[str, bytes]):
+    """Immutable objects by name, which can refer to each other before any of them is written."""
+
+    def add_object(self, name: str, value: object) -> ObjectReference:
+        self[name] = encode_object(value)
+        return ObjectReference(name, compute_checksum(self[name]))
+
+    def write_objects(self, store: Store) -> None:
+        def create_object(name: str) -> None:
+            if not store.create_object(name, self[name]):
+                raise StorageError(f"{store.location}/{name} already exists with other content")
+
+        map_requests(create_object, list(self), is_concurrent=store.has_high_latency)
 
 
 def read_referenced_object(store: Store, reference: ObjectReference, value_type: type[T]) -> T:

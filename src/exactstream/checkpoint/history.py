@@ -5,109 +5,189 @@ import time
 from collections.abc import Iterable, Iterator
 from contextlib import closing
 
-from msgspec.structs import replace
-
 from exactstream.checkpoint.bad_rows import iterate_segments
-from exactstream.checkpoint.log import append_record, read_record, read_records, write_hint
-from exactstream.checkpoint.manifest import read_manifest
+from exactstream.checkpoint.log import (
+    append_record,
+    read_last_record,
+    read_record,
+    read_records,
+    write_hint,
+)
+from exactstream.checkpoint.manifest import Manifest, read_manifest
+from exactstream.checkpoint.names import parse_record_number
 from exactstream.checkpoint.records import (
     Checkpoint,
     CheckpointEntry,
+    CommitRecord,
     ExpiryRecord,
     LogRecord,
     RollbackRecord,
+    StartRecord,
 )
+from exactstream.checkpoint.skips import add_skipped_steps
 from exactstream.errors import CheckpointError, ConfigurationError, DamagedCheckpointError
 from exactstream.order.state import BadRow
 from exactstream.storage import Location, StorageOptions, Store, open_store
 
 
-class History:
-    """The state that a prefix of the commit log describes."""
+class RetainedCheckpoints:
+    """The checkpoints that have not expired after a sequence of records, in commit order."""
 
     def __init__(self, records: Iterable[LogRecord]) -> None:
         self.last_record: LogRecord | None = None
-        self.entries: dict[str, CheckpointEntry] = {}  # In commit order, expired ones included.
-        self.expired_ids: set[str] = set()
+        self.retained: dict[str, CheckpointEntry] = {}
+        # By ID, the last record with that checkpoint. A rollback may have changed its skips.
+        self.record_numbers: dict[str, int] = {}
         for record in records:
             self.apply_record(record)
 
     def apply_record(self, record: LogRecord) -> None:
         self.last_record = record
         if record.latest:
+            self.retained[record.latest.checkpoint_id] = record.latest
+            self.record_numbers[record.latest.checkpoint_id] = record.number
+        if isinstance(record, ExpiryRecord):
+            for checkpoint_id in record.expired_ids:
+                self.retained.pop(checkpoint_id, None)
+                self.record_numbers.pop(checkpoint_id, None)
+
+    def list_retained(self) -> list[CheckpointEntry]:
+        return list(self.retained.values())
+
+
+class History(RetainedCheckpoints):
+    """Every checkpoint of a whole commit log, including the expired ones."""
+
+    def __init__(self, records: Iterable[LogRecord]) -> None:
+        self.entries: dict[str, CheckpointEntry] = {}  # In commit order.
+        self.expired_ids: set[str] = set()
+        super().__init__(records)
+
+    def apply_record(self, record: LogRecord) -> None:
+        super().apply_record(record)
+        if record.latest:
             self.entries[record.latest.checkpoint_id] = record.latest
         if isinstance(record, ExpiryRecord):
             self.expired_ids.update(record.expired_ids)
 
-    def list_retained(self) -> list[CheckpointEntry]:
-        return [entry for key, entry in self.entries.items() if key not in self.expired_ids]
-
-    def list_lineage(self) -> list[CheckpointEntry]:
-        """Return the latest checkpoint and its ancestors, oldest first."""
+    def list_lineage(self, entry: CheckpointEntry | None = None) -> list[CheckpointEntry]:
+        """Return `entry`, or else the latest checkpoint, and its ancestors, oldest first."""
         lineage = []
-        entry = self.last_record.latest if self.last_record else None
+        entry = entry or (self.last_record.latest if self.last_record else None)
         while entry:
             lineage.append(entry)
             entry = self.entries[entry.parent_id] if entry.parent_id else None
         return lineage[::-1]
 
-    def get_entry(self, checkpoint_id: str, location: str) -> CheckpointEntry:
-        if not isinstance(checkpoint_id, str):
-            raise ConfigurationError(f"checkpoint_id must be a string, got {type(checkpoint_id)}")
-        if checkpoint_id not in self.entries:
-            raise CheckpointError(f"{location} has no saved checkpoint {checkpoint_id!r}")
-        if checkpoint_id in self.expired_ids:
-            raise CheckpointError(
-                f"checkpoint {checkpoint_id!r} in {location} was deleted because of "
-                "retained_checkpoint_count"
+
+def read_retained(
+    store: Store, last: LogRecord | None, first_number: int = 1
+) -> RetainedCheckpoints:
+    """Read the checkpoints that are retained at `last`, from the last snapshot on.
+
+    The number of requests does not depend on how many checkpoints have expired. Checkpoints that
+    were committed before record `first_number` may be omitted.
+    """
+    if last is None:
+        return RetainedCheckpoints([])
+    numbers: list[int] = []
+    if last.snapshot_number >= first_number:
+        is_snapshot = last.snapshot_number == last.number
+        snapshot = last if is_snapshot else read_record(store, last.snapshot_number)
+        if not isinstance(snapshot, ExpiryRecord):
+            raise DamagedCheckpointError(
+                f"record {snapshot.number} of {store.location} is not the expiry record that "
+                f"record {last.number} names"
             )
-        return self.entries[checkpoint_id]
+        numbers, first_number = snapshot.retained_numbers, snapshot.number + 1
+    records = read_records(store, [*numbers, *range(first_number, last.number)])
+    return RetainedCheckpoints([*records, last])
+
+
+def read_entry(store: Store, last: LogRecord | None, checkpoint_id: str) -> CheckpointEntry:
+    """Return a checkpoint as of `last`. Raise `CheckpointError` if it is unknown or expired."""
+    if not isinstance(checkpoint_id, str):
+        raise ConfigurationError(f"checkpoint_id must be a string, got {type(checkpoint_id)}")
+    if last and _is_latest_in(last, checkpoint_id) and last.latest:
+        return last.latest
+    commit_number = _find_commit_number(store, last, checkpoint_id)
+    if entry := read_retained(store, last, commit_number or 1).retained.get(checkpoint_id):
+        return entry
+    if commit_number or any(_is_latest_in(r, checkpoint_id) for r in read_records(store)):
+        raise CheckpointError(
+            f"checkpoint {checkpoint_id!r} in {store.location} was deleted because of "
+            "retained_checkpoint_count"
+        )
+    raise CheckpointError(f"{store.location} has no saved checkpoint {checkpoint_id!r}")
+
+
+def _is_latest_in(record: LogRecord, checkpoint_id: str) -> bool:
+    return record.latest is not None and record.latest.checkpoint_id == checkpoint_id
+
+
+def _find_commit_number(store: Store, last: LogRecord | None, checkpoint_id: str) -> int | None:
+    """Return the commit record's number, if the ID is of format 2 and of this location."""
+    number = (parse_record_number(checkpoint_id) or 0) + 1
+    if last and number <= last.number and _is_latest_in(read_record(store, number), checkpoint_id):
+        return number
+    return None
+
+
+def read_checkpoint(
+    store: Store, last: LogRecord | None, checkpoint_id: str
+) -> tuple[CheckpointEntry, Manifest]:
+    """Return a checkpoint with its manifest, or raise if no run could resume it."""
+    entry = read_entry(store, last, checkpoint_id)
+    try:
+        return entry, read_manifest(store, entry)
+    except DamagedCheckpointError:
+        # A live run may have expired the checkpoint since `last` was read.
+        read_entry(store, read_last_record(store), checkpoint_id)
+        raise
 
 
 def append_rollback(store: Store, checkpoint_id: str, skip_steps: range | None) -> CheckpointEntry:
-    history = History(read_records(store))
+    if (last := read_last_record(store)) is None:
+        raise CheckpointError(f"{store.location} has no saved checkpoint {checkpoint_id!r}")
     while True:
-        entry = history.get_entry(checkpoint_id, store.location)
-        try:
-            read_manifest(store, entry)  # Refuse a checkpoint that no run could resume.
-        except DamagedCheckpointError:
-            # A live run may have expired the checkpoint since the log was read.
-            History(read_records(store)).get_entry(checkpoint_id, store.location)
-            raise
+        entry, manifest = read_checkpoint(store, last, checkpoint_id)
         if skip_steps is not None:
-            entry = _add_skipped_steps(entry, skip_steps)
-        number = history.last_record.number + 1 if history.last_record else 1
-        record = RollbackRecord(number, secrets.token_hex(16), time.time(), entry)
+            starts = _read_start_records(store, last, entry.run_number)
+            saved_settings = manifest.settings_changes[-1].settings
+            entry = add_skipped_steps(entry, skip_steps, saved_settings, starts)
+        record = RollbackRecord(
+            last.number + 1, secrets.token_hex(16), time.time(), entry, last.snapshot_number
+        )
         if append_record(store, record):
             write_hint(store, record)
             return entry
-        history.apply_record(read_record(store, number))
+        last = read_record(store, record.number)
 
 
-def _add_skipped_steps(entry: CheckpointEntry, steps: range) -> CheckpointEntry:
-    if (
-        not isinstance(steps, range)
-        or steps.step != 1
-        or steps.start > steps.stop
-        or (steps and steps.start < entry.step)
-    ):
-        raise ConfigurationError(
-            f"skip_steps must be a range of consecutive steps from the checkpoint's step "
-            f"{entry.step} on, got {steps!r}"
-        )
-    if steps:
-        skipped = {*entry.skipped_steps, (steps.start, steps.stop)}
-    else:
-        skipped = {bounds for bounds in entry.skipped_steps if bounds[0] < entry.step}
-    return replace(entry, skipped_steps=tuple(sorted(skipped)))
+def _read_start_records(store: Store, last: LogRecord, run_number: int) -> list[StartRecord]:
+    """Return the start records of the runs after `run_number`, with a few reads for each."""
+    starts, record = [], last
+    while record.number > run_number:
+        if isinstance(record, StartRecord):
+            starts.append(record)
+        if isinstance(record, CommitRecord | ExpiryRecord) and record.latest:
+            record = read_record(store, record.latest.run_number)
+        else:
+            record = read_record(store, record.number - 1)
+    return starts[::-1]
 
 
 def list_checkpoints(
     checkpoint_location: Location, *, storage_options: StorageOptions | None = None
 ) -> list[Checkpoint]:
-    """Return the saved checkpoints in commit order."""
+    """Return the saved checkpoints in commit order. An unused location has none.
+
+    Raises:
+        DamagedCheckpointError: A log record that the list depends on is missing or altered.
+    """
     with closing(open_store(checkpoint_location, storage_options)) as store:
-        return [entry.to_checkpoint() for entry in History(read_records(store)).list_retained()]
+        entries = read_retained(store, read_last_record(store)).list_retained()
+    return [entry.to_checkpoint() for entry in entries]
 
 
 def roll_back_to_checkpoint(
@@ -119,9 +199,17 @@ def roll_back_to_checkpoint(
 ) -> Checkpoint:
     """Make a saved checkpoint the latest. A live run is superseded.
 
-    Later runs consume the rows of `skip_steps` without delivering them; all other steps keep their
-    numbers and rows. The skips belong to this checkpoint and its descendants. An empty range
-    cancels those ahead of it.
+    Args:
+        checkpoint_id: As `list_checkpoints` returns it.
+        skip_steps: Later runs consume the rows of these steps without delivering them; all other
+            steps keep their numbers and rows. Until the job has passed them, a resume with
+            settings that would put other rows in them is refused. The skips belong to this
+            checkpoint and its descendants. An empty range cancels those ahead of it.
+
+    Raises:
+        CheckpointError: The checkpoint is unknown, expired or damaged.
+        ConfigurationError: `skip_steps` starts before the checkpoint, or the batch size or the
+            mix changed between the checkpoint and those steps.
     """
     with closing(open_store(checkpoint_location, storage_options)) as store:
         return append_rollback(store, checkpoint_id, skip_steps).to_checkpoint()

@@ -1,22 +1,20 @@
 """The append-only commit log: one conditionally created object per record, numbered from 1."""
 
+from collections.abc import Sequence
 from functools import partial
 from typing import cast
 
+from exactstream.checkpoint import names
 from exactstream.checkpoint.encoding import encode_object, read_object
-from exactstream.checkpoint.manifest import MANIFEST_DIRECTORY
+from exactstream.checkpoint.names import get_record_name
 from exactstream.checkpoint.records import LogRecord
 from exactstream.errors import DamagedCheckpointError
 from exactstream.storage import Store
 from exactstream.threads import map_requests
 
-_LOG_DIRECTORY = "log"
-# Holds the number of some record. It saves a listing, and reveals a deleted end of the log.
-_HINT_NAME = "log-hint"
-
-
-def get_record_name(number: int) -> str:
-    return f"{_LOG_DIRECTORY}/{number:012d}"
+# A killed run leaves the hint up to two records behind: a commit and an expiry. The last read
+# keeps a single deleted record from looking like the end of the log.
+_PROBED_RECORD_COUNT = 4
 
 
 def append_record(store: Store, record: LogRecord) -> bool:
@@ -25,7 +23,7 @@ def append_record(store: Store, record: LogRecord) -> bool:
 
 
 def write_hint(store: Store, record: LogRecord) -> None:
-    store.write_object(_HINT_NAME, encode_object(record.number))
+    store.write_object(names.HINT_NAME, encode_object(record.number))
 
 
 def find_record(store: Store, number: int) -> LogRecord | None:
@@ -48,27 +46,78 @@ def read_record(store: Store, number: int) -> LogRecord:
 
 
 def read_last_record(store: Store) -> LogRecord | None:
-    """Return a record that was the last at some time during the call; None for an empty log."""
+    """Return a record that was the last at some time during the call; None for a new location.
+
+    Raises:
+        DamagedCheckpointError: Other objects show that the end of the log is missing.
+    """
+    if hint := _read_hint(store):
+        return _probe_last_record(store, hint) or _list_last_record(store, hint)
+    # The log is read last, so that it covers whatever a live run writes meanwhile.
+    object_names = _list_dependent_objects(store)
+    last = _list_last_record(store, 0)
+    last_number = last.number if last else 0
+    later_names = [name for name in object_names if _requires_later_record(name, last_number)]
+    if later_names and not _read_hint(store):
+        raise DamagedCheckpointError(
+            f"{store.location} has {later_names[-1]}, but neither a valid {names.HINT_NAME} nor "
+            f"the commit log record {get_record_name(last_number + 1)}: it was copied or deleted "
+            "in part. Restore the missing objects, or use an empty location for a new job"
+        )
+    return last
+
+
+def read_records(store: Store, numbers: Sequence[int] | None = None) -> list[LogRecord]:
+    """Read the records with `numbers`. The default is the whole log, which can be long."""
+    if numbers is None:
+        last = read_last_record(store)
+        numbers = range(1, last.number + 1 if last else 1)
+    return map_requests(partial(read_record, store), numbers, is_concurrent=store.has_high_latency)
+
+
+def _read_hint(store: Store) -> int | None:
     try:
-        number = read_object(store, _HINT_NAME, int)
+        return read_object(store, names.HINT_NAME, int)
     except (FileNotFoundError, DamagedCheckpointError):
-        number = 0
-    else:
-        record = read_record(store, number)
-        # The second read keeps a deleted record from looking like the end of the log.
-        if not any(find_record(store, number + distance) for distance in (1, 2)):
-            return record
-    names = (info.name.rpartition("/")[2] for info in store.list_objects(_LOG_DIRECTORY))
-    number = max([number, *(int(name) for name in names if name.isdecimal())])
-    if not number and store.list_objects(MANIFEST_DIRECTORY):
-        number = 1  # A start record precedes every manifest, so this log is not empty.
+        return None
+
+
+def _probe_last_record(store: Store, hint: int) -> LogRecord | None:
+    """Find the last record in one round of requests. Return None if it is too far from `hint`."""
+
+    def probe_record(number: int) -> LogRecord | None:
+        return read_record(store, number) if number == hint else find_record(store, number)
+
+    numbers = range(hint, hint + _PROBED_RECORD_COUNT + 1)
+    records = map_requests(probe_record, numbers, is_concurrent=store.has_high_latency)
+    return None if any(records[-2:]) else next(filter(None, reversed(records)))
+
+
+def _list_last_record(store: Store, min_number: int) -> LogRecord | None:
+    listed = (info.name.rpartition("/")[2] for info in store.list_objects(names.LOG_DIRECTORY))
+    number = max([min_number, *(int(name) for name in listed if name.isdecimal())])
     last = read_record(store, number) if number else None
     while following := find_record(store, number + 1):  # A listing can be stale.
         last, number = following, number + 1
     return last
 
 
-def read_records(store: Store) -> list[LogRecord]:
-    last = read_last_record(store)
-    numbers = range(1, last.number + 1 if last else 1)
-    return map_requests(partial(read_record, store), numbers, is_concurrent=store.is_remote)
+def _list_dependent_objects(store: Store) -> list[str]:
+    """List the objects that a run writes only after its start record."""
+    directories = [
+        names.FILE_TABLE_DIRECTORY,
+        names.SETTINGS_DIRECTORY,
+        names.STATUS_DIRECTORY,
+        names.BAD_ROW_DIRECTORY,
+        names.MANIFEST_DIRECTORY,
+    ]
+    listings = map_requests(store.list_objects, directories, is_concurrent=store.has_high_latency)
+    return [info.name for infos in listings for info in infos if names.is_own_name(info.name)]
+
+
+def _requires_later_record(name: str, last_number: int) -> bool:
+    """Return whether the object shows that a log without a hint should not end at `last_number`."""
+    if name.startswith(f"{names.STATUS_DIRECTORY}/"):
+        return int(name.rpartition("/")[2]) > last_number
+    # A run writes the hint before any object of a checkpoint, even of an uncommitted one.
+    return (names.parse_record_number(name) or 0) >= last_number

@@ -1,15 +1,15 @@
 """The manifest: every split's cursor and ranges at one step."""
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from exactstream.checkpoint.encoding import read_referenced_object
+from exactstream.checkpoint.encoding import ObjectReference, PendingObjects, read_referenced_object
+from exactstream.checkpoint.names import MANIFEST_DIRECTORY, SETTINGS_DIRECTORY
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.errors import CheckpointError, DamagedCheckpointError
 from exactstream.order.splits import count_positions, is_partition
 from exactstream.order.state import ORDER_VERSION, JobSettings, JobState
 from exactstream.storage import Store
-
-MANIFEST_DIRECTORY = "manifests"
 
 
 class SettingsChange(Struct, frozen=True):
@@ -17,6 +17,8 @@ class SettingsChange(Struct, frozen=True):
 
     step: int
     settings: JobSettings
+    # The preceding list of changes. It is a separate object, so that manifests do not grow.
+    earlier_changes: ObjectReference | None = None
 
 
 class Manifest(Struct, frozen=True):
@@ -24,10 +26,6 @@ class Manifest(Struct, frozen=True):
     world_size: int  # Rank `s % world_size` reported the cursors of split `s`.
     settings_changes: list[SettingsChange]
     state: JobState
-
-
-def get_manifest_name(checkpoint_id: str) -> str:
-    return f"{MANIFEST_DIRECTORY}/{checkpoint_id}"
 
 
 def check_state(state: JobState) -> None:
@@ -51,3 +49,27 @@ def read_manifest(store: Store, entry: CheckpointEntry) -> Manifest:
             f"this release implements version {ORDER_VERSION}"
         )
     return manifest
+
+
+def read_settings_changes(store: Store, manifest: Manifest) -> list[SettingsChange]:
+    """Return every change of settings from step 0 to `manifest`, with one read for each."""
+    changes = manifest.settings_changes
+    while reference := changes[0].earlier_changes:
+        earlier = read_referenced_object(store, reference, list[SettingsChange])
+        changes = [*earlier, replace(changes[0], earlier_changes=None), *changes[1:]]
+    return changes
+
+
+def add_manifest(
+    objects: PendingObjects, object_id: str, manifest: Manifest
+) -> tuple[ObjectReference, SettingsChange]:
+    """Add `manifest` to `objects`, with all but its last change of settings in a separate object.
+
+    Returns the manifest's reference, and the one change that later manifests must repeat.
+    """
+    *earlier, change = manifest.settings_changes
+    if earlier:
+        reference = objects.add_object(f"{SETTINGS_DIRECTORY}/{object_id}", earlier)
+        change = replace(change, earlier_changes=reference)
+    manifest = replace(manifest, settings_changes=[change])
+    return objects.add_object(f"{MANIFEST_DIRECTORY}/{object_id}", manifest), change

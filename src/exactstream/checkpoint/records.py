@@ -12,6 +12,11 @@ from exactstream.errors import ConfigurationError
 MAX_METADATA_BYTES = 1 << 20
 # The metadata of a checkpoint that `Loader.state_dict` committed.
 STATE_DICT_METADATA = {"saved_by": "Loader.state_dict"}
+# A further key of that metadata: the step of the last state passed to `Loader.mark_state_saved`.
+SAVED_MODEL_STEP_KEY = "saved_model_step"
+
+# By argument name, the values that determine which rows a step number selects.
+StepSettings = dict[str, str]
 
 
 @dataclass(frozen=True)
@@ -57,6 +62,10 @@ class CheckpointEntry(Struct, frozen=True):
     global_batch_size: int
     manifest: ObjectReference
     bad_row_segment: ObjectReference | None
+    # The run that started this checkpoint's ancestry from step 0; 0 in format 1 and in a fork.
+    root_run_number: int = 0
+    # The settings under which `skipped_steps` select their rows. None means the manifest's.
+    skip_settings: StepSettings | None = None
 
     def to_checkpoint(self) -> Checkpoint:
         return Checkpoint(
@@ -79,10 +88,13 @@ class _Record(Struct, frozen=True):
     writer_id: str  # Random, so that two writers never create identical bytes.
     time: float
     latest: CheckpointEntry | None  # What a resume reads while this record is the last.
+    snapshot_number: int = 0  # The last `ExpiryRecord` with `retained_numbers`, up to this record.
 
 
 class StartRecord(_Record, frozen=True, tag="start"):
     """A run took over the location. `time` is when its coordinator was launched."""
+
+    step_settings: StepSettings | None = None
 
 
 class CommitRecord(_Record, frozen=True, tag="commit"):
@@ -94,10 +106,23 @@ class RollbackRecord(_Record, frozen=True, tag="rollback"):
 
 
 class ExpiryRecord(_Record, frozen=True, tag="expiry"):
-    expired_ids: list[str]
+    """Retention removed checkpoints. The record is also a snapshot of those that remain."""
+
+    expired_ids: list[str] = []
+    # Per remaining checkpoint in commit order, a record that has it as `latest`. Empty in format 1.
+    retained_numbers: list[int] = []
 
 
-LogRecord = StartRecord | CommitRecord | RollbackRecord | ExpiryRecord
+class ForkRecord(_Record, frozen=True, tag="fork"):
+    """The first record of a location that continues another location's checkpoint."""
+
+
+LogRecord = StartRecord | CommitRecord | RollbackRecord | ExpiryRecord | ForkRecord
+
+
+def is_state_dict_metadata(metadata: Any) -> bool:
+    """Return whether `Loader.state_dict` saved the checkpoint, and so before its model."""
+    return isinstance(metadata, dict) and STATE_DICT_METADATA.items() <= metadata.items()
 
 
 def encode_metadata(metadata: Any) -> str:

@@ -1,32 +1,32 @@
 """One run's use of the commit log: resume, start, commit and retention."""
 
+import operator
 import time
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 
 from exactstream.checkpoint.bad_rows import BadRowChunk
-from exactstream.checkpoint.encoding import encode_object, write_referenced_object
-from exactstream.checkpoint.history import History
+from exactstream.checkpoint.corpora import CorpusFiles, check_corpora, write_file_tables
+from exactstream.checkpoint.encoding import PendingObjects, encode_object
+from exactstream.checkpoint.history import RetainedCheckpoints, read_entry, read_retained
 from exactstream.checkpoint.log import (
     append_record,
     find_record,
-    get_record_name,
     read_last_record,
     read_record,
-    read_records,
     write_hint,
 )
 from exactstream.checkpoint.manifest import (
-    MANIFEST_DIRECTORY,
     Manifest,
     SettingsChange,
+    add_manifest,
     check_state,
-    get_manifest_name,
     read_manifest,
 )
+from exactstream.checkpoint.names import BAD_ROW_DIRECTORY, create_checkpoint_id, get_record_name
 from exactstream.checkpoint.records import (
-    STATE_DICT_METADATA,
     CheckpointEntry,
     CommitRecord,
     ExpiryRecord,
@@ -34,25 +34,21 @@ from exactstream.checkpoint.records import (
     RollbackRecord,
     StartRecord,
 )
+from exactstream.checkpoint.retention import list_unused_manifests, select_expired
 from exactstream.checkpoint.rollback_guard import check_rollback_holds
+from exactstream.checkpoint.skips import check_pending_skips, describe_step_settings
 from exactstream.errors import (
+    CheckpointLocationLostError,
     CheckpointOutcomeUnknownError,
-    ConfigurationError,
     DamagedCheckpointError,
     RunSupersededError,
 )
 from exactstream.order.resume import create_initial_state, create_resumed_state
 from exactstream.order.state import ORDER_VERSION, JobSettings, JobState, get_job_epoch
 from exactstream.storage import Store, check_conditional_create
+from exactstream.threads import map_requests
 
 NO_CHECKPOINT = ""  # As `requested_checkpoint_id`: start from step 0.
-
-
-class FileTable(NamedTuple):
-    """Access to a source's file list, which is stored once so that a changed file can be named."""
-
-    encode: Callable[[], bytes]
-    describe_difference: Callable[[bytes], str]
 
 
 @dataclass(frozen=True)
@@ -63,7 +59,7 @@ class RunDescription:
     launch_time: float
     requested_checkpoint_id: str | None = None  # None selects the latest.
     retained_checkpoint_count: int | None = None
-    file_tables: Mapping[str, FileTable] = field(default_factory=dict)
+    corpora: Mapping[str, CorpusFiles] = field(default_factory=dict)
 
 
 class ResumePoint(NamedTuple):
@@ -84,7 +80,11 @@ class RunLog:
         self._changes: list[SettingsChange] = []
         self._uncommitted_chunks: list[BadRowChunk] = []
         self._attempt_count = 0
-        self._history: History | None = None
+        self._retained: RetainedCheckpoints | None = None
+        self._has_written_hint = False
+        self._has_written_file_tables = False
+        self._may_have_unused_manifests = True  # After an earlier run, or any failure in this one.
+        self._location_error: CheckpointLocationLostError | None = None
 
     def read_resume_point(self) -> ResumePoint:
         """Return where the run would start now. Raise if its settings contradict the checkpoint."""
@@ -97,7 +97,12 @@ class RunLog:
             if self._run.requested_checkpoint_id is not None:
                 check_rollback_holds(self.store, self._last, point.entry)
             record = StartRecord(
-                self._next_number, self._run.writer_id, self._run.launch_time, point.entry
+                self._next_number,
+                self._run.writer_id,
+                self._run.launch_time,
+                point.entry,
+                self._snapshot_number,
+                describe_step_settings(self._run.settings),
             )
             if append_record(self.store, record):
                 break
@@ -108,13 +113,10 @@ class RunLog:
         return point
 
     def write_file_tables(self) -> None:
-        for source in self._run.settings.sources:
-            if table := self._run.file_tables.get(source.name):
-                name = _get_file_table_name(source.fingerprint)
-                try:
-                    self.store.get_object_size(name)
-                except FileNotFoundError:
-                    self.store.write_object(name, table.encode())
+        """Store the sources' file tables. If this fails at the start, each commit tries again."""
+        if not self._has_written_file_tables:
+            write_file_tables(self.store, self._run.settings, self._run.corpora)
+            self._has_written_file_tables = True
 
     def commit_checkpoint(
         self, state: JobState, metadata_json: str, chunks: list[BadRowChunk]
@@ -123,13 +125,22 @@ class RunLog:
         self._uncommitted_chunks += chunks
         self._resolve_append()
         check_state(state)
+        if not self._has_written_hint:  # Readers take a manifest without a hint for a partial copy.
+            self._write_hint()
+        self.write_file_tables()
         entry = self._write_checkpoint_objects(state, metadata_json)
         self._uncommitted_chunks = []
         try:
             self._append_record(
-                CommitRecord(self._next_number, self._run.writer_id, time.time(), entry)
+                CommitRecord(
+                    self._next_number,
+                    self._run.writer_id,
+                    time.time(),
+                    entry,
+                    self._snapshot_number,
+                )
             )
-        except RunSupersededError:
+        except (RunSupersededError, CheckpointLocationLostError):
             raise
         except Exception as error:  # Whatever failed, the append is retried and may succeed.
             raise CheckpointOutcomeUnknownError(
@@ -139,34 +150,60 @@ class RunLog:
 
     def maintain_location(self) -> None:
         """Update the log's hint and delete the checkpoints beyond the retention."""
-        if self._last is None or self._unresolved:
+        if self._unresolved or self._location_error:
             return
-        write_hint(self.store, self._last)
         retained_count = self._run.retained_checkpoint_count
-        if retained_count is None or not isinstance(self._last, CommitRecord):
-            return
-        if self._history is None:
-            self._history = History(read_records(self.store)[: self._last.number])
-        if expired := _select_expired_ids(self._history.list_retained(), retained_count):
-            writer_id, latest = self._run.writer_id, self._last.latest
-            self._append_record(
-                ExpiryRecord(self._next_number, writer_id, time.time(), latest, expired)
-            )
-            write_hint(self.store, self._last)
-        # A crash or a storage error may have interrupted the deletion of any earlier expiry.
-        stored_names = {info.name for info in self.store.list_objects(MANIFEST_DIRECTORY)}
-        expired_names = map(get_manifest_name, self._history.expired_ids)
-        self.store.delete_objects(sorted(stored_names.intersection(expired_names)))
+        if retained_count is not None and isinstance(self._last, CommitRecord):
+            self._apply_retention(self._last, retained_count)
+        else:
+            self._write_hint()
 
     def check_fence(self) -> None:
-        """Raise `RunSupersededError` if another writer has appended a record."""
+        """Raise if another writer has appended a record, or if the location is lost."""
         self._resolve_append()
+        self._run_requests(self._check_location, self._check_next_record)
+
+    def _check_next_record(self) -> None:
         if record := find_record(self.store, self._next_number):
             raise self._create_superseded_error(record)
 
     @property
     def _next_number(self) -> int:
         return self._last.number + 1 if self._last else 1
+
+    @property
+    def _snapshot_number(self) -> int:
+        return self._last.snapshot_number if self._last else 0
+
+    def _write_hint(self) -> None:
+        if self._last:
+            write_hint(self.store, self._last)
+            self._has_written_hint = True
+
+    def _apply_retention(self, commit: CommitRecord, retained_count: int) -> None:
+        if self._retained is None:
+            self._retained = read_retained(self.store, commit)
+        needs_listing, self._may_have_unused_manifests = self._may_have_unused_manifests, True
+        if expired := select_expired(self._retained.list_retained(), retained_count):
+            ids = dict.fromkeys(entry.checkpoint_id for entry in expired)
+            numbers = [n for key, n in self._retained.record_numbers.items() if key not in ids]
+            self._append_record(
+                ExpiryRecord(
+                    self._next_number,
+                    self._run.writer_id,
+                    time.time(),
+                    commit.latest,
+                    snapshot_number=self._next_number,
+                    expired_ids=list(ids),
+                    retained_numbers=numbers,
+                )
+            )
+        names = {entry.manifest.name for entry in expired}
+        if needs_listing:
+            retained = self._retained.list_retained()
+            names.update(list_unused_manifests(self.store, retained, commit.number))
+        self._run_requests(self._write_hint, partial(self.store.delete_objects, sorted(names)))
+        self._may_have_unused_manifests = False
 
     def _append_record(self, record: LogRecord) -> None:
         self._unresolved = record
@@ -175,11 +212,35 @@ class RunLog:
     def _resolve_append(self) -> None:
         if (record := self._unresolved) is None:
             return
+        # The check follows the append, so that it also detects an unmount just before the append.
+        self._run_requests(partial(self._create_record, record), self._check_location)
+        self._last, self._unresolved = record, None
+        if self._retained:
+            self._retained.apply_record(record)
+
+    def _create_record(self, record: LogRecord) -> None:
         if not append_record(self.store, record):
             raise self._create_superseded_error(read_record(self.store, record.number))
-        self._last, self._unresolved = record, None
-        if self._history:
-            self._history.apply_record(record)
+
+    def _check_location(self) -> None:
+        """Raise unless the location still has this run's last record.
+
+        Stores create missing directories, so writes also succeed after an unmount or a deletion.
+        """
+        if self._last and not self._location_error:
+            stored = find_record(self.store, self._last.number)
+            if stored is None or stored.writer_id != self._last.writer_id:
+                self._location_error = CheckpointLocationLostError(
+                    f"{self.store.location} no longer has this run's commit log record "
+                    f"{get_record_name(self._last.number)}: it was unmounted, deleted or replaced. "
+                    "Restore the location, then restart the job"
+                )
+        if self._location_error:
+            raise self._location_error
+
+    def _run_requests(self, *requests: Callable[[], None]) -> None:
+        """Run `requests` in order on a file system, and concurrently on an object store."""
+        map_requests(operator.call, requests, is_concurrent=self.store.has_high_latency)
 
     def _create_superseded_error(self, record: LogRecord) -> RunSupersededError:
         cause = "a rollback" if isinstance(record, RollbackRecord) else "a newer run"
@@ -203,7 +264,7 @@ class RunLog:
                     raise
                 self._pass_record(record, is_starting=is_starting)
             else:
-                return ResumePoint(entry, self._resume_manifest(manifest))
+                return ResumePoint(entry, self._resume_manifest(entry, manifest))
         self._changes = [SettingsChange(0, self._run.settings)]
         return ResumePoint(None, create_initial_state(self._run.settings))
 
@@ -213,43 +274,35 @@ class RunLog:
             return self._last.latest if self._last else None
         if requested_id == NO_CHECKPOINT:
             return None
-        return History(read_records(self.store)).get_entry(requested_id, self.store.location)
+        return read_entry(self.store, self._last, requested_id)
 
-    def _resume_manifest(self, manifest: Manifest) -> JobState:
+    def _resume_manifest(self, entry: CheckpointEntry, manifest: Manifest) -> JobState:
         settings, saved = self._run.settings, manifest.settings_changes[-1].settings
-        self._check_files(manifest.state)
+        check_corpora(self.store, settings, manifest.state, self._run.corpora)
+        check_pending_skips(entry, saved, settings)
         self._changes = manifest.settings_changes
         if settings != saved:
             self._changes = [*self._changes, SettingsChange(manifest.state.step, settings)]
         return create_resumed_state(settings, saved, manifest.state)
 
-    def _check_files(self, state: JobState) -> None:
-        """Name the changed file. Without a stored file table, only the fingerprints are named."""
-        saved = {s.settings.name: s.settings.fingerprint for s in state.phase.sources}
-        for source in self._run.settings.sources:
-            fingerprint = saved.get(source.name, source.fingerprint)
-            table = self._run.file_tables.get(source.name)
-            if table and fingerprint != source.fingerprint:
-                try:
-                    stored = self.store.read_object(_get_file_table_name(fingerprint))
-                except FileNotFoundError:
-                    continue
-                raise ConfigurationError(
-                    f"source {source.name!r}: corpus fingerprint mismatch: checkpoint has "
-                    f"{fingerprint!r}, loader has {source.fingerprint!r}: "
-                    f"{table.describe_difference(stored)}"
-                )
-
     def _write_checkpoint_objects(self, state: JobState, metadata_json: str) -> CheckpointEntry:
         # No other run or attempt uses these names, so a delayed write cannot replace an object.
         self._attempt_count += 1
         run, chunks, segment = self._run, self._uncommitted_chunks, None
-        suffix = f"{self.run_number}-{self._attempt_count}-{run.writer_id[:6]}"
-        checkpoint_id = f"{state.step:08d}-{suffix}"
+        objects = PendingObjects()
+        checkpoint_id = create_checkpoint_id(
+            state.step, self._next_number - 1, self._attempt_count, run.writer_id
+        )
         if chunks:
-            segment = write_referenced_object(self.store, f"bad-rows/{checkpoint_id}", chunks)
+            segment = objects.add_object(f"{BAD_ROW_DIRECTORY}/{checkpoint_id}", chunks)
         manifest = Manifest(ORDER_VERSION, run.world_size, self._changes, state)
-        reference = write_referenced_object(self.store, get_manifest_name(checkpoint_id), manifest)
+        reference, last_change = add_manifest(objects, checkpoint_id, manifest)
+        try:
+            self._run_requests(self._check_location, partial(objects.write_objects, self.store))
+        except Exception:
+            self._may_have_unused_manifests = True
+            raise
+        self._changes = [last_change]
         parent = self._last.latest if self._last else None
         new_bad_row_count = sum(chunk.row_count for chunk in chunks)
         return CheckpointEntry(
@@ -266,15 +319,6 @@ class RunLog:
             global_batch_size=run.settings.global_batch_size,
             manifest=reference,
             bad_row_segment=segment,
+            root_run_number=parent.root_run_number if parent else self.run_number,
+            skip_settings=parent.skip_settings if parent else None,
         )
-
-
-def _select_expired_ids(entries: list[CheckpointEntry], retained_count: int) -> list[str]:
-    """`state_dict` commits before the model is written, so a restart may need the parent."""
-    latest = entries[-1].to_checkpoint()
-    required_id = latest.parent_id if latest.metadata == STATE_DICT_METADATA else None
-    return [e.checkpoint_id for e in entries[:-retained_count] if e.checkpoint_id != required_id]
-
-
-def _get_file_table_name(fingerprint: str) -> str:
-    return f"corpora/{fingerprint}"

@@ -5,9 +5,8 @@ from contextlib import closing
 from msgspec import Struct
 
 from exactstream.checkpoint.encoding import encode_object, read_object
+from exactstream.checkpoint.names import STATUS_DIRECTORY
 from exactstream.storage import Location, StorageOptions, Store, open_store
-
-_STATUS_DIRECTORY = "status"
 
 
 class PendingCheckpointStatus(Struct, frozen=True):
@@ -31,10 +30,16 @@ class RunStatus(Struct, frozen=True):
     closed_ranks: list[int]
     pending_checkpoints: list[PendingCheckpointStatus]
     error: str | None
+    hosts: dict[int, str] = {}  # The host of rank 0, and of each rank that delays the job.
+
+    def list_delaying_ranks(self) -> list[int]:
+        missing = [rank for pending in self.pending_checkpoints for rank in pending.missing_ranks]
+        waiting = self.stalled_ranks + self.awaited_ranks
+        return sorted({*self.slowest_ranks, *waiting, *self.disconnected_ranks, *missing})
 
 
 def write_run_status(store: Store, status: RunStatus) -> None:
-    store.write_object(f"{_STATUS_DIRECTORY}/{status.run_number:012d}", encode_object(status))
+    store.write_object(f"{STATUS_DIRECTORY}/{status.run_number:012d}", encode_object(status))
 
 
 def read_run_status(
@@ -42,5 +47,5 @@ def read_run_status(
 ) -> RunStatus | None:
     """Return the last snapshot of the newest run that published one."""
     with closing(open_store(checkpoint_location, storage_options)) as store:
-        objects = store.list_objects(_STATUS_DIRECTORY)
+        objects = store.list_objects(STATUS_DIRECTORY)
         return read_object(store, objects[-1].name, RunStatus) if objects else None

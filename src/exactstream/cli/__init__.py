@@ -26,6 +26,7 @@ COMMAND_SUMMARIES = {
     "status": "show where a job is and which ranks delay it",
     "checkpoints": "list the saved checkpoints",
     "rollback": "make an older checkpoint the latest",
+    "fork": "start an independent job from a checkpoint",
     "bad-rows": "list, summarize or export the bad rows",
     "show": "show a row and whether it fails, or the rows of a step",
 }

@@ -9,7 +9,7 @@ from datetime import UTC, datetime
 from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.records import Checkpoint, LogRecord
 from exactstream.cli.arguments import add_storage_options, create_storage_options
-from exactstream.cli.output import add_json_option
+from exactstream.cli.output import add_json_option, print_json, print_line
 from exactstream.errors import ConfigurationError
 from exactstream.storage import Store, open_store
 
@@ -36,6 +36,16 @@ def convert_checkpoint(checkpoint: Checkpoint) -> dict[str, object]:
     """Return the JSON form of `checkpoint`."""
     skipped_steps = [[steps.start, steps.stop] for steps in checkpoint.skipped_steps]
     return {**vars(checkpoint), "skipped_steps": skipped_steps}
+
+
+def print_resume_point(checkpoint: Checkpoint, run_description: str, *, as_json: bool) -> None:
+    if as_json:
+        print_json(convert_checkpoint(checkpoint))
+        return
+    position = f"checkpoint {checkpoint.checkpoint_id} at step {checkpoint.step}"
+    print_line(f"{run_description} resumes {position}.")
+    print_line(f"Skipped steps: {format_skipped_steps(checkpoint)}")
+    print_line(f"Metadata: {format_metadata(checkpoint)}")
 
 
 def format_skipped_steps(checkpoint: Checkpoint) -> str:

@@ -2,8 +2,7 @@
 
 import argparse
 
-from exactstream.checkpoint.history import History
-from exactstream.checkpoint.log import read_records
+from exactstream.checkpoint.history import read_retained
 from exactstream.cli.checkpoint_location import (
     add_location_arguments,
     convert_checkpoint,
@@ -33,10 +32,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    with open_location(arguments) as (store, _):
-        records = read_records(store)
-    latest_id = records[-1].latest.checkpoint_id if records[-1].latest else None
-    checkpoints = [entry.to_checkpoint() for entry in History(records).list_retained()]
+    with open_location(arguments) as (store, last_record):
+        entries = read_retained(store, last_record).list_retained()
+    latest_id = last_record.latest.checkpoint_id if last_record.latest else None
+    checkpoints = [entry.to_checkpoint() for entry in entries]
     if arguments.json:
         print_json(
             [

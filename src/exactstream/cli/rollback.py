@@ -6,12 +6,9 @@ from exactstream.checkpoint.history import append_rollback
 from exactstream.cli.arguments import parse_step_range
 from exactstream.cli.checkpoint_location import (
     add_location_arguments,
-    convert_checkpoint,
-    format_metadata,
-    format_skipped_steps,
     open_location,
+    print_resume_point,
 )
-from exactstream.cli.output import print_json, print_line
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -36,11 +33,5 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     with open_location(arguments) as (store, _):
         entry = append_rollback(store, arguments.checkpoint_id, arguments.skip_steps)
-    checkpoint = entry.to_checkpoint()
-    if arguments.json:
-        print_json(convert_checkpoint(checkpoint))
-    else:
-        print_line(f"The next run resumes checkpoint {entry.checkpoint_id} at step {entry.step}.")
-        print_line(f"Skipped steps: {format_skipped_steps(checkpoint)}")
-        print_line(f"Metadata: {format_metadata(checkpoint)}")
+    print_resume_point(entry.to_checkpoint(), "The next run", as_json=arguments.json)
     return 0

@@ -3,7 +3,13 @@
 import argparse
 import time
 
-from exactstream.checkpoint.records import Checkpoint, LogRecord, RollbackRecord, StartRecord
+from exactstream.checkpoint.records import (
+    Checkpoint,
+    ForkRecord,
+    LogRecord,
+    RollbackRecord,
+    StartRecord,
+)
 from exactstream.checkpoint.status import RunStatus, read_run_status
 from exactstream.cli.arguments import create_storage_options
 from exactstream.cli.checkpoint_location import (
@@ -18,11 +24,13 @@ from exactstream.cli.output import print_json, print_table
 from exactstream.coordination.messages import format_ranks
 
 _UNRESPONSIVE_SECONDS = 30.0  # Six of the coordinator's status intervals.
+_MAX_LISTED_HOST_COUNT = 8
 _STATE_DESCRIPTIONS = {
     "running": "running",
     "closed": "closed: every rank has closed its loader",
     "failed": "failed",
     "rolled_back": "rolled back: no run has started since",
+    "forked": "forked: no run has started since",
     "starting": "starting: the newest run has not published a status yet",
     "unresponsive": "unresponsive: rank 0 was killed, is paused or cannot reach the store",
 }
@@ -62,6 +70,8 @@ def get_job_state(last_record: LogRecord, run: RunStatus | None, current_time: f
     """Classify the job from its last log record and the status of its newest run."""
     if isinstance(last_record, RollbackRecord):
         return "rolled_back"
+    if isinstance(last_record, ForkRecord):
+        return "forked"
     if run and run.error:
         return "failed"
     if run and len(run.closed_ranks) >= run.world_size:
@@ -75,10 +85,27 @@ def _format_age(timestamp: float) -> str:
     return f"{format_time(timestamp)} ({time.time() - timestamp:,.0f} s ago)"
 
 
+def _describe_ranks(run: RunStatus, ranks: list[int]) -> str:
+    """Return text such as "rank 0 on gpu-1; ranks 8-15 on gpu-2"."""
+    ranks_by_host: dict[str, list[int]] = {}
+    for rank in ranks:
+        ranks_by_host.setdefault(run.hosts.get(rank, ""), []).append(rank)
+    groups = list(ranks_by_host.items())
+    if len(omitted := groups[_MAX_LISTED_HOST_COUNT - 1 :]) > 1:
+        other_ranks = sorted(rank for _, host_ranks in omitted for rank in host_ranks)
+        groups[-len(omitted) :] = [(f"{len(omitted)} other hosts", other_ranks)]
+    return "; ".join(
+        f"{'ranks' if len(host_ranks) > 1 else 'rank'} {format_ranks(host_ranks)}"
+        + (f" on {host}" if host else "")
+        for host, host_ranks in groups
+    )
+
+
 def _describe_run(run: RunStatus) -> list[tuple[str, str]]:
     is_aligned = run.min_step == run.max_step
     rows = [
         ("Run", f"{run.run_number}, with {run.world_size} workers"),
+        ("Coordinator", _describe_ranks(run, [0])),
         ("Last report", _format_age(run.time)),
         (
             "Step at that report",
@@ -91,11 +118,9 @@ def _describe_run(run: RunStatus) -> list[tuple[str, str]]:
         "Ranks that others wait for": run.awaited_ranks,
         "Disconnected ranks": run.disconnected_ranks,
     }
-    rows += [(label, format_ranks(ranks)) for label, ranks in rank_lists.items() if ranks]
+    rows += [(label, _describe_ranks(run, ranks)) for label, ranks in rank_lists.items() if ranks]
     for pending in run.pending_checkpoints:
-        cause = (
-            f"ranks {format_ranks(pending.missing_ranks)}" if pending.missing_ranks else "the store"
-        )
+        cause = _describe_ranks(run, pending.missing_ranks) or "the store"
         waited = f"step {pending.step} has waited {pending.age_seconds:,.0f} s for {cause}"
         rows.append(("Pending checkpoint", waited))
     return [*rows, ("Error", run.error)] if run.error else rows

@@ -1,7 +1,10 @@
 """Summarizes a started run for `exactstream status`."""
 
 import time
+from collections import defaultdict
 from collections.abc import Callable, Collection
+
+from msgspec.structs import replace
 
 from exactstream.checkpoint.status import PendingCheckpointStatus, RunStatus
 from exactstream.coordination.membership import Member
@@ -36,7 +39,7 @@ def create_run_status(
     steps = [max(planner.start.step, member.heartbeat.step) for member in members]
     min_step, max_step = min(steps), max(steps)
     is_waiting = any(member.heartbeat.is_waiting_for_peers for member in members)
-    return RunStatus(
+    status = RunStatus(
         run_number=run_number,
         time=time.time(),
         world_size=settings.world_size,
@@ -50,3 +53,9 @@ def create_run_status(
         pending_checkpoints=pending_checkpoints,
         error=error.message if error else None,
     )
+    ranks = {0, *status.list_delaying_ranks()}
+    hosts: defaultdict[int, set[str]] = defaultdict(set)  # A rank's replicas can be on several.
+    for member in members:
+        if (rank := member.worker % settings.world_size) in ranks:
+            hosts[rank].add(member.host_name)
+    return replace(status, hosts={rank: ", ".join(sorted(hosts[rank])) for rank in sorted(hosts)})

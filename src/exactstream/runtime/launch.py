@@ -9,7 +9,8 @@ from functools import partial
 
 import xxhash
 
-from exactstream.checkpoint.run_log import FileTable, RunDescription, RunLog
+from exactstream.checkpoint.corpora import CorpusFiles
+from exactstream.checkpoint.run_log import RunDescription, RunLog
 from exactstream.coordination.messages import RunSettings
 from exactstream.coordination.transport.rendezvous import (
     WRITER_KEY_PREFIX,
@@ -18,6 +19,7 @@ from exactstream.coordination.transport.rendezvous import (
 )
 from exactstream.errors import ConfigurationError
 from exactstream.index import describe_corpus_difference
+from exactstream.index.overlap import list_shared_files
 from exactstream.options import LoaderOptions
 from exactstream.pipeline.prefetcher import PipelineSettings
 from exactstream.runtime.configuration import Topology
@@ -84,8 +86,12 @@ def _compute_key(identity: str) -> str:
 def create_run_log(configuration: RunConfiguration, settings: RunSettings) -> RunLog | None:
     if configuration.checkpoint_store is None or configuration.topology.worker:
         return None
-    file_tables = {
-        name: FileTable(index.encode_file_table, partial(describe_corpus_difference, index=index))
+    corpora = {
+        name: CorpusFiles(
+            index.encode_file_table,
+            partial(describe_corpus_difference, index=index),
+            list_shared_files,
+        )
         for name, index in configuration.pipeline.indexes.items()
     }
     description = RunDescription(
@@ -95,6 +101,6 @@ def create_run_log(configuration: RunConfiguration, settings: RunSettings) -> Ru
         time.time(),
         settings.requested_checkpoint_id,
         configuration.options.retained_checkpoint_count,
-        file_tables,
+        corpora,
     )
     return RunLog(configuration.checkpoint_store, description)

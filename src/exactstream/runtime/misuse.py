@@ -1,10 +1,15 @@
-"""Refuses the ways of iterating over a loader that would lose rows without an error."""
+"""Refuses the ways of iterating over a loader that would lose or repeat rows without an error."""
 
 import sys
 import traceback
+from collections.abc import Iterator
+from types import CodeType
+from typing import Self
 
-from exactstream.checkpoint.records import STATE_DICT_METADATA, Checkpoint
+from exactstream.batch import Batch
+from exactstream.checkpoint.records import Checkpoint, is_state_dict_metadata
 from exactstream.errors import ConfigurationError
+from exactstream.runtime.environment import count_data_loader_workers, find_process_group_size
 
 _LIGHTNING_MESSAGE = (
     "Lightning reads one batch ahead, so its checkpoints of a plain Loader would skip that batch. "
@@ -33,9 +38,83 @@ def check_caller() -> None:
 
 def check_implicit_resume(checkpoint: Checkpoint | None) -> None:
     """Raise unless `checkpoint` was committed after its model checkpoint."""
-    if checkpoint and checkpoint.metadata == STATE_DICT_METADATA:
+    if checkpoint and is_state_dict_metadata(checkpoint.metadata):
         raise ConfigurationError(
             f"the latest checkpoint (step {checkpoint.step}) was saved by state_dict, and the "
             "model checkpoint that refers to it may not exist. Before the first batch, call "
             "load_state_dict with the state stored with the model, or with None for a new model"
         )
+
+
+def check_data_loader_worker(*, saves_checkpoints: bool) -> None:
+    """Raise if this process is a `DataLoader` worker in which a loader would not be exact."""
+    worker_count = count_data_loader_workers()
+    if worker_count > 1 or (worker_count and saves_checkpoints):
+        effect = "deliver the same rows" if worker_count > 1 else "checkpoint untrained batches"
+        raise ConfigurationError(
+            f"a Loader was created in a DataLoader with num_workers={worker_count}, where each "
+            f"worker would {effect}. Iterate over the Loader in the training process, and use "
+            "TransformOptions(process_count=...) for parallel transforms"
+        )
+
+
+def check_detected_world_size(world_size: int) -> None:
+    """Raise if a process group that was created after the loader contradicts `world_size`."""
+    if (group_size := find_process_group_size()) not in (None, world_size):
+        raise ConfigurationError(
+            f"the Loader was created before init_process_group and detected world_size="
+            f"{world_size}, but the process group has {group_size} ranks. Create the Loader after "
+            "init_process_group, or pass rank and world_size"
+        )
+
+
+class PassTracker:
+    """Refuses an epoch loop that expects an exhausted loader to start again.
+
+    A pass is one result of `iter(loader)`. Two correct patterns also start a pass after the end.
+    A loop may make one pass for each of `epoch_count` epochs. A reader of chunks may get one empty
+    chunk; it is recognized by a short last chunk, or by its use of `itertools.islice`.
+    """
+
+    def __init__(self, epoch_count: int | None) -> None:
+        self.is_exhausted = False
+        self.batch_count = 0  # Of the current pass.
+        self._previous_batch_count = 0
+        self._pass_count = 0
+        self._empty_pass_count = 0
+        self._epoch_count = epoch_count
+
+    def start_pass(self, caller: CodeType) -> None:
+        self._pass_count += 1
+        self._empty_pass_count += self.is_exhausted
+        follows_short_chunk = 0 < self.batch_count < self._previous_batch_count
+        reads_chunks = follows_short_chunk or "islice" in caller.co_names
+        is_within_epochs = self._pass_count <= (self._epoch_count or 1)
+        if self._empty_pass_count > int(reads_chunks) and not is_within_epochs:
+            raise ConfigurationError(
+                "the Loader has delivered its last batch, and iterating again does not restart "
+                "it. For several epochs, set epoch_count (on each Source of a mixture) and use one "
+                "loop, with batch.epoch and batch.is_last_in_epoch. For repeated validation, "
+                "create a new Loader for each pass. To read in chunks, call iter(loader) once"
+            )
+        self._previous_batch_count, self.batch_count = self.batch_count, 0
+
+
+class PassIterator:
+    """The result of `iter(loader)`. It shares the loader's position."""
+
+    def __init__(self, loader: Iterator[Batch], tracker: PassTracker) -> None:
+        self._loader = loader
+        self._tracker = tracker
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Batch:
+        try:
+            batch = next(self._loader)
+        except StopIteration:
+            self._tracker.is_exhausted = True
+            raise
+        self._tracker.batch_count += 1
+        return batch

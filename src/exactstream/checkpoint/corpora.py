@@ -1,0 +1,111 @@
+"""Compares a run's corpora with those of the checkpoint that it resumes."""
+
+from collections.abc import Callable, Mapping
+from functools import cache, partial
+from typing import NamedTuple
+
+from exactstream.checkpoint.names import get_file_table_name
+from exactstream.errors import ConfigurationError
+from exactstream.order.state import JobSettings, JobState, SourceSettings
+from exactstream.storage import Store
+from exactstream.threads import map_requests
+
+
+class CorpusFiles(NamedTuple):
+    """Access to the file table of a source's index, whose format this package does not know.
+
+    Attributes:
+        encode_table: Reads the table from the index.
+        describe_difference: Names the files in which the index differs from a stored table.
+        list_shared_files: Takes a stored table and the index's, and returns their common files.
+    """
+
+    encode_table: Callable[[], bytes]
+    describe_difference: Callable[[bytes], str]
+    list_shared_files: Callable[[bytes, bytes], list[str]]
+
+
+def write_file_tables(
+    store: Store, settings: JobSettings, corpora: Mapping[str, CorpusFiles]
+) -> None:
+    """Copy each source's file table to the checkpoint location, unless it is there."""
+    tables = {
+        get_file_table_name(source.fingerprint): corpora[source.name]
+        for source in settings.sources
+        if source.name in corpora
+    }
+
+    def write_table(name: str) -> None:
+        try:
+            store.get_object_size(name)
+        except FileNotFoundError:
+            store.write_object(name, tables[name].encode_table())
+
+    map_requests(write_table, list(tables), is_concurrent=store.has_high_latency)
+
+
+def check_corpora(
+    store: Store, settings: JobSettings, state: JobState, corpora: Mapping[str, CorpusFiles]
+) -> None:
+    """Raise if a source's files have changed, or if a source would start on consumed rows.
+
+    It reads file tables only for a source that is changed, new or active for the first time.
+    """
+    find_table = cache(partial(_find_file_table, store))
+    saved = {source.settings.name: source.settings for source in state.phase.sources}
+    consumed = {
+        source.settings.name: source.settings
+        for source, cursors in zip(state.phase.sources, state.cursors, strict=True)
+        if source.epoch or any(cursors.cursors) or any(cursors.token_offsets)
+    }
+    for source in settings.sources:
+        previous, files = saved.get(source.name), corpora.get(source.name)
+        if previous and previous.fingerprint != source.fingerprint:
+            # Without a stored table, `create_resumed_state` names only the fingerprints.
+            if files and (stored := find_table(previous.fingerprint)):
+                raise ConfigurationError(
+                    f"source {source.name!r}: corpus fingerprint mismatch: checkpoint has "
+                    f"{previous.fingerprint!r}, loader has {source.fingerprint!r}: "
+                    f"{files.describe_difference(stored)}"
+                )
+            continue
+        has_started = source.name in consumed or (previous and previous.weight)
+        if source.weight and not has_started and not source.allow_repeated_rows:
+            others = [other for other in consumed.values() if _do_subsets_overlap(source, other)]
+            _check_repeated_rows(source, others, files, find_table)
+
+
+def _find_file_table(store: Store, fingerprint: str) -> bytes | None:
+    try:
+        return store.read_object(get_file_table_name(fingerprint))
+    except FileNotFoundError:
+        return None
+
+
+def _do_subsets_overlap(first: SourceSettings, second: SourceSettings) -> bool:
+    return max(first.subset[0], second.subset[0]) < min(first.subset[1], second.subset[1])
+
+
+def _check_repeated_rows(
+    source: SourceSettings,
+    consumed: list[SourceSettings],
+    files: CorpusFiles | None,
+    find_table: Callable[[str], bytes | None],
+) -> None:
+    table = files.encode_table() if files and consumed else b""
+    for other in consumed:
+        if other.fingerprint == source.fingerprint:
+            relation = "is"
+        elif (
+            files
+            and (stored := find_table(other.fingerprint))
+            and (paths := files.list_shared_files(stored, table))
+        ):
+            relation = f"shares {len(paths)} of its files, such as {paths[0]!r}, with"
+        else:
+            continue
+        raise ConfigurationError(
+            f"source {source.name!r} {relation} the corpus that the checkpoint names "
+            f"{other.name!r}, so consumed rows would repeat; keep that name and its index, and add "
+            "only new files as a new source. To repeat rows, pass Source(allow_repeated_rows=True)"
+        )

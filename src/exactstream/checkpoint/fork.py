@@ -1,0 +1,102 @@
+"""Copies one checkpoint to a new location, where an independent job continues it."""
+
+import secrets
+import time
+from contextlib import closing, suppress
+
+from msgspec.structs import replace
+
+from exactstream.checkpoint import names
+from exactstream.checkpoint.bad_rows import iterate_chunks
+from exactstream.checkpoint.encoding import PendingObjects
+from exactstream.checkpoint.history import History, read_checkpoint
+from exactstream.checkpoint.log import (
+    append_record,
+    find_record,
+    read_last_record,
+    read_records,
+    write_hint,
+)
+from exactstream.checkpoint.manifest import add_manifest, read_settings_changes
+from exactstream.checkpoint.records import Checkpoint, CheckpointEntry, ForkRecord
+from exactstream.errors import ConfigurationError
+from exactstream.storage import Location, StorageOptions, Store, open_store
+
+
+def fork_checkpoint(
+    checkpoint_location: Location,
+    checkpoint_id: str,
+    new_location: Location,
+    *,
+    storage_options: StorageOptions | None = None,
+) -> Checkpoint:
+    """Start an independent job in `new_location` from a saved checkpoint.
+
+    The copy has the checkpoint's ID, metadata, skipped steps and bad rows, so a model's
+    `state_dict` loads in either location. `checkpoint_location` is only read, and a live job there
+    continues. Repeating the call changes nothing, so a launcher may do so at every restart.
+
+    Args:
+        checkpoint_id: As `list_checkpoints` returns it.
+        new_location: A location that no other job has used.
+        storage_options: For both locations.
+
+    Raises:
+        CheckpointError: The checkpoint is unknown, expired or damaged.
+        ConfigurationError: `new_location` holds another job.
+
+    Example:
+        checkpoint = list_checkpoints("runs/base")[-1]
+        fork_checkpoint("runs/base", checkpoint.checkpoint_id, "runs/annealing")
+    """
+    with (
+        closing(open_store(checkpoint_location, storage_options)) as source,
+        closing(open_store(new_location, storage_options)) as target,
+    ):
+        if find_record(target, 1) is None and not _has_objects_of_a_run(target):
+            writer_id = secrets.token_hex(16)
+            entry = _copy_checkpoint(source, checkpoint_id, target, writer_id)
+            record = ForkRecord(1, writer_id, time.time(), entry)
+            if append_record(target, record):
+                write_hint(target, record)
+        first = find_record(target, 1)
+        forked = first.latest if isinstance(first, ForkRecord) else None
+        if forked is None or forked.checkpoint_id != checkpoint_id:
+            raise ConfigurationError(
+                f"new_location {target.location} holds a job that is no fork of checkpoint "
+                f"{checkpoint_id!r}; use an empty location"
+            )
+        return forked.to_checkpoint()
+
+
+def _has_objects_of_a_run(store: Store) -> bool:
+    """An interrupted fork leaves only objects with record number 0, which do not count."""
+    manifests = store.list_objects(names.MANIFEST_DIRECTORY)
+    has_manifest = any(names.parse_record_number(info.name) for info in manifests)
+    return has_manifest or bool(store.list_objects(names.LOG_DIRECTORY))
+
+
+def _copy_checkpoint(
+    source: Store, checkpoint_id: str, target: Store, writer_id: str
+) -> CheckpointEntry:
+    entry, manifest = read_checkpoint(source, read_last_record(source), checkpoint_id)
+    object_id = names.create_checkpoint_id(entry.step, 0, 0, writer_id)
+    objects, segment = PendingObjects(), None
+    if entry.bad_row_count:
+        chunks = list(iterate_chunks(source, History(read_records(source)).list_lineage(entry)))
+        segment = objects.add_object(f"{names.BAD_ROW_DIRECTORY}/{object_id}", chunks)
+    manifest = replace(manifest, settings_changes=read_settings_changes(source, manifest))
+    reference, _ = add_manifest(objects, object_id, manifest)
+    objects.write_objects(target)
+    for fingerprint in {phase.settings.fingerprint for phase in manifest.state.phase.sources}:
+        name = names.get_file_table_name(fingerprint)
+        with suppress(FileNotFoundError):
+            target.write_object(name, source.read_object(name))
+    return replace(
+        entry,
+        parent_id=None,
+        run_number=1,  # The fork record's number.
+        root_run_number=0,
+        manifest=reference,
+        bad_row_segment=segment,
+    )

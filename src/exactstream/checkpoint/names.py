@@ -1,0 +1,45 @@
+"""Checkpoint IDs, and the names of the objects in a checkpoint location."""
+
+import re
+
+LOG_DIRECTORY = "log"
+MANIFEST_DIRECTORY = "manifests"
+BAD_ROW_DIRECTORY = "bad-rows"
+SETTINGS_DIRECTORY = "settings"
+FILE_TABLE_DIRECTORY = "corpora"
+STATUS_DIRECTORY = "status"
+# Holds the number of some record. It saves a listing, and reveals a deleted end of the log.
+HINT_NAME = "log-hint"
+
+_CHECKPOINT_ID = re.compile(r"[0-9]+-([0-9]{1,12})-[0-9]+-[^-/]+")
+
+
+def create_checkpoint_id(step: int, record_number: int, attempt: int, writer_id: str) -> str:
+    """Return an ID that no other writer or attempt uses. `record_number` ends the log so far."""
+    return f"{step:08d}-{record_number}-{attempt}-{writer_id[:6]}"
+
+
+def parse_record_number(name: str) -> int | None:
+    """Return the number of a record that preceded a checkpoint, given its ID or an object's name.
+
+    In format 2 that record directly precedes the commit record. In format 1 it is the run's start
+    record. The result is None for a name that contains no checkpoint ID.
+    """
+    match = _CHECKPOINT_ID.fullmatch(name.rpartition("/")[2])
+    return int(match[1]) if match else None
+
+
+def get_record_name(number: int) -> str:
+    return f"{LOG_DIRECTORY}/{number:012d}"
+
+
+def get_file_table_name(fingerprint: str) -> str:
+    return f"{FILE_TABLE_DIRECTORY}/{fingerprint}"
+
+
+def is_own_name(name: str) -> bool:
+    """Return whether a listed object is exactstream's, and not a file such as `.DS_Store`."""
+    if name.partition("/")[0] in (MANIFEST_DIRECTORY, BAD_ROW_DIRECTORY, SETTINGS_DIRECTORY):
+        return parse_record_number(name) is not None
+    pattern = "[0-9]{12}" if name.startswith(f"{STATUS_DIRECTORY}/") else "[0-9a-f]{16,}"
+    return re.fullmatch(pattern, name.partition("/")[2]) is not None

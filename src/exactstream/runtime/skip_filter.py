@@ -1,0 +1,49 @@
+"""Withholds the steps that a rollback skips from the consumer."""
+
+from collections.abc import Callable, Sequence
+
+from exactstream.order.steps import StepBoundary
+from exactstream.pipeline.prefetcher import PrefetchedStep
+
+
+class SkipFilter:
+    """Passes on all steps but the skipped and the empty ones.
+
+    It consumes skipped steps before it returns the step that precedes them. If they end an epoch,
+    that step gets `is_last_in_epoch`, on which training loops save their final checkpoint.
+
+    Attributes:
+        held_boundary: What a checkpoint must record while the prefetcher's boundary is ahead of
+            the consumer, and otherwise None.
+    """
+
+    def __init__(self, skipped_steps: Sequence[range] = ()) -> None:
+        self.held_boundary: StepBoundary | None = None
+        self._skipped_steps = skipped_steps
+        self._held: PrefetchedStep | None = None  # Survives an exception from `take_next`.
+        self._next_step = 0
+
+    def take_step(
+        self, take_next: Callable[[], PrefetchedStep | None], boundary: StepBoundary
+    ) -> PrefetchedStep | None:
+        """Return the step to deliver after the consumer's `boundary`, or None after the last."""
+        while (held := self._held) is None:
+            if (entry := take_next()) is None:
+                self.held_boundary = None
+                return None
+            if entry.step.global_item_count and not self._is_skipped(entry.step.step):
+                self._held, self._next_step = entry, entry.step.step + 1
+                self.held_boundary = None
+        while not held.step.is_last_in_epoch and self._is_skipped(self._next_step):
+            self.held_boundary = boundary
+            skipped = take_next()
+            self._next_step += 1
+            held.step.is_last_in_epoch = skipped is None or skipped.step.is_last_in_epoch
+            held.step.dropped_row_ids = skipped.step.dropped_row_ids if skipped else []
+        if self.held_boundary:
+            self.held_boundary = held.step.boundary
+        self._held = None
+        return held
+
+    def _is_skipped(self, step: int) -> bool:
+        return any(step in steps for steps in self._skipped_steps)

@@ -1,0 +1,89 @@
+import json
+import shutil
+from itertools import islice
+
+import pytest
+
+from exactstream import (
+    CheckpointError,
+    Loader,
+    LoaderOptions,
+    fork_checkpoint,
+    iterate_bad_rows,
+    list_checkpoints,
+    roll_back_to_checkpoint,
+)
+from exactstream.cli import main
+from exactstream.errors import ConfigurationError, DamagedCheckpointError
+
+
+def save_every_step(arguments, step_count=None, **changes):
+    with Loader(**arguments | changes) as loader:
+        batches = islice(loader, step_count)
+        return [(batch.row_ids, loader.save_checkpoint().result().step) for batch in batches]
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def test_a_fork_continues_with_the_skips_and_bad_rows_but_without_its_origin(arguments, tmp_path):
+    origin, fork = arguments["checkpoint_location"], tmp_path / "fork"
+    save_every_step(arguments, 5, global_batch_size=32)
+    save_every_step(arguments, 12)
+    checkpoint_id = list_checkpoints(origin)[13].checkpoint_id
+    roll_back_to_checkpoint(origin, checkpoint_id, skip_steps=range(16, 18))
+    expected, files = save_every_step(arguments), read_files(origin)
+    assert [fork_checkpoint(origin, checkpoint_id, fork)] == list_checkpoints(fork)
+    assert read_files(origin) == files
+    shutil.rmtree(origin)
+    fork_checkpoint(fork, checkpoint_id, tmp_path / "second-fork")
+    options = LoaderOptions(retained_checkpoint_count=2)
+    for location in (fork, tmp_path / "second-fork"):
+        assert save_every_step(arguments, checkpoint_location=location, options=options) == expected
+        assert sorted(row.row_id for row in iterate_bad_rows(location)) == list(range(0, 600, 50))
+        assert len(list((location / "manifests").iterdir())) == 2
+
+
+def test_a_model_state_loads_in_the_fork_of_a_live_job(arguments, tmp_path):
+    with Loader(**arguments) as live:
+        state = [live.state_dict() for _ in islice(live, 4)][-1]
+        expected = next(live).row_ids
+        for _ in range(2):
+            fork_checkpoint(tmp_path / "checkpoints", state["checkpoint_id"], tmp_path / "fork")
+            with Loader(**arguments | {"checkpoint_location": tmp_path / "fork"}) as loader:
+                loader.load_state_dict(state)
+                assert next(loader).row_ids == expected
+                loader.state_dict()
+        assert live.state_dict()["step"] == 5
+    assert [checkpoint.step for checkpoint in list_checkpoints(tmp_path / "fork")] == [4, 5, 5]
+
+
+def test_a_used_location_and_an_unknown_checkpoint_are_refused(arguments, tmp_path):
+    origin = arguments["checkpoint_location"]
+    save_every_step(arguments, 2)
+    first, second = list_checkpoints(origin)
+    fork_checkpoint(origin, first.checkpoint_id, tmp_path / "fork")
+    files = read_files(tmp_path)
+    for location in (origin, tmp_path / "fork"):
+        with pytest.raises(ConfigurationError, match="use an empty location"):
+            fork_checkpoint(origin, second.checkpoint_id, location)
+    with pytest.raises(CheckpointError, match="no saved checkpoint"):
+        fork_checkpoint(origin, "latest", tmp_path / "unused")
+    assert read_files(tmp_path) == files
+
+
+def test_the_command_completes_an_interrupted_fork(arguments, tmp_path, capsys):
+    origin, fork = arguments["checkpoint_location"], tmp_path / "fork"
+    expected = save_every_step(arguments, 2)[1:]
+    checkpoint_id = list_checkpoints(origin)[0].checkpoint_id
+    fork_checkpoint(origin, checkpoint_id, fork)
+    shutil.rmtree(fork / "log")
+    (fork / "log-hint").unlink()
+    with pytest.raises(DamagedCheckpointError, match="in part"):
+        save_every_step(arguments, checkpoint_location=fork)
+    assert main(["fork", str(origin), checkpoint_id, str(fork)]) == 0
+    assert f"{checkpoint_id} at step 1" in capsys.readouterr().out
+    assert main(["status", str(fork), "--json"]) == 0
+    assert json.loads(capsys.readouterr().out)["state"] == "forked"
+    assert save_every_step(arguments, 1, checkpoint_location=fork) == expected
