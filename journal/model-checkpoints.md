@@ -36,7 +36,8 @@ Deferring the capture until the next batch deadlocks a loop that waits for the f
 loop that exits directly after the save. Refusing the save would also refuse schedulers that step
 once an epoch. We observe whether the scheduler has followed every optimizer step, and complete the
 missing step at the resume. After a job's very first step there is no evidence yet: the resume
-assumes that it follows, and undoes that one step later if it does not.
+assumes that it follows, unless the saving run reached its second step and left a marker. A wrong
+assumption is undone one step later.
 
 ## An empty checkpoint location
 

@@ -119,6 +119,18 @@ def test_scheduler_that_steps_less_often_gets_no_extra_step(create_loader, tmp_p
         torch.testing.assert_close(weights, Job("every_second_step").run_steps(loader, interval=3))
 
 
+def test_second_step_shows_that_the_first_checkpoint_needs_no_scheduler_step(
+    create_loader, tmp_path
+):
+    with create_loader() as loader:
+        checkpointer = (job := Job()).create_checkpointer(loader, tmp_path)
+        job.run_steps(islice(loader, 1), checkpointer, interval=3)
+        expected = job.run_steps(loader, interval=3)
+    with create_loader() as loader:
+        (job := Job()).create_checkpointer(loader, tmp_path)
+        torch.testing.assert_close(job.run_steps(loader, interval=3), expected, rtol=0, atol=0)
+
+
 @pytest.mark.parametrize("second_names", [("late", "unused"), ("early", "late")])
 @pytest.mark.parametrize("step_count", [1, 4])
 def test_two_optimizers(create_loader, tmp_path, second_names, step_count):
@@ -218,3 +230,18 @@ def test_process_group_exceeds_the_soft_descriptor_limit(small_corpus, tmp_path)
     script = Path(__file__).with_name("descriptor_limit_worker.py")
     run_workers(6, script, small_corpus.index_location, tmp_path)
     assert [checkpoint.step for checkpoint in list_checkpoints(tmp_path / "data")] == [1]
+
+
+def test_stage_count_changes_only_with_unique_names(create_loader, small_corpus, tmp_path):
+    def resume_stages(name):
+        model = torch.nn.ParameterDict({key: torch.zeros(1) for key in ("0", "1")})
+        optimizer = torch.optim.Adam([{"params": [value]} for value in model.values()])
+        with create_loader(checkpoint_location=tmp_path / name / "data") as loader:
+            DistributedCheckpointer(loader, model, optimizer, tmp_path / name / "model")
+        return [p.item() for p in model.values()], [g["lr"] for g in optimizer.param_groups]
+
+    script = Path(__file__).with_name("pipeline_stage_worker.py")
+    run_workers(2, script, small_corpus.index_location, tmp_path)
+    assert resume_stages("unique") == (pytest.approx([-1, -2]), [1, 2])
+    with pytest.raises(ConfigurationError, match="Resume with replica_count=2"):
+        resume_stages("equal")

@@ -27,6 +27,8 @@ from exactstream.processes import raise_descriptor_limit
 from exactstream.storage import Location, Store
 
 _SPARE_DESCRIPTOR_COUNT = 1024
+# Added to a checkpoint of the first step if the second shows that no scheduler step was pending.
+_SCHEDULER_MARKER = "scheduler-{}-is-current"
 
 logger = logging.getLogger(__name__)
 
@@ -73,6 +75,7 @@ class DistributedCheckpointer:
         self._check_optimizer_step = check_optimizer_step
         self._delete_expired_models = delete_expired_models
         self._save_count = 0
+        self._last_name: str | None = None
         self._upload: Future[Any] | None = None
         self._is_collecting_state = False
         self._process_group = _create_process_group()
@@ -129,7 +132,7 @@ class DistributedCheckpointer:
         self._save_count += 1
         run_number = self._loader.run_number
         name = f"{batch.step + 1:08d}-{run_number}-{self._save_count}-{self._writer_id}"
-        self._upload = self._start_upload(name)
+        self._upload, self._last_name = self._start_upload(name), name
         if self._delete_expired_models and self._is_first_process:
             executor = ThreadPoolExecutor(1, "exactstream-model-retention")
             self._upload = executor.submit(self._delete_models_during, self._upload)
@@ -205,6 +208,10 @@ class DistributedCheckpointer:
                     raise cause from None
             raise
         planner.apply_values()
+        for index, tracker in enumerate(self._trackers.values()):
+            marker = _SCHEDULER_MARKER.format(index)
+            if tracker.is_undecided and self._location.has_marker(name, marker):
+                tracker.undo_assumed_step()
 
     def _is_applied(self, batch: Batch) -> bool:
         """Return whether an optimizer stepped after `batch`, and no other holds gradients."""
@@ -216,9 +223,11 @@ class DistributedCheckpointer:
         )
 
     def _update_trackers(self, optimizer: Optimizer, *_: object) -> None:
-        for tracker in self._trackers.values():
-            if tracker.optimizer is optimizer and not self._is_collecting_state:
-                tracker.record_optimizer_step()
+        for index, tracker in enumerate(self._trackers.values()):
+            if tracker.optimizer is not optimizer or self._is_collecting_state:
+                continue
+            if tracker.record_optimizer_step() and self._last_name and self._is_first_process:
+                self._location.create_marker(self._last_name, _SCHEDULER_MARKER.format(index))
 
     def _record_optimizer_step(self, optimizer: Optimizer, *_: object) -> None:
         step_count = self._loader.get_metrics().step

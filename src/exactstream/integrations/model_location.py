@@ -31,7 +31,7 @@ class ModelLocation:
 
     Each run registers a random writer ID in the loader's checkpoint location. The ID makes names
     unique across jobs, and identifies the models of this job, committed or not. Only the first
-    process calls the methods that access storage.
+    process calls the methods that list or change storage.
     """
 
     def __init__(self, location: Location, checkpoint_store: Store) -> None:
@@ -48,6 +48,16 @@ class ModelLocation:
         writer_id = self._writer_prefix + secrets.token_hex(6)
         self._store.write_object(f"{_WRITER_DIRECTORY}/{writer_id}", writer_id.encode())
         return writer_id
+
+    def create_marker(self, name: str, marker: str) -> None:
+        """Add an empty file to a model checkpoint, whose upload may be in progress."""
+        file_system, path = url_to_fs(self.get_path(name))
+        file_system.makedirs(path, exist_ok=True)
+        file_system.touch(f"{path}/{marker}")
+
+    def has_marker(self, name: str, marker: str) -> bool:
+        file_system, path = url_to_fs(self.get_path(name))
+        return bool(file_system.exists(f"{path}/{marker}"))
 
     def check_unused(self) -> None:
         """Raise if another checkpoint location wrote a complete model checkpoint here."""

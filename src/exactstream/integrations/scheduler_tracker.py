@@ -21,16 +21,23 @@ class SchedulerTracker:
         self._has_optimizer_stepped = False
         self._state_before_assumed_step: tuple[dict[str, Any], list[dict[str, Any]]] | None = None
 
-    def record_optimizer_step(self) -> None:
-        """Call this directly before each step of the scheduler's optimizer."""
+    @property
+    def is_undecided(self) -> bool:
+        """Whether a resume would have to assume that the scheduler follows every optimizer step."""
+        return self._follows_optimizer is None
+
+    def record_optimizer_step(self) -> bool:
+        """Call this before each optimizer step. Return whether it refutes that assumption."""
         has_advanced = self._get_epoch() != self._observed_epoch
-        if has_advanced != self._has_optimizer_stepped:
-            if self._follows_optimizer is None and not has_advanced:
-                self._undo_assumed_step()
+        is_refuted = self.is_undecided and self._has_optimizer_stepped and not has_advanced
+        if is_refuted:
+            self.undo_assumed_step()
+        elif has_advanced != self._has_optimizer_stepped:
             self._follows_optimizer = False
-        elif has_advanced and self._follows_optimizer is None:
+        elif has_advanced and self.is_undecided:
             self._follows_optimizer = True
         self._observed_epoch, self._has_optimizer_stepped = self._get_epoch(), True
+        return is_refuted
 
     def state_dict(self) -> dict[str, Any]:
         is_behind = self._has_optimizer_stepped and self._get_epoch() == self._observed_epoch
@@ -39,7 +46,7 @@ class SchedulerTracker:
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         self._follows_optimizer = state_dict["follows_optimizer"]
         if state_dict["is_behind"] and self._follows_optimizer is not False:
-            if self._follows_optimizer is None:
+            if self.is_undecided:
                 groups = [
                     {k: g[k] for k in g if k != "params"} for g in self.optimizer.param_groups
                 ]
@@ -48,12 +55,14 @@ class SchedulerTracker:
             self._scheduler.step()
         self._observed_epoch = self._get_epoch()
 
-    def _undo_assumed_step(self) -> None:
+    def undo_assumed_step(self) -> None:
+        """Record that the scheduler steps less often, and revert the step of `load_state_dict`."""
         if self._state_before_assumed_step:
             scheduler_state, groups = self._state_before_assumed_step
             self._scheduler.load_state_dict(scheduler_state)
             for group, hyperparameters in zip(self.optimizer.param_groups, groups, strict=True):
                 group.update(hyperparameters)
+        self._follows_optimizer, self._observed_epoch = False, self._get_epoch()
 
     def _get_epoch(self) -> object:
         """Return a value that each `scheduler.step()` changes."""
