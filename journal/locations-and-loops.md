@@ -24,7 +24,7 @@ resumed at step 10.
 | Refuse a location whose parent is missing | Rejected: it refuses `runs/new/checkpoints`, and misses a location directly under the mount point. |
 | Refuse an empty location if the launcher reports a restart | Rejected: the first launch can fail before its start record. |
 | Remember locations in the index or the home directory | Rejected: indexes can be read-only, and deleting a location to start again is normal. |
-| Compare `/etc/fstab` with the mount table | Chosen. Optional local disks (`nofail`, `noauto`) are exempt. |
+| Compare `/etc/fstab` with the mount table | Chosen, in the POSIX store, so that it also covers data and indexes. |
 
 A file system that is mounted by hand remains undetectable. Rows repeat only if the model resumes
 from elsewhere, and then `load_state_dict` finds no such checkpoint.

@@ -3,13 +3,17 @@
 import csv
 import io
 import json
+import socket
 import subprocess
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from exactstream import list_checkpoints
+from exactstream.checkpoint.status import PendingCheckpointStatus, read_run_status, write_run_status
 from exactstream.cli import COMMAND_SUMMARIES, main
+from exactstream.storage import open_store
 from tests.support.consume_job import COMMAND, TRANSFORM, ConsumeJob
 
 CONTROL_TEXT = '=1+1,"\x7f\x1b[2J\x9b\u202e\r\nPASS'
@@ -82,6 +86,24 @@ def test_status_after_the_end_and_after_a_rollback(job, cli):
     cli.get_text("rollback", location, list_checkpoints(location)[0].checkpoint_id)
     assert cli.get_json("status", location)["state"] == "rolled_back"
     assert "at step 5, epoch 0" in cli.get_text("status", location)
+
+
+def test_status_names_ranks_with_their_hosts(job, cli):
+    location = job.checkpoint_location
+    assert f"rank 0 on {socket.gethostname()}" in cli.get_text("status", location)
+    status = replace(
+        read_run_status(location),
+        slowest_ranks=list(range(1024)),
+        stalled_ranks=[0],
+        disconnected_ranks=[2000],
+        pending_checkpoints=[PendingCheckpointStatus(7, 3.0, [0, *range(8, 16)])],
+        hosts={rank: f"gpu-{rank // 8}" for rank in range(1024)},
+    )
+    write_run_status(open_store(location), status)
+    text = " ".join(cli.get_text("status", location).split())
+    assert "on gpu-6; ranks 56-1023 on 121 other hosts" in text
+    assert "own data rank 0 on gpu-0 Disconnected ranks rank 2000 Pending" in text
+    assert "for rank 0 on gpu-0; ranks 8-15 on gpu-1" in text
 
 
 def test_status_of_a_killed_run(tmp_path, cli, monkeypatch):

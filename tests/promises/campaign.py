@@ -7,12 +7,16 @@ import signal
 import time
 import warnings
 from collections import Counter
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from unittest.mock import patch
 
 import psutil
 
 from exactstream import list_checkpoints
+from exactstream.checkpoint.log import read_records
+from exactstream.checkpoint.records import CommitRecord, StartRecord
+from exactstream.checkpoint.skips import list_pending_skips
+from exactstream.storage import open_store
 from tests.promises import client, records
 from tests.promises.launch import NO_FAULT_OPTIONS, Launch, is_running, record_reference
 from tests.support import minio
@@ -73,8 +77,10 @@ class Campaign:
     def start_launch(self, max_process_count=None, **options):
         choose = self.generator.choice
         if self.generator.random() < 0.3:
-            self.options["global_batch_size"] = choose([7, 12, 24, 31])
-            self.options["weights"] = choose([[3, 2, 1], [1, 1, 0], [5, 0, 0.7], [1, 4, 2]])
+            batch_size = choose([7, 12, 24, 31])
+            weights = choose([[3, 2, 1], [1, 1, 0], [5, 0, 0.7], [1, 4, 2]])
+            if not self.has_pending_skips():
+                self.options.update(global_batch_size=batch_size, weights=weights)
         if self.job.uses_state_dict:
             self.options["state"] = json.dumps(choose(self.list_loadable_states()[-8:] or [None]))
         replica_count = options.setdefault("replica_count", choose([1, 1, 1, 2]))
@@ -93,6 +99,22 @@ class Campaign:
             Launch(name, process_count, self.record_directory, options, environment)
         )
         return self.launches[-1]
+
+    def read_log(self):
+        with closing(open_store(self.checkpoint_location)) as store:
+            return read_records(store)
+
+    def has_pending_skips(self):
+        """A resume with other settings is refused until the skipped steps are passed."""
+        return any(last.latest and list_pending_skips(last.latest) for last in self.read_log()[-1:])
+
+    def can_skip_steps(self):
+        """A rollback cannot skip steps if the settings changed after its target."""
+        log = self.read_log()
+        commits = [record for record in log if isinstance(record, CommitRecord)]
+        first_number = commits[-1].latest.run_number if commits else 1
+        starts = [record for record in log[first_number - 1 :] if isinstance(record, StartRecord)]
+        return all(start.step_settings == starts[0].step_settings for start in starts)
 
     def list_loadable_states(self):
         """Return the results of `state_dict` that no rollback has discarded, oldest first."""
@@ -193,6 +215,7 @@ class Campaign:
 
     def roll_back_live_run(self, launch):
         skip_count = 0 if self.job.uses_state_dict else self.generator.choice([1, 3, 6])
+        skip_count *= self.can_skip_steps()
         if self.job.retained_checkpoint_count:  # It would expire the target within a second.
             launch.send_signal(signal.SIGSTOP)
         client.roll_back_job(self.checkpoint_location, self.record_directory, skip_count)
