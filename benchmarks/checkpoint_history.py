@@ -15,7 +15,7 @@ from benchmarks.harness.checks import check_answer
 from benchmarks.harness.object_store import LATENCY_SECONDS, upload_files
 from benchmarks.harness.processes import run_alternately
 from benchmarks.harness.report import format_range, print_table
-from exactstream import Loader, LoaderOptions, cli, list_checkpoints
+from exactstream import Loader, LoaderOptions, Source, cli, list_checkpoints
 from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.run_log import RunDescription, RunLog
@@ -26,9 +26,10 @@ from tests.support.minio import run_minio_server
 
 _RETAINED_COUNT = 3
 _STEP_SECONDS = 0.5
+_REWEIGHTING_COUNTS = (1, 100, 400)
 
 
-def create_loader(index: Path, location: str) -> Loader:
+def create_loader(index: Path | dict[str, Source], location: str) -> Loader:
     options = LoaderOptions(retained_checkpoint_count=_RETAINED_COUNT)
     return Loader(index, global_batch_size=64, checkpoint_location=location, options=options)
 
@@ -93,6 +94,21 @@ def compare_locations(title: str, index: Path, locations: dict[int, str], repeat
     print_table(f"{title}, in milliseconds", ["Operation", *results], rows)
 
 
+def measure_reweightings(index: Path, location: str) -> None:
+    rows = []
+    for count in range(max(_REWEIGHTING_COUNTS) + 1):
+        sources = {f"source-{i}": Source(index, 1 + i * count) for i in range(6)}
+        with create_loader(sources, location) as loader:
+            next(loader)
+            loader.save_checkpoint()
+        if count in _REWEIGHTING_COUNTS:
+            with closing(open_store(location)) as store:
+                latest = read_last_record(store).latest
+                check_answer(latest.step == count + 1, "the step after the reweightings")
+                rows.append([count, f"{store.get_object_size(latest.manifest.name):,}"])
+    print_table("The manifest of six sources", ["Reweightings", "Bytes"], rows)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--checkpoint-counts", type=int, nargs="+", default=[100, 100_000])
@@ -101,6 +117,7 @@ def main() -> None:
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
         index = create_corpus(Path(directory), 20_000)
+        measure_reweightings(index, f"{directory}/mixture")
         paths = {count: f"{directory}/{count}" for count in arguments.checkpoint_counts}
         for count, path in paths.items():
             create_history(index, path, count)

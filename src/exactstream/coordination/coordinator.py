@@ -42,6 +42,7 @@ from exactstream.coordination.messages import (
 from exactstream.coordination.run_status import create_run_status
 from exactstream.coordination.stopping import StopCollector
 from exactstream.errors import (
+    CheckpointLocationLostError,
     ConfigurationError,
     CoordinationError,
     RunSupersededError,
@@ -354,14 +355,14 @@ class Coordinator:
     ) -> None:
         self._unfinished_commit_count -= 1
         error = future.exception()
-        if isinstance(error, RunSupersededError):
+        if isinstance(error, RunSupersededError | CheckpointLocationLostError):
             self.abort_run(error)
         else:
             collector.report_commit(key, error or future.result())
 
     def _finish_maintenance(self, future: Future[None]) -> None:
         error = future.exception()
-        if isinstance(error, RunSupersededError):
+        if isinstance(error, RunSupersededError | CheckpointLocationLostError):
             self.abort_run(error)
         elif error:
             logger.warning("Maintenance of the checkpoint location failed: %s", error)
