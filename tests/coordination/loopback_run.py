@@ -8,6 +8,7 @@ from exactstream.coordination.messages import CursorReport, Heartbeat, RunSettin
 from exactstream.coordination.transport.network import NetworkThread
 from exactstream.coordination.transport.rendezvous import Rendezvous, StoreRendezvous
 from exactstream.coordination.worker import WorkerListener
+from exactstream.options import LoaderOptions
 from tests.coordination.commit_log import JOB, create_run_log
 from tests.support.loader_jobs import wait_until
 
@@ -19,7 +20,8 @@ class LoopbackWorker(WorkerListener):
     def __init__(self, rank, timeouts, rendezvous, run_log):
         self.started, self.finished = Future(), Future()
         self._outcomes = defaultdict(Future)
-        self.network = NetworkThread(SETTINGS, rank, timeouts, self, rendezvous, run_log)
+        options = LoaderOptions(timeouts=timeouts)
+        self.network = NetworkThread(SETTINGS, rank, options, self, rendezvous, run_log)
         self.network.start()
 
     def save_checkpoint(self, cursors=None):

@@ -11,7 +11,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from exactstream.coordination.transport import relay, relay_process, server
+from exactstream.coordination.transport import host, relay, relay_process
 from exactstream.options import TimeoutOptions
 from exactstream.processes import start_process
 from tests.coordination.loopback_run import SETTINGS, LoopbackRun
@@ -49,7 +49,7 @@ def timeouts():
 @pytest.fixture
 def run(store, timeouts, monkeypatch):
     monkeypatch.setenv("EXACTSTREAM_HOST", "127.0.0.1")
-    monkeypatch.setattr(server, "choose_relay_count", lambda _: RELAY_COUNT)
+    monkeypatch.setattr(host, "choose_relay_count", lambda _: RELAY_COUNT)
     with closing(LoopbackRun(store, timeouts)) as run:
         yield run
     assert not list_relays()

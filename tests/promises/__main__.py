@@ -105,6 +105,10 @@ def main():
         case "copy":
             client.copy_location(*arguments.locations)
         case "worker":
+            if arguments.job in records.RELAYED_JOB_NAMES:  # Relays need thousands of workers.
+                from exactstream.coordination.transport import relay_process
+
+                relay_process._MAX_DIRECT_WORKER_COUNT = 64
             client.run_worker(arguments)
         case "rollback":
             client.roll_back_job(

@@ -61,7 +61,7 @@ class Launch:
                     self.descendants.add(process)
 
     def find_relay(self):
-        children = psutil.Process(self.processes[0].pid).children()
+        children = psutil.Process(self.processes[0].pid).children(recursive=True)
         (relay,) = (
             c
             for c in children

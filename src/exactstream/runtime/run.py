@@ -85,7 +85,7 @@ class Run:
         rendezvous = create_rendezvous(configuration, settings.worker_count)
         run_log = create_run_log(configuration, settings)
         self._network = NetworkThread(
-            settings, topology.worker, timeouts, self, rendezvous, run_log
+            settings, topology.worker, configuration.options, self, rendezvous, run_log
         )
         self._network.start()
         self.saver.start_threads()

@@ -1,4 +1,4 @@
-"""Keeps the session of a worker other than worker 0 connected to its coordinator."""
+"""Keeps a worker's session connected to its coordinator."""
 
 import asyncio
 import itertools
@@ -90,7 +90,7 @@ class Connector:
                     return
                 if address:
                     self._found_addresses[lookup] = address
-                    self._connect_to_newest()
+                    self.connect_to(max(self._found_addresses.values(), key=lambda a: a.number))
 
     async def _wait_until_unanswered(self) -> None:
         while self._address:
@@ -101,8 +101,7 @@ class Connector:
             if self._clock.get_time() >= self._admission_deadline:
                 return
 
-    def _connect_to_newest(self) -> None:
-        address = max(self._found_addresses.values(), key=lambda address: address.number)
+    def connect_to(self, address: Address) -> None:
         if self._address is None or address.token != self._address.token:
             if self._connect_task:
                 self._connect_task.cancel()

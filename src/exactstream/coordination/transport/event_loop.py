@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine
+from concurrent.futures import Future
 from contextlib import suppress
 from typing import Any
 
@@ -11,7 +12,7 @@ from exactstream.options import TimeoutOptions
 
 
 class SupervisedLoop:
-    """Only `call_soon` is thread-safe.
+    """Only `call_soon` and `submit_coroutine` are thread-safe.
 
     Args:
         check_timers: Called with the time of `clock`, at least once per heartbeat interval.
@@ -22,7 +23,7 @@ class SupervisedLoop:
         self,
         timeouts: TimeoutOptions,
         check_timers: Callable[[float], None],
-        handle_failure: Callable[[BaseException], None],
+        handle_failure: Callable[[BaseException], object],
     ) -> None:
         self._timer_seconds = min(1.0, get_heartbeat_seconds(timeouts))
         self.clock = RunningClock(2 * self._timer_seconds)
@@ -47,6 +48,17 @@ class SupervisedLoop:
         self._tasks.add(task)
         task.add_done_callback(self._finish_task)
         return task
+
+    def watch_future(self, future: Future[None]) -> None:
+        """Treat the exception of another thread's work like that of a task."""
+
+        async def await_future() -> None:
+            await asyncio.wrap_future(future)
+
+        self.start_task(await_future())
+
+    def submit_coroutine(self, coroutine: Coroutine[Any, Any, object]) -> Future[object]:
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
 
     def _run_timers(self) -> None:
         self._loop.call_later(self._timer_seconds, self._run_timers)

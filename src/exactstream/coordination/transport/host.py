@@ -7,112 +7,98 @@ import socket
 from functools import partial
 
 from exactstream.checkpoint.run_log import RunLog
-from exactstream.coordination.channel import Connection
 from exactstream.coordination.messages import RunSettings
-from exactstream.coordination.transport.address import open_listening_socket
+from exactstream.coordination.transport.address import Address, open_listening_socket
 from exactstream.coordination.transport.announcer import Announcer
+from exactstream.coordination.transport.coordinator_process import CoordinatorProcess
 from exactstream.coordination.transport.event_loop import SupervisedLoop
 from exactstream.coordination.transport.framing import CloseHandler, FrameHandler, LocalConnection
+from exactstream.coordination.transport.relay_process import choose_relay_count
 from exactstream.coordination.transport.rendezvous import Rendezvous
-from exactstream.coordination.transport.server import CoordinatorServer
-from exactstream.errors import ConfigurationError
-from exactstream.options import TimeoutOptions
+from exactstream.coordination.transport.server import CoordinatorServer, ServerSettings
+from exactstream.errors import ConfigurationError, CoordinationError, format_message
+from exactstream.options import LoaderOptions
 
+# Larger jobs get a coordinator process. journal/coordinator-process.md has the measurements.
+MAX_IN_PROCESS_WORKER_COUNT = 8
 _WITHDRAWAL_SECONDS = 0.3
 
 logger = logging.getLogger(__name__)
 
 
 class CoordinatorHost:
-    """Call the methods in the thread of `loop`, which receives all background failures."""
+    """Starts the coordinator. Create and use it in the thread of `loop`, which gets its failures.
+
+    Attributes:
+        process_address: Where rank 0's own session connects, if the coordinator is a process.
+    """
 
     def __init__(
         self,
         settings: RunSettings,
-        timeouts: TimeoutOptions,
+        options: LoaderOptions,
         rendezvous: Rendezvous,
         run_log: RunLog | None,
         loop: SupervisedLoop,
     ) -> None:
         self.token = secrets.token_hex(16)
-        self._worker_count = settings.worker_count
-        self._timeouts = timeouts
-        self._rendezvous = rendezvous
-        self._loop = loop
-        self._create_server = partial(
-            CoordinatorServer, settings, self.token, timeouts, run_log, loop.clock
-        )
-        self._server: CoordinatorServer | None = None
-        self._announcer: Announcer | None = None
-
-    def start_coordinator(self) -> None:
-        self._server = server = self._create_server()
-        if self._worker_count == 1 and not self._rendezvous.in_checkpoints:
-            return
-        listening_socket = self._open_socket()
+        self.process_address: Address | None = None
+        relay_count = choose_relay_count(settings.worker_count)
+        server_settings = ServerSettings(settings, self.token, options.timeouts, relay_count)
+        listening_socket, process = _open_socket(settings), None
+        host, port = listening_socket.getsockname()[:2] if listening_socket else ("", 0)
+        if listening_socket and settings.worker_count > MAX_IN_PROCESS_WORKER_COUNT:
+            try:
+                process = CoordinatorProcess(
+                    server_settings, run_log, options.storage, listening_socket, loop
+                )
+                host = "127.0.0.1" if host in ("0.0.0.0", "::") else host
+                self.process_address = Address((host,), port, self.token, 0)
+            except OSError as error:
+                logger.warning("No coordinator process started, so rank 0 does its work: %s", error)
+        self.server = process or CoordinatorServer(server_settings, run_log, loop.clock)
         self._announcer = Announcer(
-            self._rendezvous,
-            self._timeouts,
-            partial(self._loop.call_soon, server.coordinator.set_start_blocker),
-            partial(self._loop.call_soon, server.coordinator.disconnect_waiting_workers),
+            rendezvous,
+            options.timeouts,
+            partial(loop.call_soon, self.server.set_start_blocker),
+            partial(loop.call_soon, self.server.disconnect_waiting_workers),
         )
-        self._loop.start_task(self._serve_workers(server, self._announcer, listening_socket))
+        loop.watch_future(self._announcer.start_announcing(port or None, self.token))
+        if listening_socket:
+            task = loop.start_task(self.server.accept_workers(listening_socket))
+            task.add_done_callback(lambda _: listening_socket.close())
 
-    def open_connection(self, handle_frame: FrameHandler, handle_close: CloseHandler) -> Connection:
-        """Return a connection for rank 0's own session."""
-        connection = LocalConnection(handle_frame, handle_close)
-        assert self._server
-        self._server.connect_locally(connection)
+    def connect_locally(
+        self, handle_frame: FrameHandler, handle_close: CloseHandler
+    ) -> LocalConnection | None:
+        """Return a connection for rank 0's own session, unless it must use `process_address`."""
+        if isinstance(self.server, CoordinatorProcess):
+            return None
+        self.server.connect_locally(connection := LocalConnection(handle_frame, handle_close))
         return connection
 
     def handle_start(self) -> None:
-        if self._announcer:
-            self._announcer.handle_start()
+        self._announcer.handle_start()
 
-    def check_timers(self, now: float) -> None:
-        if self._server:
-            self._server.check_timers(now)
-
-    def abort_run(self, error: BaseException) -> None:
-        if self._server:
-            self._server.coordinator.abort_run(error)
-
-    async def end_run(self, error: BaseException | None, release_seconds: float) -> None:
-        if self._server:
-            await self._server.end_run(error, release_seconds)
-        if self._announcer:
+    async def end_run(self, error: BaseException | None, release_seconds: float) -> bool:
+        """See `CoordinatorServer.end_run`. If rank 0 closes because of `error`, all ranks raise."""
+        if error:
+            message = f"rank 0 closed after {type(error).__name__}: {format_message(error)}"
+            self.server.abort_run(CoordinationError(message))
+        try:
+            awaits_late_workers = not isinstance(error, KeyboardInterrupt)
+            return await self.server.end_run(release_seconds, awaits_late_workers)
+        finally:
             withdrawal = asyncio.wrap_future(self._announcer.withdraw_address())
             await asyncio.wait([withdrawal], timeout=_WITHDRAWAL_SECONDS)
 
-    def has_unfinished_workers(self) -> bool:
-        return self._server is not None and self._server.has_unfinished_workers()
 
-    async def finish_serving(self) -> None:
-        if self._server:
-            await self._server.finish_serving()
-
-    def close(self) -> None:
-        if self._server:
-            self._server.close()
-
-    def _open_socket(self) -> socket.socket | None:
-        try:
-            return open_listening_socket(self._worker_count)
-        except (OSError, ConfigurationError) as error:
-            if self._worker_count > 1:
-                raise
-            logger.warning("A later launch will end this run, which cannot listen: %s", error)
-            return None
-
-    async def _serve_workers(
-        self,
-        server: CoordinatorServer,
-        announcer: Announcer,
-        listening_socket: socket.socket | None,
-    ) -> None:
-        port = listening_socket.getsockname()[1] if listening_socket else None
-        announcement = asyncio.wrap_future(announcer.start_announcing(port, self.token))
-        if listening_socket:
-            task = self._loop.start_task(server.accept_workers(listening_socket))
-            task.add_done_callback(lambda _: listening_socket.close())
-        await announcement
+def _open_socket(settings: RunSettings) -> socket.socket | None:
+    """A single worker listens only for later launches, and can do without."""
+    if settings.worker_count > 1:
+        return open_listening_socket(settings.worker_count)
+    try:
+        return open_listening_socket(1) if settings.saves_checkpoints else None
+    except (OSError, ConfigurationError) as error:
+        logger.warning("A later launch will end this run, which cannot listen: %s", error)
+        return None

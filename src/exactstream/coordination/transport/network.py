@@ -2,11 +2,13 @@
 
 import asyncio
 import logging
+import math
 import secrets
 import socket
 import threading
 from collections.abc import Callable
 from contextlib import suppress
+from typing import TYPE_CHECKING
 
 from exactstream.checkpoint.run_log import RunLog
 from exactstream.coordination.channel import Connection
@@ -14,11 +16,13 @@ from exactstream.coordination.messages import ErrorDescription, Leave, RunSettin
 from exactstream.coordination.transport.connector import Connector
 from exactstream.coordination.transport.event_loop import SupervisedLoop
 from exactstream.coordination.transport.framing import MAX_FRAME_BYTES, SocketConnection
-from exactstream.coordination.transport.host import CoordinatorHost
 from exactstream.coordination.transport.rendezvous import Rendezvous
 from exactstream.coordination.worker import WorkerListener, WorkerSession
 from exactstream.errors import CoordinationError
-from exactstream.options import TimeoutOptions
+from exactstream.options import LoaderOptions
+
+if TYPE_CHECKING:
+    from exactstream.coordination.transport.host import CoordinatorHost
 
 # The timeout for the coordinator's answer to a worker that leaves after an error.
 _ERROR_LEAVE_SECONDS = 0.5
@@ -39,15 +43,19 @@ class NetworkThread:
         self,
         settings: RunSettings,
         worker: int,
-        timeouts: TimeoutOptions,
+        options: LoaderOptions,
         listener: WorkerListener,
         rendezvous: Rendezvous,
         run_log: RunLog | None,
     ) -> None:
+        timeouts = options.timeouts
         nonce, host_name = secrets.token_hex(16), socket.gethostname()
         self.session = WorkerSession(settings, worker, nonce, timeouts, listener, 0, host_name)
         self._listener = listener
-        self._timeouts = timeouts
+        self._settings = settings
+        self._worker = worker
+        self._options = options
+        self._run_log = run_log
         self._rendezvous = rendezvous
         self._loop = SupervisedLoop(timeouts, self._check_timers, self._fail_run)
         self._connector = Connector(
@@ -57,8 +65,6 @@ class NetworkThread:
             lambda: SocketConnection(self._receive_frame, self._handle_close, MAX_FRAME_BYTES),
         )
         self._host: CoordinatorHost | None = None
-        if worker == 0:
-            self._host = CoordinatorHost(settings, timeouts, rendezvous, run_log, self._loop)
         self._has_warned = False
         self._finished = asyncio.Event()
         self._close_requests: asyncio.Queue[tuple[int, BaseException | None, float]] = (
@@ -87,7 +93,7 @@ class NetworkThread:
         ranks have confirmed `required_round`. If some do not answer, rank 0 goes on serving them in
         the background for two idle timeouts, which delays the exit of its process.
         """
-        seconds = min(self._timeouts.peer_seconds, release_seconds or self._timeouts.peer_seconds)
+        seconds = min(self._options.timeouts.peer_seconds, release_seconds or math.inf)
         self.call_soon(self._close_requests.put_nowait, (required_round, error, seconds))
         if threading.current_thread() is self._thread:
             return
@@ -107,24 +113,31 @@ class NetworkThread:
             self._closed.set()
 
     async def _serve(self) -> None:
+        self._loop.start_task(self._join_run())
         try:
-            if self._host:
-                self._loop.start_task(self._start_coordinator(self._host))
-            else:
-                self._connector.start_lookups(self._rendezvous)
-            await self._leave_run(*await self._close_requests.get())
+            is_lingering = await self._leave_run(*await self._close_requests.get())
             self._finish_session(None)
-            if self._host and self._host.has_unfinished_workers():
+            if self._host and is_lingering:
                 self._is_lingering = True
                 self._closed.set()
-                await self._host.finish_serving()
+                await self._host.server.finish_serving()
         finally:
             if self._host:
-                self._host.close()
+                self._host.server.close()
 
-    async def _start_coordinator(self, host: CoordinatorHost) -> None:
-        host.start_coordinator()
-        self._connect_locally(host)
+    async def _join_run(self) -> None:
+        if self._worker:
+            self._connector.start_lookups(self._rendezvous)
+            return
+        # The other workers start sooner without the coordinator's modules.
+        from exactstream.coordination.transport.host import CoordinatorHost
+
+        self._host = CoordinatorHost(
+            self._settings, self._options, self._rendezvous, self._run_log, self._loop
+        )
+        if self._host.process_address:
+            self._connector.connect_to(self._host.process_address)
+        self._connect_locally(self._host)
 
     def _announce_closing(self) -> None:
         self.session.is_closing = True
@@ -133,23 +146,25 @@ class NetworkThread:
 
     async def _leave_run(
         self, required_round: int, error: BaseException | None, release_seconds: float
-    ) -> None:
+    ) -> bool:
+        """Return whether the coordinator must go on serving."""
         leave = Leave(0, ErrorDescription.from_error(error)) if error else Leave(required_round)
         self.session.leave_run(leave, self._loop.clock.get_time())
         if self._host:
             if not self.session.is_started:
                 error = error or CoordinationError("the run had not started")
-            await self._host.end_run(error, release_seconds)
-        elif not self.session.is_finished:
+            return await self._host.end_run(error, release_seconds)
+        if not self.session.is_finished:
             is_needed = not error and required_round > self.session.confirmed_round
             with suppress(TimeoutError):
                 timeout_seconds = release_seconds if is_needed else _ERROR_LEAVE_SECONDS
                 await asyncio.wait_for(self._finished.wait(), timeout_seconds)
+        return False
 
     def _fail_run(self, error: BaseException) -> None:
         self._finish_session(_convert_error(error))
         if self._host:
-            self._host.abort_run(error)
+            self._host.server.abort_run(error)
 
     def _finish_session(self, error: Exception | None) -> None:
         self.session.finish_session(error)
@@ -165,7 +180,7 @@ class NetworkThread:
     def _check_timers(self, now: float) -> None:
         self.session.check_timers(now)
         if self._host:
-            self._host.check_timers(now)
+            self._host.server.check_timers(now)
             self._connect_locally(self._host)
         self._handle_session_change()
         if self.session.is_finished or self._get_wait_seconds(now) <= _WARNING_SECONDS:
@@ -194,9 +209,10 @@ class NetworkThread:
             self.session.detach_connection(reason)
             self._handle_session_change()
 
-    def _connect_locally(self, host: CoordinatorHost) -> None:
-        if self.session.needs_connection:
-            connection = host.open_connection(self._receive_frame, self._handle_close)
+    def _connect_locally(self, host: "CoordinatorHost") -> None:
+        if self.session.needs_connection and (
+            connection := host.connect_locally(self._receive_frame, self._handle_close)
+        ):
             self.session.attach_connection(connection, host.token, self._loop.clock.get_time())
 
 

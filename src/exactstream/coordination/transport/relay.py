@@ -1,7 +1,7 @@
 """The main module of a relay: a process that holds workers' sockets for the coordinator.
 
-Each system call releases the GIL, and a busy thread of rank 0 can then keep it for 5 ms. Through a
-relay, the coordinator makes one call per batch of frames instead of one per worker. A relay does
+One process cannot serve more than about 8,000 sockets within a step. Through a relay, the
+coordinator makes one system call per batch of frames instead of one per worker. A relay does
 not decode frames, and has no state that a reconnect does not restore.
 """
 

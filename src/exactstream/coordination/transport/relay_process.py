@@ -10,7 +10,7 @@ from exactstream.coordination.transport import relay
 from exactstream.coordination.transport.framing import CloseHandler, FrameHandler
 from exactstream.processes import start_process
 
-_MAX_DIRECT_WORKER_COUNT = 64
+_MAX_DIRECT_WORKER_COUNT = 4096
 _WORKERS_PER_RELAY = 4096
 _PING_SECONDS = 1.0
 _MAX_UNANSWERED_PING_COUNT = 10

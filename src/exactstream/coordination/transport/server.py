@@ -7,7 +7,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import closing
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 from exactstream.checkpoint.run_log import RunLog
 from exactstream.coordination.channel import Connection, get_idle_timeout_seconds
@@ -25,9 +25,8 @@ from exactstream.coordination.transport.framing import (
 from exactstream.coordination.transport.relay_process import (
     RelayedConnection,
     RelayProcess,
-    choose_relay_count,
 )
-from exactstream.errors import CoordinationError, TooManyBadRowsError, format_message
+from exactstream.errors import CoordinationError
 from exactstream.options import TimeoutOptions
 from exactstream.threads import DaemonThreadPool
 
@@ -41,17 +40,23 @@ _STABLE_RELAY_SECONDS = 60.0
 logger = logging.getLogger(__name__)
 
 
+class ServerSettings(NamedTuple):
+    run: RunSettings
+    token: str
+    timeouts: TimeoutOptions
+    relay_count: int
+
+
 class CoordinatorServer:
-    """Create and use it in the event loop's thread, which must call `check_timers` regularly."""
+    """Create and use it in the event loop's thread, which must call `check_timers` regularly.
+
+    The run starts only after `set_start_blocker(None)`, unless it saves no checkpoints.
+    """
 
     def __init__(
-        self,
-        settings: RunSettings,
-        token: str,
-        timeouts: TimeoutOptions,
-        run_log: RunLog | None,
-        clock: RunningClock,
+        self, server_settings: ServerSettings, run_log: RunLog | None, clock: RunningClock
     ) -> None:
+        settings, token, timeouts, self._relay_count = server_settings
         self._settings = settings
         self._timeouts = timeouts
         self._clock = clock
@@ -70,15 +75,18 @@ class CoordinatorServer:
             partial(self._submit_task, self._commit_thread),
             partial(self._submit_task, self._maintenance_thread),
         )
-        self.coordinator.set_start_blocker("the checkpoint location")
+        self.abort_run = self.coordinator.abort_run
+        self.disconnect_waiting_workers = self.coordinator.disconnect_waiting_workers
+        self.set_start_blocker = self.coordinator.set_start_blocker
+        self.set_start_blocker("the checkpoint location")
 
     async def accept_workers(self, listening_socket: socket.socket) -> None:
         """Serve `listening_socket` until cancelled."""
-        if not (relay_count := choose_relay_count(self._settings.worker_count)):
+        if not self._relay_count:
             self._is_direct.set()
         await asyncio.gather(
             self._accept_directly(listening_socket),
-            *(self._run_relay(listening_socket) for _ in range(relay_count)),
+            *(self._run_relay(listening_socket) for _ in range(self._relay_count)),
         )
 
     def connect_locally(self, connection: LocalConnection) -> None:
@@ -91,32 +99,28 @@ class CoordinatorServer:
             if now - accept_time > get_idle_timeout_seconds(self._timeouts):
                 self._handle_close(connection, "no Join message arrived")
 
-    async def end_run(self, error: BaseException | None, release_seconds: float) -> None:
-        """Serve until rank 0 may return from `close`. Call `finish_serving` afterwards.
+    async def end_run(self, release_seconds: float, awaits_late_workers: bool) -> bool:
+        """Serve until rank 0 may return from `close`. Return whether to call `finish_serving`.
 
         Args:
-            error: Why rank 0 closes. Every worker raises it.
             release_seconds: The timeout for the others to confirm the rounds that rank 0 consumed.
+            awaits_late_workers: Whether to stay a few seconds to pass an error to late workers.
         """
         coordinator, membership = self.coordinator, self.coordinator.membership
-        if isinstance(error, TooManyBadRowsError):
-            coordinator.abort_run(error)
-        elif error:
-            message = f"rank 0 closed after {type(error).__name__}: {format_message(error)}"
-            coordinator.abort_run(CoordinationError(message))
         await self._wait_until(
             lambda: bool(coordinator.error) or membership.is_complete, self._timeouts.peer_seconds
         )
         if not coordinator.error:
             await self._dismiss_workers(release_seconds)
         # A run that saves checkpoints cannot start without all ranks, so late ones need the error.
-        if self._settings.saves_checkpoints and not isinstance(error, KeyboardInterrupt):
+        if self._settings.saves_checkpoints and awaits_late_workers:
             await self._wait_until(lambda: membership.is_complete, _LINGER_SECONDS)
         coordinator.publish_status(self._clock.get_time())
         if coordinator.error:
             await self._wait_until(lambda: not membership.connection_count, _ANSWER_SECONDS)
         if self._last_tasks:
             await asyncio.wait(self._last_tasks.values(), timeout=_LINGER_SECONDS)
+        return self.has_unfinished_workers()
 
     def has_unfinished_workers(self) -> bool:
         """Return whether a paused or disconnected worker may still ask for its last messages."""
