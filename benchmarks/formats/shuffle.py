@@ -7,6 +7,7 @@ import numpy as np
 
 from benchmarks.formats.case import FormatCase
 from benchmarks.harness.corpus import create_once
+from benchmarks.harness.correlation import compute_correlations, pack_features
 from benchmarks.harness.text import generate_lengths, generate_prose
 from tests.support.format_files import EXTENSIONS, write_texts
 
@@ -14,7 +15,8 @@ _MEAN_LENGTHS = (500, 1000, 2000, 4000, 8000, 16_000, 32_000, 64_000)  # One per
 _SHARD_BYTES = 24_000_000
 _LINK_COUNT = 256
 _BATCH_SIZE = 256
-_STEP_COUNT = 1000
+_STEP_COUNT = 20_000
+_SEQUENCE_BYTES = 2048  # About one mean row, like 4,096 tokens for rows of 16 KB.
 _WINDOW_STEP_COUNT = 100
 _SEEDS = range(3)
 HEADER = [
@@ -26,6 +28,7 @@ HEADER = [
         for name in ("Topic", "Length")
         for lag in ("lag 1", "worst lag")
     ),
+    *(f"Packed {name} correlation, worst lag" for name in ("topic", "length")),
 ]
 
 
@@ -42,24 +45,25 @@ def write_shards(extension: str, output_directory: Path) -> None:
         write_texts(output_directory / f"{topic}.{extension}", range(len(texts)), texts)
 
 
-def compute_correlations(deviations: np.ndarray) -> list[float]:
-    """Return the autocorrelation about the corpus's mean at lag 1, and its maximum up to lag 50."""
-    values = [np.mean(deviations[lag:] * deviations[:-lag]) for lag in range(1, 51)]
-    return [value / np.mean(deviations**2) for value in (values[0], max(values))]
-
-
 def compute_statistics(row_ids: np.ndarray) -> list[float]:
     """`row_ids` has one line per step. A mix error is a total variation distance."""
     shards = generate_shard_lengths()
-    log_lengths = np.log(np.concatenate(shards))
+    lengths = np.concatenate(shards)
+    log_lengths = np.log(lengths)
     topics = np.eye(len(shards)).repeat([len(shard) for shard in shards], axis=0)
     rows = row_ids % len(topics)
     deviations = topics[rows].mean(axis=1) - topics.mean(axis=0)
     windows = deviations.reshape(-1, _WINDOW_STEP_COUNT, len(shards)).mean(axis=1)
+    # A step has one row of each split, so each column is what one split would pack.
+    features = np.column_stack([topics, log_lengths])
+    splits = [pack_features(features[split], lengths[split], _SEQUENCE_BYTES) for split in rows.T]
+    packed = np.mean([split[: min(map(len, splits))] for split in splits], axis=0)
+    packed -= np.average(features, 0, lengths)
     return [
         *(np.abs(part).sum(axis=1).mean() / 2 for part in (deviations[:1], deviations, windows)),
         *compute_correlations(deviations),
         *compute_correlations(log_lengths[rows].mean(axis=1) - log_lengths.mean()),
+        *(compute_correlations(part)[1] for part in (packed[:, :-1], packed[:, -1])),
     ]
 
 

@@ -4,18 +4,19 @@ import time
 from contextlib import closing
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.harness.corpus import Corpus, create_once
 from benchmarks.harness.workspace import Workspace
 from benchmarks.readers.common import LINKED_SHARD_ROW_COUNT, SEED, link_shards
-from exactstream import build_index
+from exactstream import Source, build_index
 from exactstream.checkpoint.run_log import RunDescription, RunLog
 from exactstream.index import open_index
-from exactstream.order.shuffle import EpochShuffle
-from exactstream.order.splits import create_split_table
-from exactstream.order.state import DEFAULT_SOURCE_NAME, JobSettings, SourceCursors, SourceSettings
-from exactstream.pipeline.reader import ShuffledSegment
+from exactstream.order.layout import create_layout, read_row_ids
+from exactstream.order.resume import create_initial_state
+from exactstream.order.state import DEFAULT_SOURCE_NAME, JobSettings, SourceCursors
+from exactstream.runtime.configuration import describe_source
 from exactstream.storage import open_store
 
 SPLIT_COUNT = GLOBAL_BATCH_SIZE = 3072
@@ -60,21 +61,21 @@ class LinkedCorpus:
 
     def list_row_ids(self, step: int, split_ids: range) -> list[int]:
         """With no bad rows and one round per step, a step takes position `step` of each split."""
-        table, row_ids = create_split_table(self.row_count, SPLIT_COUNT), []
+        settings = self._create_settings()
+        state = create_initial_state(settings)
+        positions = np.array([state.split_tables[0][i][0][0] + step for i in split_ids])
         with open_index(self.index_directory) as index:
-            shuffle = EpochShuffle(index.segment_row_counts, SEED, 0)
-            for position in (table[split_id][0][0] + step for split_id in split_ids):
-                block = ShuffledSegment(index, shuffle, position).locate_block(position)
-                row_ids.append(
-                    block.block.first_row_id + int(block.row_order[position - block.start])
-                )
-        return row_ids
+            layout = create_layout(settings, state.phase, 0, index)
+            return read_row_ids(layout, index, positions).tolist()
+
+    def _create_settings(self) -> JobSettings:
+        with open_index(self.index_directory) as index:
+            source = describe_source(DEFAULT_SOURCE_NAME, Source(self.index_directory), index)
+        return JobSettings((source,), GLOBAL_BATCH_SIZE, SPLIT_COUNT, seed=SEED)
 
     def write_checkpoint(self, location: Path, step: int) -> None:
         """Commit computed cursors, since iterating to a late step would take hours."""
-        with open_index(self.index_directory) as index:
-            source = SourceSettings(DEFAULT_SOURCE_NAME, index.fingerprint, index.row_count)
-        settings = JobSettings((source,), GLOBAL_BATCH_SIZE, SPLIT_COUNT, seed=SEED)
+        settings = self._create_settings()
         with closing(open_store(location)) as store:
             log = RunLog(store, RunDescription(settings, _SAVED_WORLD_SIZE, "writer", time.time()))
             state = log.start_run(log.read_resume_point()).state

@@ -8,7 +8,7 @@ from collections import Counter
 from time import perf_counter
 
 from exactstream.index import open_index
-from exactstream.order.shuffle import EpochShuffle
+from exactstream.order.shuffle import create_permutation, derive_key
 
 
 def main():
@@ -21,12 +21,11 @@ def main():
         return result
 
     with open_index(sys.argv[1]) as index:
-        shuffle = EpochShuffle(index.segment_row_counts, 0, 0)
         for segment_id in range(len(index.segment_row_counts)):
             segment = index.read_segment(segment_id)
             for block_index, row_count in enumerate(segment.block_row_counts):
                 block = time_call(segment.get_block, block_index)
-                row_order = time_call(shuffle.get_row_order, segment_id, block_index, row_count)
+                row_order = time_call(create_permutation, row_count, derive_key(0, block_count))
                 payload = time_call(index.fetch_block, block)
                 rows = time_call(index.open_block, block, payload, row_order)
                 time_call(rows.decode_rows, 0, row_count)

@@ -14,6 +14,7 @@ from exactstream.checkpoint.run_log import NO_CHECKPOINT
 from exactstream.errors import ConfigurationError
 from exactstream.metrics import LoaderMetrics
 from exactstream.options import LoaderOptions, PackingOptions, Source
+from exactstream.order.defaults import choose_split_count
 from exactstream.order.state import JobSettings
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.prefetcher import PipelineSettings
@@ -34,16 +35,18 @@ class Loader:
     opens the index; entering the block or asking for a batch waits for the other workers.
 
     Args:
-        index_location: The location of an index, or a mapping of names to sources to mix.
-        global_batch_size: The rows (or packed sequences) of one step, over all ranks.
+        index_location: The location of an index, a `Source`, or a mapping of names to sources.
+        global_batch_size: The rows (or packed sequences) of one step, over all ranks. A mapping
+            such as `{0: 512, 1000: 2048}` gives the size from each of those steps on.
+        shuffle: If False, each split follows the files. `split_count=1` then gives file order.
         transform: Maps a row's dict to any value. An exception makes the row bad.
         transform_version: Stored in checkpoints. A resume with another value is refused.
         collate: Maps the rows of a batch to `batch.collated`, in the background.
         checkpoint_location: Where checkpoints are saved. The loader resumes from the latest.
         rank, world_size: The data-parallel position. The default comes from the launcher.
         replica_index, replica_count: Workers with the same rank get identical batches.
-        split_count: Fixed by the first run. The default is a multiple of `global_batch_size`.
-        epoch_count: None never ends.
+        split_count: Fixed by the first run. The default follows from `global_batch_size`.
+        epoch_count: None never ends. With a fraction, the last epoch is partial.
         drop_last: Whether to drop an epoch's short last step.
         prefetch_rows: The limit for this worker's evaluated, undelivered rows.
         max_bad_row_fraction: The share of an epoch's rows that may be bad.
@@ -55,10 +58,11 @@ class Loader:
 
     def __init__(
         self,
-        index_location: Location | Mapping[str, Source],
+        index_location: Location | Source | Mapping[str, Source],
         *,
-        global_batch_size: int,
+        global_batch_size: int | Mapping[int, int],
         seed: int = 0,
+        shuffle: bool = True,
         transform: Callable[..., Any] | None = None,
         transform_version: str | None = None,
         collate: Callable[[list[Any]], Any] | None = None,
@@ -68,7 +72,7 @@ class Loader:
         replica_index: int = 0,
         replica_count: int = 1,
         split_count: int | None = None,
-        epoch_count: int | None = 1,
+        epoch_count: float | None = 1,
         drop_last: bool = False,
         prefetch_rows: int = 20_000,
         max_bad_row_fraction: float = 0.25,
@@ -84,23 +88,28 @@ class Loader:
         self.replica_index, self.replica_count = topology.replica_index, topology.replica_count
         self._is_state_loaded = False
         max_count = configuration.MAX_SPLIT_COUNT
-        self.global_batch_size = check_integer("global_batch_size", global_batch_size, 1, max_count)
+        batch_size, batch_size_changes = configuration.describe_batch_sizes(global_batch_size)
         sources = configuration.resolve_sources(index_location, epoch_count, columns, options)
         indexes = configuration.open_sources(sources, options)
+        source_settings = tuple(
+            map(configuration.describe_source, sources, sources.values(), indexes.values())
+        )
+        packing_settings = configuration.describe_packing(packing)
+        max_batch_size = max([batch_size, *(size for _, size in batch_size_changes)])
         job = JobSettings(
-            sources=tuple(
-                map(configuration.describe_source, sources, sources.values(), indexes.values())
-            ),
-            global_batch_size=self.global_batch_size,
-            default_split_count=configuration.get_default_split_count(
-                self.global_batch_size, list(indexes.values())
+            sources=source_settings,
+            global_batch_size=batch_size,
+            batch_size_changes=batch_size_changes,
+            shuffle=bool(shuffle),
+            default_split_count=choose_split_count(
+                max_batch_size, source_settings, packing_settings
             ),
             split_count=check_optional_count("split_count", split_count, max_count),
             seed=check_integer("seed", seed, -(2**63)),
             is_mixture=isinstance(index_location, Mapping),
             drop_last=bool(drop_last),
             max_bad_row_fraction=check_number("max_bad_row_fraction", max_bad_row_fraction, 0, 1),
-            packing=configuration.describe_packing(packing),
+            packing=packing_settings,
             transform_version=None if transform_version is None else str(transform_version),
         )
         pipeline = PipelineSettings(
@@ -112,6 +121,7 @@ class Loader:
             options.prefetch,
             configuration.create_transform_pool(transform, packing, options.transform),
             partial(collate_step, collate) if collate else None,
+            options.lists_as_numpy,
         )
         store = None
         if checkpoint_location is not None:
@@ -127,6 +137,15 @@ class Loader:
         """The checkpoint from which this run started."""
         self._run.wait_until_started()
         return self._run.resumed_checkpoint
+
+    @property
+    def global_batch_size(self) -> int:
+        """The size of the next step."""
+        job = self._configuration.pipeline.job
+        if not job.batch_size_changes:
+            return job.global_batch_size
+        self._run.wait_until_started()
+        return job.get_batch_size(self._run.prefetcher.boundary.step)
 
     @property
     def split_count(self) -> int:

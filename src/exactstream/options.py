@@ -1,38 +1,47 @@
 """The option groups of `Loader`."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
 
 from exactstream.errors import ConfigurationError
 from exactstream.storage import Location, StorageOptions
-from exactstream.validation import check_integer, check_number, check_optional_count, check_type
+from exactstream.validation import (
+    check_epoch_count,
+    check_integer,
+    check_number,
+    check_optional_count,
+    check_type,
+    check_weight,
+)
 
 _MAX_INT32 = 2**31 - 1
 
 
 @dataclass(frozen=True)
 class Source:
-    """One corpus of a mixture.
+    """One corpus, alone or in a mixture.
 
     Attributes:
         weight: The relative share of rows, or of tokens when packing. 0 pauses the source.
+            A mapping such as `{0: 3, 9000: 1}` gives the weight from each of those steps on.
         epoch_count: How often each row is delivered. None repeats the source without end.
+            With a fraction, the last epoch has only that part of the rows.
         ends_job: Whether the job ends when this source has. Otherwise the others fill in.
         data_location: Where the data is, if it moved after indexing.
         columns: Replaces the loader's `columns` for this source.
     """
 
     index_location: Location
-    weight: float = 1.0
+    weight: float | Mapping[int, float] = 1.0
     _: KW_ONLY
-    epoch_count: int | None = 1
+    epoch_count: float | None = 1
     ends_job: bool = False
     data_location: Location | None = None
     columns: Sequence[str] | None = None
 
     def __post_init__(self) -> None:
-        check_number("weight", self.weight, 0)
-        check_optional_count("epoch_count", self.epoch_count)
+        check_weight(self.weight)
+        check_epoch_count(self.epoch_count)
 
 
 @dataclass(frozen=True)

@@ -10,9 +10,11 @@ import numpy as np
 from exactstream.index import Index
 from exactstream.index.layout import ROOT_NAME
 from exactstream.index.reader import read_root
-from exactstream.options import PrefetchOptions
+from exactstream.options import PrefetchOptions, Source
 from exactstream.order.balance import MIN_UTILIZATION, compute_balance
-from exactstream.runtime.configuration import get_default_split_count
+from exactstream.order.defaults import choose_split_count
+from exactstream.order.state import DEFAULT_SOURCE_NAME
+from exactstream.runtime.configuration import describe_source
 from exactstream.threads import map_requests
 
 _SAMPLED_BLOCK_COUNT = 64
@@ -77,7 +79,8 @@ class _ReadSizes:
 def compute_plan(index: Index, request: PlanRequest) -> JobPlan:
     """Plan a job with one source and no packing."""
     batch_size = request.global_batch_size
-    split_count = request.split_count or get_default_split_count(batch_size, [index])
+    source = describe_source(DEFAULT_SOURCE_NAME, Source(index.location), index)
+    split_count = request.split_count or choose_split_count(batch_size, [source])
     good_row_count = round(index.row_count * (1 - request.bad_row_fraction))
     step_count, remainder = divmod(good_row_count, batch_size)
     step_count += bool(remainder and not request.drop_last)

@@ -9,6 +9,7 @@ from bisect import bisect_right
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -19,21 +20,23 @@ from exactstream.checkpoint.history import History
 from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.records import CheckpointEntry
-from exactstream.errors import CheckpointError, ConfigurationError
+from exactstream.errors import CheckpointError, ConfigurationError, TransformError
 from exactstream.index import Index
 from exactstream.options import PackingOptions
 from exactstream.order.buffers import SplitBuffer
 from exactstream.order.events import PlannerEvent
+from exactstream.order.layout import LayoutCache
+from exactstream.order.layout_base import Layout
 from exactstream.order.packing import PackedSequence
 from exactstream.order.planner import Planner
 from exactstream.order.resume import create_initial_state, create_resumed_state
 from exactstream.order.sequencer import Sequencer
-from exactstream.order.shuffle import EpochShuffle, IntArray
-from exactstream.order.splits import slice_ranges
-from exactstream.order.state import BadRow, JobSettings, JobState
+from exactstream.order.splits import list_positions, slice_ranges
+from exactstream.order.state import BadRow, JobSettings, JobState, SourcePhase
 from exactstream.order.steps import Step, StepBoundary
+from exactstream.order.transitions import PhaseTables
 from exactstream.pipeline.evaluator import Evaluator
-from exactstream.pipeline.reader import ShuffledBlock, ShuffledSegment, SplitReader
+from exactstream.pipeline.reader import SplitReader
 from exactstream.pipeline.transform_pool import TransformPool
 from exactstream.storage import Store
 from exactstream.threads import map_requests
@@ -73,14 +76,13 @@ class _Interval(NamedTuple):
     stop: JobState | None
 
 
-class _Split(NamedTuple):
-    buffer: SplitBuffer
-    source_name: str
+class _SourceDemands(NamedTuple):
+    """How many positions to add to each of some splits of one source."""
+
+    demands: list[tuple[SplitBuffer, int]]
+    source: SourcePhase
     corpus_index: Index
-    shuffle: EpochShuffle
-
-
-_EvaluatePositions = Callable[[int], object]  # Adds the given number of positions to one split.
+    layout: Layout
 
 
 class StepReplayer:
@@ -134,7 +136,7 @@ class StepReplayer:
                 "that checkpoint was deleted because of retained_checkpoint_count"
             )
         if previous is None:
-            start = create_initial_state(change.settings)
+            start = create_initial_state(change.settings, following.state.phase.order_version)
         else:
             saved_settings = previous.settings_changes[-1].settings
             start = create_resumed_state(change.settings, saved_settings, previous.state)
@@ -176,22 +178,26 @@ class _IntervalReplay:
     steps: range
 
     def replay_from_list(self, bad_row_ids: dict[tuple[str, int], set[int]]) -> list[Step] | None:
-        def open_split(split: _Split) -> _EvaluatePositions:
-            key = (split.source_name, split.buffer.epoch)
-            return _ListedSplit(split, bad_row_ids.get(key, set())).evaluate_positions
-
-        is_remote = any(index.is_remote for index in self.indexes.values())
-        return self._replay_interval(open_split, _LISTED_WINDOW_ITEM_COUNT, is_concurrent=is_remote)
+        add_rows = partial(_add_listed_rows, bad_row_ids)
+        try:
+            return self._replay_interval(add_rows, _LISTED_WINDOW_ITEM_COUNT)
+        except TransformError:
+            return None  # The interval starts in a tail that has a bad row outside the list.
 
     def replay_from_data(self, transform_pool: TransformPool | None) -> list[Step]:
         settings, start, _ = self.interval
         evaluator = Evaluator(transform_pool, settings, start, self.indexes)
+        readers: dict[SplitBuffer, SplitReader] = {}
 
-        def open_split(split: _Split) -> _EvaluatePositions:
-            reader = SplitReader(split.buffer, split.corpus_index, split.shuffle, None)
-            return lambda count: evaluator.evaluate_scans(reader.read_rows(count, 1 << 62), count)
+        def evaluate_demands(request: _SourceDemands) -> None:
+            for buffer, count in request.demands:
+                if buffer not in readers:
+                    readers[buffer] = SplitReader(
+                        buffer, request.corpus_index, request.layout, None
+                    )
+                evaluator.evaluate_scans(readers[buffer].read_rows(count, 1 << 62), count)
 
-        found = self._replay_interval(open_split, _DECODED_WINDOW_ITEM_COUNT, is_concurrent=False)
+        found = self._replay_interval(evaluate_demands, _DECODED_WINDOW_ITEM_COUNT)
         if found is None:
             raise ConfigurationError(
                 f"replaying step {self.steps.start} does not reproduce the next checkpoint: the "
@@ -200,15 +206,11 @@ class _IntervalReplay:
         return found
 
     def _replay_interval(
-        self,
-        open_split: Callable[[_Split], _EvaluatePositions],
-        window_item_count: int,
-        *,
-        is_concurrent: bool,
+        self, evaluate_demands: Callable[[_SourceDemands], None], window_item_count: int
     ) -> list[Step] | None:
         """Return the requested steps of the interval, or None if it ends in another state."""
         stop = self.interval.stop
-        job = _SingleRankJob(self.interval, self.indexes, open_split, is_concurrent)
+        job = _SingleRankJob(self.interval, self.indexes, evaluate_demands)
         found, boundary = [], job.sequencer.start
         for step in job.iterate_steps(stop.step if stop else self.steps.stop, window_item_count):
             boundary = step.boundary
@@ -222,16 +224,13 @@ class _SingleRankJob:
         self,
         interval: _Interval,
         indexes: Mapping[str, Index],
-        open_split: Callable[[_Split], _EvaluatePositions],
-        is_concurrent: bool,
+        evaluate_demands: Callable[[_SourceDemands], None],
     ) -> None:
         self._settings, self._start, _ = interval
         self._indexes = indexes
-        self._open_split = open_split
-        self._is_concurrent = is_concurrent
+        self._evaluate_source_demands = evaluate_demands
         self._events: deque[PlannerEvent] = deque()
-        self._splits: dict[SplitBuffer, _EvaluatePositions] = {}
-        self._shuffles: dict[tuple[str, int], EpochShuffle] = {}
+        self._layouts = LayoutCache(self._settings)
         self._planner = Planner(self._settings, self._start, 1, lambda _, e: self._events.append(e))
         self.sequencer = Sequencer(
             self._settings, self._start, 0, 1, lambda event: self._planner.handle_event(0, event)
@@ -250,7 +249,7 @@ class _SingleRankJob:
             elif sequencer.is_finished:
                 return
             else:
-                item_count = (stop_step - next_step - 1) * self._settings.global_batch_size
+                item_count = (stop_step - next_step - 1) * min(self._settings.batch_sizes)
                 round_count = min(item_count, window_item_count) // sequencer.split_count
                 stop_round = sequencer.get_required_round() + round_count
                 self._evaluate_demands(sequencer.get_demands(stop_round))
@@ -264,71 +263,48 @@ class _SingleRankJob:
             return False
         # Checkpoints of format 1 have no token checksums.
         pairs = zip(boundary.cursor_table.get_cursors(boundary.slot), state.cursors, strict=True)
-        return self._planner.release_phases(phase_index) == (
-            state.phase,
-            state.split_tables,
-        ) and all(
+        tables = PhaseTables(state.phase, state.split_tables, state.token_ranges)
+        return self._planner.release_phases(phase_index) == tables and all(
             (found.cursors, found.token_offsets) == (saved.cursors, saved.token_offsets)
             for found, saved in pairs
         )
 
     def _evaluate_demands(self, demands: list[tuple[SplitBuffer, int]]) -> None:
-        calls = [(self._get_split(buffer), count) for buffer, count in demands]
-        map_requests(lambda call: call[0](call[1]), calls, is_concurrent=self._is_concurrent)
-
-    def _get_split(self, buffer: SplitBuffer) -> _EvaluatePositions:
-        if buffer not in self._splits:
-            source = self._start.phase.sources[buffer.source_index].settings
-            index = self._indexes.get(source.name)
-            if index is None or index.fingerprint != source.fingerprint:
+        grouped: defaultdict[int, list[tuple[SplitBuffer, int]]] = defaultdict(list)
+        for demand in demands:
+            grouped[demand[0].source_index].append(demand)
+        phase = self.sequencer.schedule.phase
+        for source_index, source_demands in grouped.items():
+            source, settings = phase.sources[source_index], phase.sources[source_index].settings
+            index = self._indexes.get(settings.name)
+            if index is None or index.fingerprint != settings.fingerprint:
                 raise ConfigurationError(
-                    f"source {source.name!r} needs the index with fingerprint "
-                    f"{source.fingerprint}, got {index.fingerprint if index else 'no index'}"
+                    f"source {settings.name!r} needs the index with fingerprint "
+                    f"{settings.fingerprint}, got {index.fingerprint if index else 'no index'}"
                 )
-            if (key := (source.name, buffer.epoch)) not in self._shuffles:
-                seed = self._settings.seed
-                self._shuffles[key] = EpochShuffle(index.segment_row_counts, seed, buffer.epoch)
-            self._splits[buffer] = self._open_split(
-                _Split(buffer, key[0], index, self._shuffles[key])
-            )
-        return self._splits[buffer]
+            layout = self._layouts.get_layout(phase, source_index, index)
+            self._evaluate_source_demands(_SourceDemands(source_demands, source, index, layout))
 
 
-class _ListedSplit:
-    """Maps a split's positions to row IDs, and takes a row to be good unless it is listed."""
-
-    def __init__(self, split: _Split, bad_row_ids: set[int]) -> None:
-        self._split = split
-        self._bad_row_ids = bad_row_ids
-        self._segment: ShuffledSegment | None = None
-        self._block: ShuffledBlock | None = None
-
-    def evaluate_positions(self, position_count: int) -> None:
-        buffer = self._split.buffer
-        ranges = slice_ranges(buffer.ranges, buffer.scan_index, buffer.scan_index + position_count)
-        row_ids = np.concatenate([part for bounds in ranges for part in self._map_range(*bounds)])
-        bad_offsets = [
-            i for i, row_id in enumerate(row_ids.tolist()) if row_id in self._bad_row_ids
-        ]
-        buffer.add_rows([None] * len(row_ids), row_ids, dict.fromkeys(bad_offsets, _LISTED_BAD_ROW))
-
-    def _map_range(self, position: int, stop: int) -> Iterator[IntArray]:
-        while position < stop:
-            block = self._get_block(position)
-            yield (
-                block.row_order[position - block.start : stop - block.start]
-                + block.block.first_row_id
-            )
-            position = block.stop
-
-    def _get_block(self, position: int) -> ShuffledBlock:
-        if not (self._block and self._block.start <= position < self._block.stop):
-            if not (self._segment and self._segment.start <= position < self._segment.stop):
-                self._segment = ShuffledSegment(
-                    self._split.corpus_index, self._split.shuffle, position
-                )
-            self._block = self._segment.locate_block(position)
-        return self._block
+def _add_listed_rows(bad_row_ids: dict[tuple[str, int], set[int]], request: _SourceDemands) -> None:
+    """Map the positions to row IDs, and take a row to be good unless it is listed."""
+    demands, source, index, layout = request
+    ranges = [r for b, n in demands for r in slice_ranges(b.ranges, b.scan_index, b.scan_index + n)]
+    segment_ids, offsets = layout.locate_positions(list_positions(ranges))
+    distinct_ids = np.unique(segment_ids).tolist()
+    tables = map_requests(
+        lambda i: index.read_segment(i).block_row_counts,
+        distinct_ids,
+        is_concurrent=index.has_high_latency,
+    )
+    row_counts = dict(zip(distinct_ids, tables, strict=True))
+    row_ids = layout.locate_rows(segment_ids, offsets, row_counts.__getitem__).row_ids
+    is_bad = np.isin(row_ids, list(bad_row_ids.get((source.settings.name, source.epoch), ())))
+    start = 0
+    for buffer, count in demands:
+        bad = dict.fromkeys(np.flatnonzero(is_bad[start : start + count]).tolist(), _LISTED_BAD_ROW)
+        buffer.add_rows([None] * count, row_ids[start : start + count], bad)
+        start += count
 
 
 def _list_items(step: Step, indexes: Mapping[str, Index]) -> list[StepItem]:

@@ -1,9 +1,14 @@
 """Checks of arguments, with errors that name the parameter."""
 
 import math
+from collections.abc import Callable, Mapping
+from itertools import pairwise
 from numbers import Integral, Real
+from typing import TypeVar
 
 from exactstream.errors import ConfigurationError
+
+T = TypeVar("T")
 
 
 def check_integer(name: str, value: object, minimum: int, maximum: int = 2**63 - 1) -> int:
@@ -27,6 +32,40 @@ def check_number(name: str, value: object, minimum: float, maximum: float = math
         bounds = f"of at least {minimum}" if math.isinf(maximum) else f"from {minimum} to {maximum}"
         raise ConfigurationError(f"{name} must be a finite number {bounds}, got {value!r}")
     return float(value)
+
+
+def check_epoch_count(value: object) -> int | float | None:
+    """Return a positive number of epochs, as an `int` if it is whole, or None for no limit."""
+    if value is None or isinstance(value, Integral):
+        return check_optional_count("epoch_count", value)
+    if not (count := check_number("epoch_count", value, 0, 2**53)):
+        raise ConfigurationError(f"epoch_count must be above 0, got {value}")
+    return int(count) if count.is_integer() else count
+
+
+def check_schedule(
+    name: str, value: object, check_value: Callable[[str, object], T]
+) -> tuple[T, tuple[tuple[int, T], ...]]:
+    """Check one value, or a mapping of steps to values.
+
+    Return the value at step 0, and each later step that changes it with the new value.
+    """
+    if not isinstance(value, Mapping):
+        return check_value(name, value), ()
+    values = {
+        check_integer(f"a step of {name}", step, 0, 2**40): check_value(f"{name}[{step}]", entry)
+        for step, entry in value.items()
+    }
+    if 0 not in values:
+        raise ConfigurationError(f"{name} needs a value for step 0, got the steps {sorted(values)}")
+    steps = pairwise(sorted(values))
+    return values[0], tuple(
+        (s, values[s]) for previous, s in steps if values[s] != values[previous]
+    )
+
+
+def check_weight(value: object) -> tuple[float, tuple[tuple[int, float], ...]]:
+    return check_schedule("weight", value, lambda name, weight: check_number(name, weight, 0))
 
 
 def check_rank(rank: object, world_size: int) -> int:

@@ -52,7 +52,9 @@ def test_checkpoint_resumes_at_another_world_size(directory, expected, job_name,
 
 
 @pytest.mark.parametrize("job_name", ["mid_round", "packed_mixture_tail"])
-def test_order_from_step_0_is_unchanged(directory, expected, job_name):
+def test_order_from_step_0_is_unchanged(directory, expected, job_name, monkeypatch):
+    order_version = read_state(directory / "checkpoints" / job_name).phase.order_version
+    monkeypatch.setattr("exactstream.order.resume.ORDER_VERSION", order_version)
     shutil.rmtree(directory / "checkpoints")
     steps = jobs.run_job(jobs.get_arguments(directory, job_name), 2)
     assert steps == expected["jobs"][job_name]["steps"]

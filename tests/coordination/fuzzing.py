@@ -48,8 +48,8 @@ _FRAMES = [
         messages.Heartbeat(),
         messages.CursorReport((1, 0), 4, None, _STATE.cursors, _CHUNKS),
         messages.Assignment(_ENTRY, _STATE, 1),
-        PhaseChange(_STATE.phase, {0: _STATE.split_tables[0]}),
-        SummaryReport([SplitSummary(1, 2, 3)]),
+        PhaseChange(_STATE.phase, {}, {0: _STATE.split_tables[0]}, {}),
+        SummaryReport({0: [SplitSummary(1, 2, 3)]}),
     )
 ]
 _STORED_VALUES = [

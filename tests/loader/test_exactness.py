@@ -14,6 +14,7 @@ from exactstream import (
     Source,
     iterate_bad_rows,
 )
+from exactstream.order.state import JobSettings, PackingSettings, SourceSettings
 from tests.support.loader_jobs import create_corpus, list_shuffled_row_ids, run_ranks
 from tests.support.sequential_model import ModelSource, SequentialModel
 
@@ -26,36 +27,45 @@ def tokenize(row):
     return [row["id"] * 1000 + offset for offset in range(row["length"])]
 
 
-class RandomCorpus:
+class RandomCorpus(ModelSource):
     def __init__(self, directory, generator, seed, is_packed):
         row_count = generator.choice([30, 200, 1200])
         first_clustered_id = generator.randrange(row_count)
         bad_fraction = generator.choice([0, 0.002, 0.05, 0.5, 0.9])
         self.bad_ids = {i for i in range(1, row_count) if generator.random() < bad_fraction}
         self.bad_ids.update(range(first_clustered_id + 1, row_count)[: generator.choice([0, 150])])
-        self.lengths = generator.choices([0, 1, 3, 9, 200], [5, 20, 40, 30, 1], k=row_count)
+        self.token_counts = generator.choices([0, 1, 3, 9, 200], [5, 20, 40, 30, 1], k=row_count)
         self.is_packed = is_packed
         self.index_location = create_corpus(
             directory,
             row_count,
             {row_id for row_id in self.bad_ids if row_id % 2},
             generator.randint(1, 5),
-            lambda i: {"length": -1 if i in self.bad_ids else self.lengths[i], "text": "x" * 200},
+            lambda i: {
+                "length": -1 if i in self.bad_ids else self.token_counts[i],
+                "text": "x" * 200,
+            },
         )
-        self.orders = [list_shuffled_row_ids(self.index_location, seed, e) for e in range(3)]
+        self.name, self.seed = directory.name, seed
+        super().__init__(lambda epoch: [None] * row_count)
 
-    def get_lengths(self, epoch):
-        return [
-            None if row_id in self.bad_ids else 1 + self.is_packed * self.lengths[row_id]
-            for row_id in self.orders[epoch]
+    def start_pass(self, rates, max_position_count):
+        """The row at a position depends on how the pass was divided among the splits."""
+        super().start_pass(rates, max_position_count)
+        self.order = list_shuffled_row_ids(
+            self.index_location, self.seed, self.epoch, map(len, self.splits), self.name
+        )
+        self.lengths = [
+            None if row_id in self.bad_ids else 1 + self.is_packed * self.token_counts[row_id]
+            for row_id in self.order
         ]
 
     def describe_item(self, item):
-        tokens = [(self.orders[item.epoch][position], offset) for position, offset in item.tokens]
-        token_ids = [SEPARATOR if o == self.lengths[i] else i * 1000 + o for i, o in tokens]
+        tokens = [(self.order[position], offset) for position, offset in item.tokens]
+        token_ids = [SEPARATOR if o == self.token_counts[i] else i * 1000 + o for i, o in tokens]
         row_id = tokens[0][0]
         if not self.is_packed:
-            token_ids = tokenize({"id": row_id, "length": self.lengths[row_id]})
+            token_ids = tokenize({"id": row_id, "length": self.token_counts[row_id]})
         return item.source, item.epoch, item.split_id, row_id, token_ids
 
 
@@ -66,6 +76,14 @@ def describe_batch(batch):
     ]
     columns = batch.source_names, batch.source_epochs, batch.split_ids, batch.row_ids, token_ids
     return list(zip(*columns, strict=True))
+
+
+def take_step(model, batch_size):
+    """Return the model's next step, which ends with the epoch of a single source."""
+    items = list(islice(iter(model.create_copy().take_item, None), batch_size))
+    item_count = sum(model.is_mixture or item.epoch == items[0].epoch for item in items)
+    items = islice(iter(model.take_item, None), item_count)
+    return [model.sources[item.source].describe_item(item) for item in items]
 
 
 def consume_and_save(step_count, loader):
@@ -83,21 +101,20 @@ def test_loader_equals_the_model(tmp_path, is_packed, is_mixture, seed):
     split_count, epoch_count = generator.randint(1, 24), generator.randint(1, 2)
     weights = {"code": 1, "web": 3} if is_mixture else {"default": 1}
     corpora = {name: RandomCorpus(tmp_path / name, generator, seed, is_packed) for name in weights}
-    model = SequentialModel(
-        {n: ModelSource(c.get_lengths, weights[n], epoch_count) for n, c in corpora.items()},
-        split_count,
-        8 if is_packed else None,
-    )
-    expected = [corpora[item.source].describe_item(item) for item in iter(model.take_item, None)]
+    model = SequentialModel(corpora, split_count, 8 if is_packed else None)
+    source_settings = tuple(SourceSettings(n, n, 0, w, epoch_count) for n, w in weights.items())
+    packing = PackingSettings(8, SEPARATOR) if is_packed else None
     sources = {
         name: Source(corpus.index_location, weights[name], epoch_count=epoch_count)
         for name, corpus in corpora.items()
     }
     step = 0
-    while expected:
+    while model.create_copy().take_item():
         world_size, batch_size = generator.choice([1, 2, 3, 7]), generator.randint(1, 40)
+        model.start_run(JobSettings(source_settings, batch_size, 0, packing=packing), step)
+        item_count = len(list(iter(model.create_copy().take_item, None)))
         # Checkpoints become denser towards the end, where the rebalances are.
-        step_count = 1 + generator.randint(0, len(expected) // batch_size)
+        step_count = 1 + generator.randint(0, item_count // batch_size)
         rank_batches = run_ranks(
             world_size,
             partial(consume_and_save, step_count),
@@ -116,8 +133,7 @@ def test_loader_equals_the_model(tmp_path, is_packed, is_mixture, seed):
             ),
         )
         for batches in zip(*rank_batches, strict=True):
-            items = [i for i in expected[:batch_size] if is_mixture or i[1] == expected[0][1]]
-            del expected[: len(items)]
+            items = take_step(model, batch_size)
             for rank, batch in enumerate(batches):
                 assert (batch.step, batch.global_row_count) == (step, len(items))
                 assert describe_batch(batch) == [i for i in items if i[2] % world_size == rank]
@@ -175,11 +191,14 @@ def test_a_row_can_span_thousands_of_sequences(tmp_path):
     }
     documents = {row_id: [] for row_id in range(40)}
     for world_size, step_count in [(3, 20), (2, 31), (1, None)]:
-        for batches in run_ranks(world_size, partial(consume_and_save, step_count), **arguments):
-            for sequence in (sequence for batch in batches for sequence in batch.rows):
+        rank_batches = run_ranks(world_size, partial(consume_and_save, step_count), **arguments)
+        for batches in zip(*rank_batches, strict=True):
+            sequences = (item for b in batches for item in zip(b.split_ids, b.rows, strict=True))
+            for _, sequence in sorted(sequences):
                 bounds, token_ids = sequence.document_boundaries, sequence.token_ids.tolist()
                 assert sequence.first_token_offset == len(documents[sequence.row_ids[0]])
                 assert token_ids[bounds[-1] :] == [-2] * sequence.padding_token_count
                 for i, row_id in enumerate(sequence.row_ids):
+                    assert sequence.token_offsets[i] == len(documents[row_id])
                     documents[row_id] += token_ids[bounds[i] : bounds[i + 1]]
     assert documents == {i: [*range(20_000 if i == 7 else i), SEPARATOR] for i in range(40)}

@@ -55,7 +55,8 @@ def test_pools_and_batches_give_the_same_rows_and_bad_rows(arguments, pool, batc
             raise ValueError(threading.Lock(), "\ud800")
         return row_id
 
-    row_ids = list_shuffled_row_ids(arguments["index_location"], seed=0, epoch=0)
+    split_lengths = [len(range(split_id, 600, 64)) for split_id in range(64)]
+    row_ids = list_shuffled_row_ids(arguments["index_location"], 0, 0, split_lengths)
     lengths = [1 if i % 41 and i % 43 and i % 50 else None for i in row_ids]
     model = SequentialModel({"default": ModelSource(lambda epoch: lengths)}, split_count=64)
     expected = [row_ids[item.tokens[0][0]] for item in iter(model.take_item, None)]

@@ -53,10 +53,10 @@ MUTATIONS = [
         "                size, first = self._settings.world_size, reports[0]\n"
         "                cursors = self._planner.start.select_rank(worker % size, size).cursors\n"
         "                old = CursorReport(key, first.slot, first.phase_index, cursors, [])\n"
-        "                reports = {**reports, worker: old}\n"
+        "                reports[worker] = old\n"
         "            if len(reports) < self._settings.worker_count:\n",
         _SIMULATION_TEST,
-        "the reporting workers|unconsumed positions",
+        "the reporting workers|unconsumed positions|did not call save_checkpoint",
     ),
     Mutation(
         "drop_fencing",
@@ -89,22 +89,23 @@ MUTATIONS = [
         "store_later_split_table",
         "order/planner.py",
         "return self._phases[phase_index]",
-        "return PhaseTables(self._phases[phase_index][0], self._phases[self.phase_index][1])",
+        "return PhaseTables(self._phases[phase_index][0], *self._phases[self.phase_index][1:])",
         _SIMULATION_TEST,
         "promises 2 and 4: a manifest's",
     ),
     Mutation(
         "treat_read_error_as_bad_row",
         "pipeline/reader.py",
-        "            block.payload = self._index.fetch_block(block.block)\n",
+        "            block.payload = request.result() if request else ",
         "            try:\n"
-        "                block.payload = self._index.fetch_block(block.block)\n"
+        "                payload = self._index.fetch_block(block.block)\n"
         "            except OSError as error:\n"
         "                class UnreadableRows:\n"
         "                    def decode_rows(self, start, stop, error=error):\n"
         "                        errors = dict.fromkeys(range(stop - start), error)\n"
         "                        return [None] * len(errors), errors\n"
-        "                block.rows, block.next_position = UnreadableRows(), position\n",
+        "                return UnreadableRows()\n"
+        "            block.payload = payload or ",
         f"{_LOADER_TESTS}::test_read_error_makes_no_row_bad",
         "rows were lost or repeated",
     ),

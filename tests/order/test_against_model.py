@@ -1,7 +1,8 @@
 """The distributed order equals the sequential model through any checkpoints and resizes."""
 
-import copy
+import itertools
 import random
+import sys
 from collections import Counter
 
 import pytest
@@ -9,8 +10,9 @@ from msgspec.structs import replace
 
 from exactstream.order.resume import create_initial_state, create_resumed_state
 from exactstream.order.state import JobSettings, PackingSettings, SourceSettings
+from tests.support.job_changes import draw_item_format, draw_schedules
 from tests.support.memory_job import MemoryJob, list_items
-from tests.support.sequential_model import ModelSource, SequentialModel
+from tests.support.sequential_model import MODELS, ModelSource, get_batch_size
 
 MAX_BATCH_SIZE = 20
 
@@ -30,7 +32,8 @@ def create_lengths(generator, row_count, is_packed, min_good_count):
 
 
 class Scenario:
-    def __init__(self, seed, is_packed, is_mixture):
+    def __init__(self, seed, is_packed, is_mixture, order_version):
+        self.order_version = order_version
         self.generator = generator = random.Random(seed)
         drop_last = generator.random() < 0.3
         min_good_count = MAX_BATCH_SIZE if drop_last else 1
@@ -46,37 +49,54 @@ class Scenario:
             self.lengths[name] = epochs
             bad_fraction = max(bad_fraction, *((e.count(None) + 1) / row_count for e in epochs))
             ends_job = is_mixture and generator.random() < 0.15
-            sources[name] = ModelSource(epochs.__getitem__, 1, generator.randint(1, 2), ends_job)
+            epoch_count = generator.choice([1, 2] + [0.4, 1.5] * (order_version > 1))
+            sources[name] = ModelSource(epochs.__getitem__, 1, epoch_count, ends_job)
+        self.partial_epochs = {
+            (n, int(s.epoch_count)) for n, s in sources.items() if s.epoch_count % 1
+        }
         split_count = generator.randint(1, 24)
         packing = PackingSettings(generator.randint(1, 8), None) if is_packed else None
-        self.model = SequentialModel(sources, split_count, packing and packing.sequence_length)
+        self.model = MODELS[order_version](
+            sources, split_count, packing and packing.sequence_length
+        )
         self.settings = JobSettings(
             (), 1, split_count, None, 0, is_mixture, drop_last, bad_fraction, packing
         )
-        self.consumed_items, self.bad_rows = [], []
+        self.consumed_items, self.padded_items, self.bad_rows = [], [], []
 
     def choose_settings(self):
         weights = dict.fromkeys(self.lengths, 1)
         if self.settings.is_mixture and self.generator.random() < 0.6:
             names = self.generator.sample(sorted(weights), self.generator.randint(1, len(weights)))
             weights = {name: self.generator.choice([0.1, 1, 3]) for name in sorted(names)}
-        self.model.set_weights(weights)
         sources = tuple(
-            SourceSettings(name, name, len(s.lengths), weights[name], s.epoch_count, s.ends_job)
+            SourceSettings(
+                name,
+                name,
+                len(s.lengths),
+                weights[name],
+                max(s.epoch_count, 2 * (self.generator.random() < 0.05)),
+                s.ends_job,
+            )
             for name, s in self.model.sources.items()
             if name in weights
         )
         batch_size = self.generator.randint(1, MAX_BATCH_SIZE)
-        return replace(self.settings, sources=sources, global_batch_size=batch_size)
+        settings = replace(self.settings, sources=sources, global_batch_size=batch_size)
+        if self.generator.random() < 0.4:
+            steps = range(self.step + 1, self.step + 9)
+            settings = draw_schedules(
+                self.generator, settings, steps, MAX_BATCH_SIZE, self.order_version
+            )
+        if self.model.split_count <= MAX_BATCH_SIZE and self.generator.random() < 0.5:
+            settings = replace(
+                settings, global_batch_size=self.model.split_count, batch_size_changes=()
+            )
+        return draw_item_format(self.generator, settings, 8)
 
     def count_epoch_items(self, limit):
         """Count the model's items up to the end of the job's epoch, without taking them."""
-        model = copy.copy(self.model)
-        model.remaining_slots, model.rebalance_rounds = list(model.remaining_slots), []
-        model.sources = {name: copy.copy(source) for name, source in model.sources.items()}
-        for source in model.sources.values():
-            source.splits = list(map(list, source.splits))
-            source.token_offsets = list(source.token_offsets)
+        model = self.model.create_copy()
         for count in range(limit):
             item = model.take_item()
             if item is None:
@@ -86,14 +106,19 @@ class Scenario:
         return limit
 
     def check_step(self, settings, steps):
-        batch_size, world_size = settings.global_batch_size, len(steps)
-        available_count = self.count_epoch_items(2 * batch_size)
+        batch_size, next_size = (get_batch_size(settings, self.step + i) for i in range(2))
+        available_count, world_size = self.count_epoch_items(batch_size + next_size), len(steps)
         min_step_count = batch_size if settings.drop_last else 1
         item_count = min(batch_size, available_count) if available_count >= min_step_count else 0
-        is_last = available_count - item_count < min_step_count
+        is_last = available_count - item_count < (next_size if settings.drop_last else 1)
+        is_last |= not item_count
         items = [self.model.take_item() for _ in range(item_count)]
         dropped = [self.model.take_item() for _ in range((available_count - item_count) * is_last)]
         self.consumed_items += items + dropped
+        self.padded_items += [i for i in items + dropped if len(i.tokens) < self.model.item_length]
+        divides = item_count % world_size == self.model.split_count % world_size == 0
+        if divides and self.order_version > 1:
+            assert {len(step.items) for step in steps} == {item_count // world_size}
         for rank, step in enumerate(steps):
             assert list_items(step) == [i for i in items if i.split_id % world_size == rank]
             assert (step.step, step.epoch) == (self.step, self.epoch)
@@ -102,15 +127,16 @@ class Scenario:
         dropped_ids = {row_id for step in steps for row_id in step.dropped_row_ids}
         assert dropped_ids == {position for item in dropped for position, _ in item.tokens}
         self.step += item_count > 0
-        self.epoch += is_last and not settings.is_mixture
-        if is_last and settings.is_mixture:
-            assert self.model.take_item() is None
+        if is_last:
+            self.model.finish_epoch()
+            self.epoch = 0 if settings.is_mixture else self.model.sources["default"].epoch
 
     def run_job(self):
         self.step = self.epoch = 0
         settings = self.choose_settings()
-        state = create_initial_state(settings)
+        state = create_initial_state(settings, self.order_version)
         while True:
+            self.model.start_run(settings, self.step)
             world_size = self.generator.choice([1, 2, 3, 5, 8, 27])
             job = MemoryJob(
                 settings, state, world_size, lambda n, e: self.lengths[n][e], self.generator
@@ -126,37 +152,56 @@ class Scenario:
             assert state.bad_row_counts == [
                 counts[source.settings.name, source.epoch] for source in state.phase.sources
             ]
-            if is_finished and len(settings.sources) == len(self.lengths):
+            if is_finished and all(source.weight for source in self.model.sources.values()):
                 assert self.model.take_item() is None
                 return
-            saved, settings = settings, self.choose_settings()
+            saved = settings
+            if is_finished or self.generator.random() < 0.6:
+                settings = self.choose_settings()
+            if self.order_version == 1 and settings.packing != saved.packing:
+                self.check_padding()  # A tail starts anew, so a split can be padded again.
+                self.padded_items = []
             state = create_resumed_state(settings, saved, state)
 
     def check_coverage(self):
         """Each token and each bad row of a finished epoch occurs once; none ever occurs twice."""
         tokens = Counter((i.source, i.epoch, *t) for i in self.consumed_items for t in i.tokens)
         tokens.update((row.source, row.epoch, row.row_id, None) for row in self.bad_rows)
-        assert set(tokens.values()) == {1}
+        assert set(tokens.values()) <= {1}
         for name, source in self.model.sources.items():
             if not any(source.ends_job for source in self.model.sources.values()):
-                assert source.epoch == source.epoch_count
+                assert source.count_later_positions() == 0
             epochs = [item.epoch for item in self.consumed_items if item.source == name]
             assert epochs == sorted(epochs)
-            for epoch in range(source.epoch):
-                for position, length in enumerate(self.lengths[name][epoch]):
+            for epoch in range(source.epoch + 1):
+                stop = None if epoch < source.epoch else source.positions.start
+                for position, length in enumerate(self.lengths[name][epoch][:stop]):
                     for offset in [None] if length is None else range(length):
                         assert (name, epoch, position, offset) in tokens
-        last_items = {item[:3]: item for item in self.consumed_items}
-        for item in self.consumed_items:
-            assert len(item.tokens) == self.model.item_length or item is last_items[item[:3]]
+
+    def check_padding(self):
+        if self.order_version == 1:
+            last_items = {item[:3]: item for item in self.consumed_items}
+            assert all(item is last_items[item[:3]] for item in self.padded_items)
+        else:  # One per pass. Raising a fractional epoch_count gives that epoch a second pass.
+            counts = Counter(item[:2] for item in self.padded_items)
+            assert all(count <= 1 + (key in self.partial_epochs) for key, count in counts.items())
 
 
-@pytest.mark.parametrize("first_seed", range(0, 300, 50))
+@pytest.mark.parametrize("first_seed", range(0, 150, 50))
 @pytest.mark.parametrize("is_mixture", [False, True], ids=["single", "mixed"])
 @pytest.mark.parametrize("is_packed", [False, True], ids=["rows", "packed"])
-def test_steps_equal_the_model(is_packed, is_mixture, first_seed):
+@pytest.mark.parametrize("order_version", MODELS)
+def test_steps_equal_the_model(order_version, is_packed, is_mixture, first_seed):
     for seed in range(first_seed, first_seed + 50):
         print("seed", seed)
-        scenario = Scenario(seed, is_packed, is_mixture)
+        scenario = Scenario(seed, is_packed, is_mixture, order_version)
         scenario.run_job()
         scenario.check_coverage()
+        scenario.check_padding()
+
+
+if __name__ == "__main__":  # A longer campaign: python -m tests.order.test_against_model 150 2000
+    first_seeds = range(int(sys.argv[1]), int(sys.argv[2]), 50)
+    for first_seed, *case in itertools.product(first_seeds, MODELS, [False, True], [False, True]):
+        test_steps_equal_the_model(*case, first_seed)

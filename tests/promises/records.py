@@ -68,7 +68,7 @@ class TokenSequence(Struct, array_like=True):
     token_ids: list[int]
     row_ids: list[int]
     document_boundaries: list[int]
-    first_token_offset: int
+    token_offsets: list[int]
     padding_token_count: int
 
 

@@ -11,8 +11,12 @@ def list_token_ranges(item):
     """Return `(row_id, start, stop)` for each row of an item. An unpacked row has length 1."""
     if isinstance(sequence := item.value, str):
         return [(item.row_id, 0, 1)]
-    offsets = [sequence.first_token_offset] + [0] * len(sequence.row_ids)
-    entries = zip(sequence.row_ids, offsets, pairwise(sequence.document_boundaries), strict=False)
+    entries = zip(
+        sequence.row_ids,
+        sequence.token_offsets,
+        pairwise(sequence.document_boundaries),
+        strict=True,
+    )
     return [(row_id, offset, offset + stop - start) for row_id, offset, (start, stop) in entries]
 
 
@@ -102,8 +106,6 @@ class DeliveryTally:
             yield "padding", f"split {split_key} continued after a padded sequence"
         if self.job.is_packed and item.value.padding_token_count:
             self.padded_splits.add(split_key)
-        for row_id, start, stop in list_token_ranges(item):
-            yield from self.add_range(key, row_id, start, stop)
 
     def add_range(self, key, row_id, start, stop):
         offset = self.offsets[key].get(row_id, 0)
@@ -125,6 +127,9 @@ class DeliveryTally:
         new_epochs = {(item.source, item.epoch) for item in items} - self.offsets.keys()
         for item in items:
             yield from self.add_item(item)
+        # In a tail, several ranks can deliver parts of one row in the same step.
+        for entry in sorted(((i.source, i.epoch), *r) for i in items for r in list_token_ranges(i)):
+            yield from self.add_range(*entry)
         dropped_row_ids = [row_id for batch in batches for row_id in batch.dropped_row_ids]
         if len(dropped_row_ids) >= (global_batch_size if self.job.drop_last else 1):
             yield "drop_last", f"{len(dropped_row_ids)} rows were dropped"

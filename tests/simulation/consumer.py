@@ -37,7 +37,7 @@ class SimulatedPrefetcher:
 
     def get_required_round(self):
         sequencer = self.sequencer
-        stop_slot = self.boundary.slot + sequencer.cutter.lookahead_count
+        stop_slot = self.boundary.slot + sequencer.cutter.get_min_item_count(self.boundary.step)
         return min(-(-stop_slot // sequencer.split_count), sequencer.assembled_round)
 
     def answer_probe(self, request):
@@ -67,12 +67,11 @@ class SimulatedPrefetcher:
             for buffer, position_count in demands:
                 name = self._source_names[buffer.source_index]
                 evaluate_positions(buffer, position_count, name, lengths[name][buffer.epoch])
-        assembled_round = sequencer.assembled_round
         sequencer.advance_rounds(stop_round)
         if (
             not is_complete
             or self._get_stop_round() > stop_round
-            or (sequencer.assembled_round > assembled_round and sequencer.get_demands(stop_round))
+            or sequencer.get_demands(stop_round)
         ):
             self.schedule_advance()
         self._process.consumer.poll_steps()
@@ -223,10 +222,13 @@ class SimulatedConsumer:
             return
         if isinstance(event, Confirmation | SummaryRequest):
             self._enter_state(f"receive {type(event).__name__}")
-        elif any(s.epoch_first_round == event.phase.first_round > 0 for s in event.phase.sources):
+        elif any(
+            s.epoch_first_round == event.phase.first_round > 0 for s in event.sources.values()
+        ):
             self._enter_state("start epoch")
         else:
-            self._enter_state("apply rebalance" if event.ranges else "start tail")
+            is_rebalance = event.ranges and not event.token_ranges
+            self._enter_state("apply rebalance" if is_rebalance else "start tail")
         self._prefetcher.sequencer.handle_event(event)
         self._prefetcher.schedule_advance()
         self.poll_steps()

@@ -1,9 +1,8 @@
 """The steps, cursors and bad rows that the sequential model prescribes for one run."""
 
-import copy
 from typing import NamedTuple
 
-from tests.support.sequential_model import SequentialModel
+from tests.support.sequential_model import SequentialModel, get_batch_size
 
 
 class ExpectedStep(NamedTuple):
@@ -23,35 +22,17 @@ class ExpectedState(NamedTuple):
 
     def list_bad_rows(self):
         """Return the sorted (source, epoch, position) of each bad row behind the cursors."""
-        bad_rows = []
-        for name, source in self.model.sources.items():
-            unconsumed = {(source.epoch, position) for split in source.splits for position in split}
-            bad_rows += [
-                (name, epoch, position)
-                for epoch in range(source.epoch + 1)
-                for position, length in enumerate(source.get_lengths(epoch))
-                if length is None and (epoch, position) not in unconsumed
-            ]
-        return bad_rows
-
-
-def copy_model(model):
-    model = copy.copy(model)
-    model.remaining_slots, model.rebalance_rounds = list(model.remaining_slots), []
-    model.sources = {name: copy.copy(source) for name, source in model.sources.items()}
-    for source in model.sources.values():
-        source.splits = list(map(list, source.splits))
-        source.token_offsets = list(source.token_offsets)
-    return model
+        sources = self.model.sources.items()
+        return [(name, *row) for name, source in sources for row in source.list_passed_bad_rows()]
 
 
 class ExpectedRun:
     def __init__(self, start, settings):
         self._settings = settings
-        model = copy_model(start.model)
-        model.set_weights({source.name: source.weight for source in settings.sources})
+        model = start.model.create_copy()
+        model.start_run(settings, start.step)
         self._states = {0: start._replace(model=model)}  # By step count.
-        self._lookahead_model = copy_model(model)
+        self._lookahead_model = model.create_copy()
         self._lookahead_items = []
         self._step, self._epoch = start.step, start.epoch
         self._steps = []
@@ -67,28 +48,30 @@ class ExpectedRun:
         """Return the state after the run's first `step_count` steps."""
         known_count = max(count for count in self._states if count <= step_count)
         model, step, epoch = self._states[known_count]
-        model = copy_model(model)
+        model = model.create_copy()
         for expected in self._steps[known_count:step_count]:
             for _ in expected.items + expected.dropped_items:
                 model.take_item()
             step += bool(expected.items)
-            if expected.is_last_in_epoch and self._settings.is_mixture:
-                assert model.take_item() is None
-            elif expected.is_last_in_epoch:
-                model.sources["default"].start_epoch(model.split_count)
-                epoch += 1
+            if expected.is_last_in_epoch:
+                model.finish_epoch()
+                epoch = 0 if self._settings.is_mixture else model.sources["default"].epoch
         self._states[step_count] = ExpectedState(model, step, epoch)
         return self._states[step_count]
 
     def _cut_step(self):
         settings, lookahead = self._settings, self._lookahead_items
-        batch_size = settings.global_batch_size
-        while len(lookahead) < 2 * batch_size and (item := self._lookahead_model.take_item()):
+        batch_size, next_size = (get_batch_size(settings, self._step + i) for i in range(2))
+        while len(lookahead) < batch_size + next_size and (
+            item := self._lookahead_model.take_item()
+        ):
             lookahead.append(item)
         available = [item for item in lookahead if settings.is_mixture or item.epoch == self._epoch]
         min_item_count = batch_size if settings.drop_last else 1
         items = available[:batch_size] if len(available) >= min_item_count else []
-        is_last = len(available) - len(items) < min_item_count
+        is_last = not items or len(available) - len(items) < (
+            next_size if settings.drop_last else 1
+        )
         dropped_items = available[len(items) :] if is_last else []
         del lookahead[: len(items) + len(dropped_items)]
         step = ExpectedStep(self._step, self._epoch, items, dropped_items, is_last)

@@ -270,8 +270,9 @@ class Monitor:
                 (expected.epoch, expected.splits, expected.token_offsets),
                 "promises 2 and 4: a manifest's (epoch, unconsumed positions, token offsets)",
             )
-            unconsumed_count = sum(expected.lengths[p] is None for split in splits for p in split)
-            expected_count = expected.lengths.count(None) - unconsumed_count
+            expected_count = [epoch for epoch, _ in expected.list_passed_bad_rows()].count(
+                source.epoch
+            )
             check_equal(bad_row_count, expected_count, "promise 3: a manifest's bad-row count")
 
     def _read_bad_rows(self, entry):

@@ -2,6 +2,7 @@
 
 import random
 from collections import Counter
+from unittest.mock import patch
 
 from tests.simulation.faults import FaultInjector
 from tests.simulation.launch import Launch
@@ -60,6 +61,10 @@ class Simulation:
 
     def run_schedule(self):
         """Raise `Violation` if the system breaks a promise."""
+        with patch("exactstream.order.resume.ORDER_VERSION", self.workload.order_version):
+            self._run_launches()
+
+    def _run_launches(self):
         self.statistics[f"schedules: {self.workload.kind}"] += 1
         try:
             launch_count = self.random.randint(1, 3)

@@ -47,7 +47,7 @@ def test_schedules_keep_the_promises():
 def test_seed_replays_the_same_events_in_another_process(pytestconfig):
     traces = [
         subprocess.check_output(
-            [sys.executable, "-m", "tests.simulation", "--seed", "5"],
+            [sys.executable, "-m", "tests.simulation", "--seed", "6"],
             cwd=pytestconfig.rootpath,
             env={**os.environ, "PYTHONHASHSEED": hash_seed},
             text=True,

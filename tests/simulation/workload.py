@@ -1,9 +1,14 @@
 """Draws a schedule's corpus, and the settings of each of its launches."""
 
+import math
+
 from msgspec.structs import replace
 
 from exactstream.order.state import JobSettings, PackingSettings, SourceSettings
-from tests.support.sequential_model import ModelSource, SequentialModel
+from tests.support.job_changes import draw_item_format, draw_schedules
+from tests.support.sequential_model import MODELS, ModelSource
+
+_MAX_SEQUENCE_LENGTH = 6
 
 
 class Workload:
@@ -11,9 +16,12 @@ class Workload:
 
     def __init__(self, random):
         self._random = random
+        self.order_version = random.choice([1, 2, 2])
         is_mixture, is_packed = random.random() < 0.35, random.random() < 0.35
         names = ["a", "b", "c"][: random.randint(2, 3)] if is_mixture else ["default"]
-        packing = PackingSettings(random.randint(2, 6), None) if is_packed else None
+        packing = (
+            PackingSettings(random.randint(2, _MAX_SEQUENCE_LENGTH), None) if is_packed else None
+        )
         split_count = random.randint(1, 8)
         self._settings = JobSettings(
             sources=(),
@@ -26,20 +34,39 @@ class Workload:
         # Only a corpus of more than 100 rows has steps that need no confirmation.
         is_large = not (is_mixture or is_packed) and random.random() < 0.5
         row_counts = range(130, 220) if is_large else range(4, 48 // len(names))
+        epoch_counts = [1, 1, 2] if self.order_version == 1 else [1, 1, 1, 1.5, 2]
         self.lengths, sources = {}, {}
         for name in names:
-            row_count, epoch_count = random.choice(row_counts), random.choice([1, 1, 2])
-            self.lengths[name] = [self._draw_lengths(row_count) for _ in range(epoch_count + 1)]
+            row_count, epoch_count = random.choice(row_counts), random.choice(epoch_counts)
+            self.lengths[name] = [
+                self._draw_lengths(row_count) for _ in range(math.ceil(epoch_count) + 1)
+            ]
             ends_job = is_mixture and random.random() < 0.15
             sources[name] = ModelSource(self.lengths[name].__getitem__, 1, epoch_count, ends_job)
-        self.model = SequentialModel(sources, split_count, packing and packing.sequence_length)
+        self.model = MODELS[self.order_version](
+            sources, split_count, packing and packing.sequence_length
+        )
+        self._scheduled_settings = None
+        if random.random() < 0.3:  # Every launch repeats a schedule, since none may rewrite it.
+            self._scheduled_settings = draw_schedules(
+                random,
+                self._draw_mix(True),
+                range(1, 8),
+                self._draw_batch_size(),
+                self.order_version,
+            )
 
     @property
     def kind(self):
         mixing = "mixed" if self._settings.is_mixture else "single-source"
-        return f"{mixing} {'packed' if self._settings.packing else 'rows'}"
+        items = "packed" if self._settings.packing else "rows"
+        return f"{mixing} {items}, order version {self.order_version}"
 
     def draw_settings(self, *, has_all_sources):
+        settings = self._scheduled_settings or self._draw_mix(has_all_sources)
+        return draw_item_format(self._random, settings, _MAX_SEQUENCE_LENGTH)
+
+    def _draw_mix(self, has_all_sources):
         random, sources = self._random, self.model.sources
         weights = dict.fromkeys(sources, 1.0)
         if self._settings.is_mixture and random.random() < 0.6:
@@ -54,8 +81,9 @@ class Workload:
         return replace(self._settings, sources=settings, global_batch_size=self._draw_batch_size())
 
     def _draw_batch_size(self):
+        max_item_length = _MAX_SEQUENCE_LENGTH if self._settings.packing else 1
         item_counts = [
-            sum(filter(None, lengths)) // self.model.item_length
+            max(1, sum(filter(None, lengths)) // max_item_length)
             for epochs in self.lengths.values()
             for lengths in epochs[:-1]
         ]

@@ -4,9 +4,13 @@ import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
+
 from exactstream import Loader, build_index
 from exactstream.index import open_index
-from exactstream.order.shuffle import EpochShuffle
+from exactstream.order.layout import read_row_ids
+from exactstream.order.layout_v2 import LayoutV2
+from exactstream.order.shuffle import derive_key
 
 
 def create_corpus(directory, row_count, bad_ids=(), file_count=3, create_row=lambda row_id: {}):
@@ -24,18 +28,13 @@ def create_corpus(directory, row_count, bad_ids=(), file_count=3, create_row=lam
     return directory / "index"
 
 
-def list_shuffled_row_ids(index_location, seed, epoch):
-    """Return the row ID at each position."""
-    index, row_ids = open_index(index_location), []
-    shuffle = EpochShuffle(index.segment_row_counts, seed, epoch)
-    while len(row_ids) < index.row_count:
-        segment_id, _ = shuffle.locate_position(len(row_ids))
-        segment = index.read_segment(segment_id)
-        for i in shuffle.get_block_order(segment_id, len(segment.block_row_counts)).tolist():
-            block = segment.get_block(i)
-            order = shuffle.get_row_order(segment_id, i, block.row_count)
-            row_ids += (order + block.first_row_id).tolist()
-    return row_ids
+def list_shuffled_row_ids(index_location, seed, epoch, split_lengths, source_name="default"):
+    """Return the row ID at each position of a small corpus, given the splits' initial lengths."""
+    key = derive_key(2, seed, epoch, *source_name.encode())
+    offsets = np.cumsum([0, *sorted(filter(None, split_lengths), reverse=True)])
+    with open_index(index_location) as index:
+        layout = LayoutV2(index.segment_row_counts, index.block_count, key, offsets, 16)
+        return read_row_ids(layout, index, np.arange(index.row_count)).tolist()
 
 
 def start_ranks(world_size, consume, index_location, **arguments):

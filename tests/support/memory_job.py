@@ -9,10 +9,10 @@ import msgspec
 import numpy as np
 
 from exactstream.checkpoint.bad_rows import encode_bad_rows
-from exactstream.checkpoint.manifest import check_state
 from exactstream.coordination.collector import CheckpointCollector
 from exactstream.coordination.messages import CursorReport, RunSettings
 from exactstream.order.events import ProbeReport, ProbeRequest
+from exactstream.order.invariants import check_state
 from exactstream.order.planner import Planner
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.splits import slice_ranges
@@ -49,6 +49,9 @@ def list_items(step):
     items = []
     for source, split_id, value in zip(sources, step.split_ids, step.items, strict=True):
         if not isinstance(value, np.ndarray):
+            first_tokens = value.token_ids[value.document_boundaries[:-1]].tolist()
+            starts = list(zip(value.row_ids, value.token_offsets, strict=True))
+            assert [divmod(token_id, TOKEN_STRIDE) for token_id in first_tokens] == starts
             value = value.token_ids[: len(value.token_ids) - value.padding_token_count]
         tokens = tuple(divmod(token_id, TOKEN_STRIDE) for token_id in value.tolist())
         items.append(Item(source.settings.name, source.epoch, split_id, tokens))

@@ -1,15 +1,18 @@
 """The specification of the row order, one slot at a time and without workers.
 
-It shares only the hash function with the package. A source's `lengths[epoch][position]` is the
-row's token count including the separator, or None for a bad row. Without packing, every good row
-has length 1 and `sequence_length` is None.
+It shares only the hash function with the package. `SequentialModel` is order version 2.
 """
 
-from dataclasses import dataclass, field
+import copy
+import itertools
+import math
 from fractions import Fraction
 from typing import NamedTuple
 
 from exactstream.order.shuffle import derive_key
+from tests.support.model_source import ModelSource, divide_total
+
+__all__ = ["MODELS", "Item", "ModelSource", "SequentialModel", "get_batch_size"]
 
 
 class Item(NamedTuple):
@@ -17,77 +20,6 @@ class Item(NamedTuple):
     epoch: int
     split_id: int
     tokens: tuple  # (position, offset in the row) of each token.
-
-
-def divide_total(total, part_count):
-    return [len(range(index, total, part_count)) for index in range(part_count)]
-
-
-@dataclass
-class ModelSource:
-    get_lengths: object  # Maps an epoch to its list of lengths.
-    weight: float = 1
-    epoch_count: int = 1
-    ends_job: bool = False
-    epoch: int = -1
-    is_in_tail: bool = False
-    splits: list = field(default_factory=list)  # The unconsumed positions of each split.
-    token_offsets: list = field(default_factory=list)
-
-    def start_epoch(self, split_count):
-        self.epoch += 1
-        self.lengths = self.get_lengths(self.epoch)
-        positions = iter(range(len(self.lengths)))
-        sizes = divide_total(len(self.lengths), split_count)
-        self.splits = [[next(positions) for _ in range(size)] for size in sizes]
-        self.token_offsets = [0] * split_count
-        self.is_in_tail = False
-
-    def count_tokens(self, split_id, position_count=None):
-        positions = self.splits[split_id][:position_count]
-        return sum(self.lengths[p] or 0 for p in positions) - self.token_offsets[split_id]
-
-    def find_prefix_length(self, split_id, token_count):
-        """Return how many positions hold the next `token_count` tokens; None if they all do not."""
-        token_count += self.token_offsets[split_id]
-        for index, position in enumerate(self.splits[split_id]):
-            token_count -= self.lengths[position] or 0
-            if token_count <= 0:
-                return index + 1
-        return None
-
-    def take_tokens(self, split_id, token_count):
-        split, skipped_count = self.splits[split_id], self.token_offsets[split_id]
-        positions = split[: self.find_prefix_length(split_id, token_count)]
-        tokens = [(p, offset) for p in positions for offset in range(self.lengths[p] or 0)]
-        tokens = tokens[skipped_count : skipped_count + token_count]
-        position, offset = tokens[-1]
-        self.token_offsets[split_id] = (offset + 1) % self.lengths[position]
-        del split[: split.index(position) + (self.token_offsets[split_id] == 0)]
-        return tuple(tokens)
-
-    def rebalance_splits(self, sequence_length, split_order):
-        """Move positions between the splits, or start the tail if none would move."""
-        fixed, requests = [], []
-        for split_id, split in enumerate(self.splits):
-            prefix_length = self.find_prefix_length(split_id, sequence_length or 1)
-            if prefix_length is None:
-                fixed.append(len(split))
-            else:
-                fixed.append(prefix_length if sequence_length else prefix_length - 1)
-            requests.append(len(split) + 1 if sequence_length and prefix_length is None else 0)
-        movable_count, targets = sum(map(len, self.splits)) - sum(fixed), []
-        for fixed_length, request in zip(fixed, requests, strict=True):
-            targets.append(fixed_length + min(request, movable_count))
-            movable_count -= min(request, movable_count)
-        shares = divide_total(movable_count, len(self.splits))
-        targets = [target + shares[split_order.index(i)] for i, target in enumerate(targets)]
-        surplus = [p for split, n in zip(self.splits, targets, strict=True) for p in split[n:]]
-        self.is_in_tail = not surplus
-        surplus.reverse()
-        for split, target in zip(self.splits, targets, strict=True):
-            del split[target:]
-            split += [surplus.pop() for _ in range(target - len(split))]
 
 
 def spread_splits(split_count, key):
@@ -104,74 +36,285 @@ def select_source(number, shares):
     return shares[0][0] if shares else None
 
 
-class SequentialModel:
+def get_value(first_value, changes, step):
+    return [first_value, *(value for first_step, value in changes if first_step <= step)][-1]
+
+
+def get_batch_size(settings, step):
+    return get_value(settings.global_batch_size, settings.batch_size_changes, step)
+
+
+class BaseModel:
     """A job whose only source is named "default" is not a mixture."""
 
     def __init__(self, sources, split_count, sequence_length=None):
         self.sources = dict(sorted(sources.items()))
         self.split_count = split_count
         self.sequence_length = sequence_length
-        self.item_length = sequence_length or 1
-        self.round_index = -1
-        self.rebalance_rounds = []
+        self.is_mixture = list(sources) != ["default"]
+        self.columns = {}
         self.remaining_slots = []  # (split ID, source name) of the current round.
         for source in sources.values():
-            source.start_epoch(split_count)
+            source.end_pass(split_count)
+
+    @property
+    def item_length(self):
+        return self.sequence_length or 1
+
+    def create_copy(self):
+        model = copy.copy(self)
+        model.remaining_slots = list(model.remaining_slots)
+        model.sources = {name: copy.copy(source) for name, source in model.sources.items()}
+        for source in model.sources.values():
+            source.splits = list(map(list, source.splits))
+            source.token_offsets = list(source.token_offsets)
+        return model
 
     def get_shares(self):
         enabled = {name: source for name, source in self.sources.items() if source.weight}
-        active = {name: s for name, s in enabled.items() if s.epoch < s.epoch_count}
+        active = {name: s for name, s in enabled.items() if s.count_later_positions() > 0}
         if any(source.ends_job for name, source in enabled.items() if name not in active):
             return {}
         total = sum(Fraction(source.weight) for source in active.values())
         return {n: max(1, int(Fraction(s.weight) / total * 2**30)) for n, s in active.items()}
 
-    def set_weights(self, weights):
-        """Change the mix between two steps. A different mix starts with a new round."""
-        shares = self.get_shares()
-        for name, source in self.sources.items():
-            source.weight = weights.get(name, 0)
-        if self.get_shares() != shares:
-            self.remaining_slots = []
+    def set_sources(self, settings, step):
+        for source in self.sources.values():
+            source.weight = 0
+        for requested in settings.sources:
+            source = self.sources[requested.name]
+            source.weight = get_value(requested.weight, requested.weight_changes, step)
+            source.epoch_count = requested.epoch_count
+
+    def set_item_format(self, settings):
+        """Adopt `sequence_length` and `columns`. Return whether either has changed."""
+        sequence_length = settings.packing and settings.packing.sequence_length
+        columns = self.columns | {source.name: source.columns for source in settings.sources}
+        has_changed = sequence_length != self.sequence_length or columns != columns | self.columns
+        self.sequence_length, self.columns = sequence_length, columns
+        return has_changed
 
     def take_item(self):
         """Return the next item, or None at the end of the job."""
         while not self.remaining_slots:
-            if not self.plan_round():
+            if not self.get_shares():
                 return None
+            self.advance_plan()
         split_id, name = self.remaining_slots.pop(0)
         source = self.sources[name]
         return Item(name, source.epoch, split_id, source.take_tokens(split_id, self.item_length))
 
+    def finish_epoch(self):
+        """Go from the last item of the job's epoch to the start of the next, or the job's end."""
+        epochs = [source.epoch for source in self.sources.values()]
+        while self.get_shares() and (self.is_mixture or [self.sources["default"].epoch] == epochs):
+            self.advance_plan()
+            assert not self.remaining_slots
+
     def count_items(self, name, split_id):
         return -(-self.sources[name].count_tokens(split_id) // self.item_length)
 
-    def plan_round(self):
-        split_ids = range(self.split_count)
-        while True:
-            for name in self.get_shares():
-                source = self.sources[name]
-                if source.is_in_tail and not any(map(source.count_tokens, split_ids)):
-                    source.start_epoch(self.split_count)
-            if not self.get_shares():
-                return False
-            slots = self.assign_slots(self.round_index + 1)
-            exhausted = [
-                name
-                for split_id, name in slots
-                if not self.sources[name].is_in_tail
-                and self.sources[name].find_prefix_length(split_id, self.item_length) is None
-            ]
-            if not exhausted:
-                self.round_index += 1
-                self.remaining_slots = slots
-                return True
-            source = self.sources[min(exhausted)]
-            key = derive_key(source.epoch, *min(exhausted).encode())
-            is_mixture = list(self.sources) != ["default"]
-            split_order = spread_splits(self.split_count, key) if is_mixture else split_ids
-            source.rebalance_splits(self.sequence_length, split_order)
-            self.rebalance_rounds.append(self.round_index + 1)
+    def end_passes(self):
+        """Return whether any source's tail was consumed."""
+        active = [self.sources[name] for name in self.get_shares()]
+        ended = [source for source in active if source.is_in_tail and not source.has_tokens()]
+        for source in ended:
+            source.end_pass(self.split_count)
+        return bool(ended)
+
+    def list_exhausted_sources(self, slots):
+        names = {
+            name
+            for split_id, name in slots
+            if not self.sources[name].is_in_tail
+            and self.sources[name].find_prefix_length(split_id, self.item_length) is None
+        }
+        return sorted(names)
+
+
+class SequentialModel(BaseModel):
+    next_item = 0  # Item n comes from split n % split_count.
+    period = 1
+    settings = None
+    weight_changes = ()  # (item, step) of each change that is still to come.
+
+    def start_run(self, settings, step):
+        """Apply the `JobSettings` of a run that starts with `step`."""
+        mix, stop_items = (self.get_shares(), self.period), self.list_stop_items()
+        sizes = [settings.global_batch_size, *dict(settings.batch_size_changes).values()]
+        self.period = math.gcd(self.split_count, *sizes) if self.is_mixture else 1
+        self.settings, has_other_items = settings, self.set_item_format(settings)
+        steps = {s for source in settings.sources for s, _ in source.weight_changes if s >= step}
+        self.weight_changes = [
+            (self.next_item + sum(get_batch_size(settings, k) for k in range(step, s)), s)
+            for s in sorted(steps)
+        ]
+        if step in steps:
+            self.set_sources(settings, step - 1)
+            is_pending = stop_items == [self.next_item] and not has_other_items
+            if is_pending and (self.get_shares(), self.period) == mix:
+                return
+            self.weight_changes = self.weight_changes[1:]
+        self.set_sources(settings, step)
+        if has_other_items or (self.get_shares(), self.period) != mix:
+            self.reset_placement()
+        if self.list_stop_items() != stop_items:
+            self.remaining_slots = []
+        self.start_passes()
+
+    def take_item(self):
+        item = super().take_item()
+        self.next_item += item is not None
+        return item
+
+    def list_stop_items(self):
+        return [item for item, _ in self.weight_changes[:1]]
+
+    def reset_placement(self):
+        self.remaining_slots = []
+        for source in self.sources.values():
+            source.is_in_tail &= not source.has_tokens()
+            source.is_remixed = bool(source.positions)
+
+    def list_columns(self):
+        """Lay the shares end to end over `period` columns. Return each one's widths by source."""
+        shares = self.get_shares()
+        columns, width, start = [{} for _ in range(self.period)], sum(shares.values()), 0
+        for name, share in shares.items():
+            stop = start + share * self.period
+            for index, column in enumerate(columns):
+                if (overlap := min(stop, (index + 1) * width) - max(start, index * width)) > 0:
+                    column[name] = overlap
+            start = stop
+        return columns
+
+    def get_rates(self, name):
+        columns = self.list_columns() * (self.split_count // self.period)
+        rates = {split_id: c[name] for split_id, c in enumerate(columns) if name in c}
+        return dict(sorted(rates.items(), key=lambda entry: -entry[1]))
+
+    def iterate_slots(self):
+        """Yield the split ID and the source name of each next item, for the current mix."""
+        columns, turn_count = self.list_columns(), self.split_count // self.period
+        for item in itertools.count(self.next_item):
+            round_index, split_id = divmod(item, self.split_count)
+            offset = (split_id // self.period + derive_key(0, round_index)) % turn_count
+            shares = list(columns[split_id % self.period].items())
+            yield split_id, select_source(round_index * turn_count + offset, shares)
+
+    def start_passes(self):
+        for name in self.get_shares():
+            if not (source := self.sources[name]).positions:
+                source.start_pass(self.get_rates(name), source.count_later_positions())
+
+    def advance_plan(self):
+        """Change the weights, end passes, rebalance, or else fix the rest of the round."""
+        self.start_passes()
+        shares = self.get_shares()
+        if self.list_stop_items() == [self.next_item]:
+            (_, step), *self.weight_changes = self.weight_changes
+            self.set_sources(self.settings, step)
+        elif not self.end_passes():
+            stale = [n for n in shares if self.sources[n].was_in_tail > self.sources[n].is_in_tail]
+            slots = self.list_round_slots()
+            exhausted = stale or self.list_exhausted_sources(slots)
+            self.remaining_slots = [] if exhausted else slots
+            for name in exhausted:
+                self.rebalance_source(name)
+        elif not self.is_mixture and not self.sources["default"].positions.start:
+            self.next_item += -self.next_item % self.split_count
+        if self.get_shares() != shares:
+            self.reset_placement()
+        self.start_passes()
+
+    def list_round_slots(self):
+        """Return the slots up to the end of the round, a change of weights or a tail's end."""
+        counts = [stop_item - self.next_item for stop_item in self.list_stop_items()]
+        count = min([self.split_count - self.next_item % self.split_count, *counts])
+        tails = {
+            name: sum(self.count_items(name, split_id) for split_id in range(self.split_count))
+            for name, source in self.sources.items()
+            if source.is_in_tail
+        }
+        slots = []
+        for split_id, name in itertools.islice(self.iterate_slots(), count):
+            slots.append((split_id, name))
+            if name in tails and sum(name == other for _, other in slots) == tails[name]:
+                break
+        return slots
+
+    def rebalance_source(self, name):
+        source, rates = self.sources[name], self.get_rates(name)
+        if not (self.is_mixture or self.sequence_length):
+            split_order = [(self.next_item + i) % self.split_count for i in rates]
+            source.equalize_splits(None, split_order)
+            return
+        fixed, requests = source.summarize_splits(self.sequence_length)
+        split_ids = [*rates, *(i for i in range(self.split_count) if i not in rates)]
+        movable = {i: len(source.splits[i]) - fixed[i] for i in split_ids}
+        total = sum(movable.values())
+        round_length = sum(max(1, fixed[i]) if self.sequence_length else 1 for i in rates)
+        if source.was_in_tail or total <= 4 * round_length:
+            slots = (split_id for split_id, other in self.iterate_slots() if other == name)
+            source.distribute_tail(self.item_length, slots)
+            return
+        lengths = dict(movable)
+        for i, target in zip(rates, divide_total(total, rates.values()), strict=True):
+            if source.is_remixed and not lengths[i]:
+                donor = max(lengths, key=lambda j: lengths[j] if movable[j] else 0)
+                lengths[i] = min(target, lengths[donor] // 2)
+                lengths[donor] -= lengths[i]
+        if lengths == movable:
+            grants = {i: requests[i] if self.sequence_length else 1 for i in rates}
+            parts = divide_total(total - sum(grants.values()), rates.values())
+            lengths = dict.fromkeys(split_ids, 0)
+            lengths |= {i: grants[i] + part for i, part in zip(rates, parts, strict=True)}
+        source.resize_splits({i: fixed[i] + length for i, length in lengths.items()})
+        source.is_remixed = False
+
+
+class SequentialModelV1(BaseModel):
+    round_index = -1
+
+    def start_run(self, settings, step):
+        """A different mix or item format starts with a new round."""
+        mix = self.describe_mix()
+        self.set_sources(settings, step)
+        if self.set_item_format(settings) and (self.is_mixture or self.sequence_length):
+            self.remaining_slots = []
+            for source in self.sources.values():
+                source.is_in_tail = False
+        elif self.is_mixture and self.describe_mix() != mix:
+            self.remaining_slots = []
+        self.start_epochs()
+
+    def describe_mix(self):
+        return {name: (share, self.is_repeating(name)) for name, share in self.get_shares().items()}
+
+    def is_repeating(self, name):
+        return self.sources[name].epoch + 1 < self.sources[name].epoch_count
+
+    def start_epochs(self):
+        """Every source has an epoch's positions, even while it is paused or finished."""
+        for source in self.sources.values():
+            if not source.positions:
+                source.start_pass(dict.fromkeys(range(self.split_count), 1), len(source.lengths))
+
+    def advance_plan(self):
+        """End epochs, rebalance one source, or else fix the next round."""
+        if self.end_passes():
+            self.start_epochs()
+            return
+        slots = self.assign_slots(self.round_index + 1)
+        if exhausted := self.list_exhausted_sources(slots):
+            source, split_order = self.sources[exhausted[0]], range(self.split_count)
+            if self.is_mixture:
+                key = derive_key(source.epoch, *exhausted[0].encode())
+                split_order = spread_splits(self.split_count, key)
+            source.equalize_splits(self.sequence_length, split_order)
+        else:
+            self.round_index += 1
+            self.remaining_slots = slots
 
     def assign_slots(self, round_index):
         shares, names, first_slot = self.get_shares(), {}, round_index * self.split_count
@@ -184,7 +327,7 @@ class SequentialModel:
         }
         round_size = self.split_count
         for name, size in round_sizes.items():
-            if self.sources[name].epoch + 1 < self.sources[name].epoch_count:
+            if self.is_repeating(name):
                 round_size = min(round_size, size)
 
         def get_quota(weight):
@@ -203,3 +346,6 @@ class SequentialModel:
             number = first_slot + (index + derive_key(0, round_index)) % len(free)
             names[split_id] = select_source(number, regular)
         return sorted((split_id, name) for split_id, name in names.items() if name is not None)
+
+
+MODELS = {1: SequentialModelV1, 2: SequentialModel}

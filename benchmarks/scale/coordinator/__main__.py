@@ -17,11 +17,11 @@ from benchmarks.scale.coordinator.hosts import (
 from benchmarks.scale.hosts import HostPool
 from exactstream.checkpoint.run_log import RunDescription, RunLog
 from exactstream.coordination.messages import RunSettings
-from exactstream.order.resume import choose_split_count
 from exactstream.order.splits import count_positions
 from exactstream.order.state import DEFAULT_SOURCE_NAME, JobSettings, SourceSettings
 from exactstream.storage import open_store
 
+_MIN_SPLIT_COUNT = 3072
 _ROW_COUNT = 24_000_000_000
 _STEP_SECONDS = 0.5
 _STEP_COUNT = 10
@@ -97,7 +97,7 @@ def check_checkpoint(run_log: RunLog, worker_count: int) -> None:
 
 def run_trial(worker_count: int, arguments: argparse.Namespace) -> dict[str, float]:
     source = SourceSettings(DEFAULT_SOURCE_NAME, "0" * 32, _ROW_COUNT)
-    split_count = choose_split_count(2 * worker_count, _ROW_COUNT // 16, 256 << 10)
+    split_count = -(-_MIN_SPLIT_COUNT // (2 * worker_count)) * 2 * worker_count
     settings = RunSettings(JobSettings((source,), 2 * worker_count, split_count), worker_count)
     with tempfile.TemporaryDirectory(prefix="exactstream-coordinator-") as location:
         # An earlier run's checkpoint makes the join a resume.

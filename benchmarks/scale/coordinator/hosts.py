@@ -126,15 +126,15 @@ class Client:
         await loop.create_connection(lambda: connection, address.get_connect_host(), address.port)
         self.session.attach_connection(connection, address.token, time.monotonic())
 
-    def confirm_round(self, round_index: int, exhausted_source: int | None = None) -> None:
+    def confirm_round(self, round_index: int, exhausted_sources: tuple[int, ...] = ()) -> None:
         self._round_index = round_index
-        progress = Progress(self._phase_index, round_index, exhausted_source)
+        progress = Progress(self._phase_index, round_index, exhausted_sources)
         self.session.send_event(self._generation, progress)
 
     def rebalance_splits(self, round_index: int) -> None:
         """Split 0 is exhausted in round `round_index`."""
         if 0 in self._split_ids:
-            self.confirm_round(round_index, exhausted_source=0)
+            self.confirm_round(round_index, exhausted_sources=(0,))
         else:
             self.confirm_round(round_index + 1)
 
@@ -162,7 +162,7 @@ class Client:
                     self._split_ids, map(count_positions, self._split_table), strict=True
                 )
             ]
-            self.session.send_event(self._generation, SummaryReport(summaries))
+            self.session.send_event(self._generation, SummaryReport({0: summaries}))
         elif isinstance(event, Confirmation):
             is_expected = event.confirmed_round == self._round_index
             self._finish_operation(None if is_expected else ValueError(f"unexpected {event}"))

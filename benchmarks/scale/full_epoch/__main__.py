@@ -20,7 +20,7 @@ from benchmarks.scale.hosts import HostPool
 from exactstream import iterate_bad_rows, list_checkpoints
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.records import CheckpointEntry
-from exactstream.order.resume import choose_split_count
+from exactstream.order.defaults import choose_split_count
 from exactstream.order.state import DEFAULT_SOURCE_NAME, JobSettings, SourceSettings
 from exactstream.storage import Store, open_store
 
@@ -131,8 +131,14 @@ def check_bad_rows(corpus: SyntheticCorpus, location: str) -> int:
 def run_benchmark(arguments: argparse.Namespace, store: Store) -> dict[str, object]:
     corpus = SyntheticCorpus(arguments.rows, arguments.shards, arguments.seed)
     batch_size = arguments.global_batch_size
-    split_count = choose_split_count(batch_size, corpus.block_count, 256 << 10)
-    source = SourceSettings(DEFAULT_SOURCE_NAME, "synthetic", corpus.row_count)
+    source = SourceSettings(
+        DEFAULT_SOURCE_NAME,
+        "synthetic",
+        corpus.row_count,
+        block_count=corpus.block_count,
+        decoded_byte_count=corpus.row_count * 16_384,
+    )
+    split_count = choose_split_count(batch_size, [source])
     settings = JobSettings((source,), batch_size, split_count, seed=arguments.seed)
     is_delivered = np.frombuffer(mmap.mmap(-1, corpus.row_count), bool)
     job = Job(settings, store, arguments.resizes, arguments.resize_seed)

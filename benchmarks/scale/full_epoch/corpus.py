@@ -14,13 +14,9 @@ _BAD_RUN_LENGTHS = (1, 1, 8, 100)
 
 
 class SyntheticSegment(NamedTuple):
-    """What `ShuffledSegment` uses of a `Segment`. A block is represented by its first row ID."""
+    """What a layout uses of a `Segment`."""
 
-    block_row_counts: list[int]
-    first_row_ids: list[int]
-
-    def get_block(self, block_index: int) -> int:
-        return self.first_row_ids[block_index]
+    block_row_counts: np.ndarray
 
 
 class SyntheticCorpus:
@@ -49,7 +45,7 @@ class SyntheticCorpus:
         start = segment_id * self._blocks_per_segment
         stop = min(start + self._blocks_per_segment, self.block_count)
         first_row_ids = self._get_first_row_ids(np.arange(start, stop + 1))
-        return SyntheticSegment(np.diff(first_row_ids).tolist(), first_row_ids.tolist())
+        return SyntheticSegment(np.diff(first_row_ids))
 
     def describe_bad_row(self, row_id: int) -> BadRow:
         shard = int(self._shard_first_rows.searchsorted(row_id, "right")) - 1

@@ -10,12 +10,12 @@ from benchmarks.scale.full_epoch.corpus import SyntheticCorpus
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.coordination.messages import CursorReport
 from exactstream.order.buffers import SplitBuffer
+from exactstream.order.layout import create_layout, read_row_ids
+from exactstream.order.layout_base import Layout
 from exactstream.order.sequencer import Sequencer
-from exactstream.order.shuffle import EpochShuffle
-from exactstream.order.splits import slice_ranges
+from exactstream.order.splits import list_positions, slice_ranges
 from exactstream.order.state import JobSettings, JobState
 from exactstream.order.steps import Step
-from exactstream.pipeline.reader import ShuffledSegment
 
 _PREFETCH_ROUNDS = (256, 512)  # Each rank draws its depth from this range for every window.
 _HASH_MULTIPLIER = np.uint64(0xD6E8FEB86659FD93)
@@ -24,39 +24,28 @@ _HASH_MULTIPLIER = np.uint64(0xD6E8FEB86659FD93)
 class RowIdReader:
     """Replaces `SplitReader`: the same mapping from positions to row IDs, and no payloads."""
 
-    def __init__(self, buffer: SplitBuffer, corpus: SyntheticCorpus, shuffle: EpochShuffle) -> None:
+    def __init__(self, buffer: SplitBuffer, corpus: SyntheticCorpus, layout: Layout) -> None:
         self._buffer = buffer
         self._corpus = corpus
-        self._shuffle = shuffle
-        self._segment = None
+        self._layout = layout
 
     def evaluate_positions(self, position_count: int) -> None:
         buffer, corpus = self._buffer, self._corpus
         ranges = slice_ranges(buffer.ranges, buffer.scan_index, buffer.scan_index + position_count)
-        row_ids = np.concatenate([self._get_row_ids(*bounds) for bounds in ranges])
+        row_ids = read_row_ids(self._layout, corpus, list_positions(ranges))
         bad_offsets = np.flatnonzero(corpus.is_bad[row_ids]).tolist()
         bad_rows = {offset: corpus.describe_bad_row(int(row_ids[offset])) for offset in bad_offsets}
         buffer.add_rows([None] * position_count, row_ids, bad_rows)
 
-    def _get_row_ids(self, start: int, stop: int) -> np.ndarray:
-        blocks, position = [], start
-        while position < stop:
-            if not (self._segment and self._segment.start <= position < self._segment.stop):
-                self._segment = ShuffledSegment(self._corpus, self._shuffle, position)
-            blocks.append(block := self._segment.locate_block(position))
-            position = block.stop
-        orders = [block.row_order for block in blocks]
-        first_row_ids = np.array([block.block for block in blocks]).repeat(list(map(len, orders)))
-        row_ids = np.concatenate(orders) + first_row_ids
-        return row_ids[start - blocks[0].start : stop - blocks[0].start]
-
 
 class Rank:
-    def __init__(self, settings, state, rank, world_size, corpus, shuffle) -> None:
+    def __init__(self, settings, state, rank, world_size, corpus, layout) -> None:
         self._events = []
         owned_state = state.select_rank(rank, world_size)
         self._sequencer = Sequencer(settings, owned_state, rank, world_size, self._events.append)
-        self._readers = {b: RowIdReader(b, corpus, shuffle) for b in self._sequencer.buffers[0]}
+        self._readers = {
+            b: RowIdReader(b, corpus, layout) for b in self._sequencer.buffers[0].values()
+        }
         self._bad_rows = []
         self.boundary = self._sequencer.start
 
@@ -112,9 +101,9 @@ class RankHost:
 
     def start_ranks(self, state: JobState, world_size: int) -> None:
         """Discard the previous run's ranks with everything that they hold."""
-        shuffle = EpochShuffle(self._corpus.segment_row_counts, self._settings.seed, 0)
+        layout = create_layout(self._settings, state.phase, 0, self._corpus)
         self._ranks = {
-            rank: Rank(self._settings, state, rank, world_size, self._corpus, shuffle)
+            rank: Rank(self._settings, state, rank, world_size, self._corpus, layout)
             for rank in range(world_size)[self._owned]
         }
 

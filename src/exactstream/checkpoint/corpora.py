@@ -56,7 +56,7 @@ def check_corpora(
     consumed = {
         source.settings.name: source.settings
         for source, cursors in zip(state.phase.sources, state.cursors, strict=True)
-        if source.epoch or any(cursors.cursors) or any(cursors.token_offsets)
+        if any(source.pass_key) or any(cursors.cursors) or any(cursors.token_offsets)
     }
     for source in settings.sources:
         previous, files = saved.get(source.name), corpora.get(source.name)
@@ -70,7 +70,8 @@ def check_corpora(
                 )
             continue
         has_started = source.name in consumed or (previous and previous.weight)
-        if source.weight and not has_started and not source.allow_repeated_rows:
+        is_used = source.weight or source.weight_changes
+        if is_used and not has_started and not source.allow_repeated_rows:
             others = [other for other in consumed.values() if _do_subsets_overlap(source, other)]
             _check_repeated_rows(source, others, files, find_table)
 

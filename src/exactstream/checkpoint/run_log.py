@@ -22,8 +22,8 @@ from exactstream.checkpoint.manifest import (
     Manifest,
     SettingsChange,
     add_manifest,
-    check_state,
     read_manifest,
+    read_settings_changes,
 )
 from exactstream.checkpoint.names import BAD_ROW_DIRECTORY, create_checkpoint_id, get_record_name
 from exactstream.checkpoint.records import (
@@ -43,8 +43,10 @@ from exactstream.errors import (
     DamagedCheckpointError,
     RunSupersededError,
 )
+from exactstream.order.changes import check_consumed_steps
+from exactstream.order.invariants import check_state
 from exactstream.order.resume import create_initial_state, create_resumed_state
-from exactstream.order.state import ORDER_VERSION, JobSettings, JobState, get_job_epoch
+from exactstream.order.state import JobSettings, JobState, get_job_epoch
 from exactstream.storage import Store, check_conditional_create
 from exactstream.threads import map_requests
 
@@ -282,6 +284,9 @@ class RunLog:
         check_pending_skips(entry, saved, settings)
         self._changes = manifest.settings_changes
         if settings != saved:
+            if settings.batch_size_changes or any(s.weight_changes for s in settings.sources):
+                history = {c.step: c.settings for c in read_settings_changes(self.store, manifest)}
+                check_consumed_steps(settings, history, manifest.state.step)
             self._changes = [*self._changes, SettingsChange(manifest.state.step, settings)]
         return create_resumed_state(settings, saved, manifest.state)
 
@@ -295,7 +300,7 @@ class RunLog:
         )
         if chunks:
             segment = objects.add_object(f"{BAD_ROW_DIRECTORY}/{checkpoint_id}", chunks)
-        manifest = Manifest(ORDER_VERSION, run.world_size, self._changes, state)
+        manifest = Manifest(state.phase.order_version, run.world_size, self._changes, state)
         reference, last_change = add_manifest(objects, checkpoint_id, manifest)
         try:
             self._run_requests(self._check_location, partial(objects.write_objects, self.store))
@@ -316,7 +321,7 @@ class RunLog:
             skipped_steps=parent.skipped_steps if parent else (),
             run_number=self.run_number,
             world_size=run.world_size,
-            global_batch_size=run.settings.global_batch_size,
+            global_batch_size=run.settings.get_batch_size(state.step - 1),
             manifest=reference,
             bad_row_segment=segment,
             root_run_number=parent.root_run_number if parent else self.run_number,

@@ -6,24 +6,30 @@ from msgspec.structs import replace
 from exactstream.checkpoint.encoding import compute_checksum
 from exactstream.checkpoint.records import CheckpointEntry, StartRecord, StepSettings
 from exactstream.errors import ConfigurationError
-from exactstream.order.state import JobSettings
+from exactstream.order.state import Changes, JobSettings
 
 _MAX_DESCRIPTION_LENGTH = 400
 
 
+def _describe_changes(changes: Changes[float], unit: float = 1) -> str:
+    return "".join(f", {value / unit:.12g} from step {step}" for step, value in changes)
+
+
 def describe_step_settings(settings: JobSettings) -> StepSettings:
     """Return the settings that may change at a resume and that move rows to other steps."""
-    active = [source for source in settings.sources if source.weight]
+    active = [source for source in settings.sources if source.weight or source.weight_changes]
     total_weight = sum(source.weight for source in active)
     sources = ", ".join(
-        f"{source.name} (share={source.weight / total_weight:.12g}, "
+        f"{source.name} (share={source.weight / total_weight:.12g}"
+        f"{_describe_changes(source.weight_changes, total_weight)}, "
         f"epoch_count={source.epoch_count})"
         for source in active
     )
     if len(sources) > _MAX_DESCRIPTION_LENGTH:
         sources = f"{len(active)} with checksum {compute_checksum(msgspec.json.encode(sources))}"
+    batch_size_changes = _describe_changes(settings.batch_size_changes)
     return {
-        "global_batch_size": str(settings.global_batch_size),
+        "global_batch_size": f"{settings.global_batch_size}{batch_size_changes}",
         "drop_last": str(settings.drop_last),
         "sequence_length": str(settings.packing and settings.packing.sequence_length),
         "sources": sources if settings.is_mixture else "a single index",

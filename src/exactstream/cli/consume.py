@@ -7,6 +7,7 @@ import argparse
 import logging
 from functools import partial
 from pathlib import Path
+from typing import cast
 
 import exactstream
 from exactstream.cli.arguments import parse_count, parse_index, parse_number
@@ -148,7 +149,13 @@ def _create_loader(arguments: argparse.Namespace) -> "exactstream.Loader":
 def _create_logged_settings(arguments: argparse.Namespace) -> LoggedSettings:
     sources = create_sources(arguments)
     logged_sources = [
-        LoggedSource(name, arguments.columns, source.weight, source.epoch_count, source.ends_job)
+        LoggedSource(
+            name,
+            arguments.columns,
+            cast(float, source.weight),
+            cast(int | None, source.epoch_count),
+            source.ends_job,
+        )
         for name, source in sources.items()
     ]
     only_source = LoggedSource(columns=arguments.columns, epoch_count=arguments.epoch_count)

@@ -17,7 +17,8 @@ from exactstream.coordination.messages import (
     RunSettings,
 )
 from exactstream.errors import CheckpointError, CheckpointOutcomeUnknownError
-from exactstream.order.planner import Planner, merge_by_owner
+from exactstream.order.ownership import merge_by_owner
+from exactstream.order.planner import Planner
 from exactstream.order.state import JobState, SourceCursors
 
 
@@ -198,7 +199,7 @@ class CheckpointCollector:
         self, reports: dict[int, CursorReport], phase_index: int
     ) -> MergedCheckpoint:
         key, split_count = reports[0].key, self._planner.start.split_count
-        phase, split_tables = self._planner.release_phases(phase_index)
+        phase, split_tables, token_ranges = self._planner.release_phases(phase_index)
         rank_cursors = [reports[rank].cursors for rank in range(self._settings.world_size)]
         cursors = [_merge_cursors(c, split_count) for c in zip(*rank_cursors, strict=True)]
         self._bad_row_counts = self._count_bad_rows(key)
@@ -213,6 +214,7 @@ class CheckpointCollector:
             cursors,
             counts,
             self._planner.auditor.samples,
+            token_ranges,
         )
         return MergedCheckpoint(key, state, reports[0].metadata_json, chunks)
 

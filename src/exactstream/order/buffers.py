@@ -11,8 +11,8 @@ import numpy as np
 
 from exactstream.order.events import SplitSummary
 from exactstream.order.shuffle import IntArray
-from exactstream.order.splits import Ranges, count_positions
-from exactstream.order.state import BadRow
+from exactstream.order.splits import Ranges, count_positions, slice_ranges
+from exactstream.order.state import BadRow, TokenRange
 
 
 class TakenItems(NamedTuple):
@@ -71,6 +71,11 @@ class SplitBuffer(ABC):
             self._remove_last_rows(removed_count)
             self.scan_index = self.length
 
+    def replace_tail(self, ranges: Ranges, token_ranges: tuple[TokenRange, ...]) -> None:
+        """Discard everything from the cursor on, and continue with the rest of `ranges`."""
+        self.set_ranges(slice_ranges(self.ranges, 0, self.cursor))
+        self.set_ranges(ranges)
+
     def count_bad_rows(self, stop_index: int) -> int:
         return bisect_left(self._bad_indices, stop_index)
 
@@ -95,6 +100,10 @@ class SplitBuffer(ABC):
     @abstractmethod
     def get_summary(self) -> SplitSummary:
         """Describe the split. It must hold an item or be fully scanned."""
+
+    @abstractmethod
+    def list_row_lengths(self) -> list[int]:
+        """Return `SplitSummary.row_lengths`. The split must be fully scanned."""
 
     @abstractmethod
     def _add_good_rows(
@@ -139,7 +148,13 @@ class RowBuffer(SplitBuffer):
             if index != good_index:
                 break
             good_index += 1
-        return SplitSummary(good_index, self.count_bad_rows(good_index), self.item_count)
+        return SplitSummary(
+            good_index, self.count_bad_rows(good_index), self.item_count, 0, self.cursor
+        )
+
+    def list_row_lengths(self) -> list[int]:
+        bad_indices = {index for index, _ in self._bad_rows}
+        return [int(index not in bad_indices) for index in range(self.cursor, self.length)]
 
     def _add_good_rows(
         self, values: list[Any], row_ids: IntArray, bad: Mapping[int, BadRow]

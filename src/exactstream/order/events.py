@@ -1,9 +1,10 @@
 """What a rank's `Sequencer` and the run's `Planner` tell each other."""
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from exactstream.order.splits import Ranges
-from exactstream.order.state import Phase, RowOutcome
+from exactstream.order.state import Phase, RowOutcome, SourcePhase, TokenRanges
 
 
 class Message(Struct, frozen=True, tag=True, array_like=True):
@@ -15,8 +16,8 @@ class Progress(Message, frozen=True):
 
     phase_index: int
     ready_round: int
-    # The first source with an exhausted split in `ready_round`, once that round is evaluated.
-    exhausted_source: int | None = None
+    # The sources with an exhausted split in `ready_round`, once that round is evaluated.
+    exhausted_sources: tuple[int, ...] = ()
 
 
 class SplitSummary(Struct, frozen=True, array_like=True):
@@ -26,10 +27,15 @@ class SplitSummary(Struct, frozen=True, array_like=True):
     bad_row_count: int  # In that prefix, after the cursor at which this run started.
     tail_count: int  # The items left, provided that no position moves.
     requested_count: int = 0  # Positions to receive before the rest are divided evenly.
+    cursor: int = 0
+    token_offset: int = 0
+    # If requested, the token count of each whole row from the cursor on, with its separator.
+    # A bad row has 0. Without packing, a good row has 1.
+    row_lengths: list[int] = []
 
 
 class SummaryReport(Message, frozen=True):
-    summaries: list[SplitSummary]
+    summaries: dict[int, list[SplitSummary]]  # By source index, for each split that has ranges.
 
 
 class RowContent(Struct, frozen=True, array_like=True):
@@ -96,12 +102,21 @@ class Confirmation(Message, frozen=True):
 
 class SummaryRequest(Message, frozen=True):
     round_index: int
-    source_index: int
+    source_indices: tuple[int, ...]
+    needs_lengths: bool = False
 
 
 class PhaseChange(Message, frozen=True):
-    phase: Phase
-    ranges: dict[int, list[Ranges]]  # The recipient's splits, for each source that changed.
+    """How the next phase differs from the current one. The mappings are by source index."""
+
+    phase: Phase  # Without sources.
+    sources: dict[int, SourcePhase]
+    ranges: dict[int, list[Ranges]]  # Of the recipient's splits.
+    # A source is listed if a tail replaces everything from its cursors on.
+    token_ranges: dict[int, TokenRanges]
+
+    def create_phase(self, previous: Phase) -> Phase:
+        return replace(self.phase, sources=previous.sources).replace_sources(self.sources)
 
 
 AuditEvent = TransformNotice | CauseReport | BadRowSurge | ProbeReport | ProbeFailure

@@ -15,7 +15,7 @@ from exactstream.order.buffers import SplitBuffer, TakenItems
 from exactstream.order.events import SplitSummary
 from exactstream.order.shuffle import IntArray
 from exactstream.order.splits import Ranges
-from exactstream.order.state import CHANGED_TRANSFORM_REMEDY, BadRow, PackingSettings
+from exactstream.order.state import CHANGED_TRANSFORM_REMEDY, BadRow, PackingSettings, TokenRange
 
 TokenArray = NDArray[np.int32]
 
@@ -25,15 +25,20 @@ class PackedSequence:
     """One item of `batch.rows` when packing.
 
     `token_ids[document_boundaries[i]:document_boundaries[i + 1]]` comes from `row_ids[i]`, and
-    includes the separator if the row ends there. `first_token_offset` tokens of `row_ids[0]` were
+    includes the separator if the row ends there. `token_offsets[i]` tokens of that row were
     in earlier sequences. Padding follows the last boundary.
     """
 
     token_ids: TokenArray
     document_boundaries: list[int]
     row_ids: list[int]
-    first_token_offset: int
+    token_offsets: list[int]
     padding_token_count: int
+
+    @property
+    def first_token_offset(self) -> int:
+        """Equals `token_offsets[0]`. The others are 0, except in the last steps of an epoch."""
+        return self.token_offsets[0]
 
 
 def convert_token_ids(value: Any) -> TokenArray:
@@ -57,6 +62,15 @@ def compute_token_checksum(row_id: int, tokens: TokenArray) -> int:
     return xxhash.xxh3_64_intdigest(tokens.data, row_id) & 0xFFFFFFFF or 1
 
 
+def _create_change_error(context: str, bad_row: BadRow | None) -> TransformError:
+    change = "gives other token IDs"
+    if bad_row:
+        change = f"fails with {bad_row.error_type}: {bad_row.message!r}"
+    return TransformError(
+        f"the transform differs: {context}, but the row now {change}. {CHANGED_TRANSFORM_REMEDY}"
+    )
+
+
 class TokenBuffer(SplitBuffer):
     """A split whose items are sequences. Its cursor stays at a partly consumed row."""
 
@@ -69,11 +83,14 @@ class TokenBuffer(SplitBuffer):
         token_offset: int,
         token_checksum: int,
         packing: PackingSettings,
+        token_ranges: tuple[TokenRange, ...] = (),
     ) -> None:
         super().__init__(source_index, epoch, ranges, cursor)
         self.token_offset = token_offset
         self._token_checksum = token_checksum  # Of the row at the cursor, if partly delivered.
         self._packing = packing
+        self.token_ranges = {bounds.index: bounds for bounds in token_ranges}
+        self.divided_rows: dict[int, tuple[int, TokenArray]] = {}  # Those of `token_ranges`.
         self._separator_length = int(packing.separator_token_id is not None)
         self._rows: deque[tuple[int, int, TokenArray]] = deque()  # Index in the split, row ID.
         self._token_count = -token_offset
@@ -83,7 +100,30 @@ class TokenBuffer(SplitBuffer):
     def add_rows(self, values: list[Any], row_ids: IntArray, bad: Mapping[int, BadRow]) -> None:
         if self.token_offset and self.scan_index == self.cursor:
             self._check_partial_row(int(row_ids[0]), values[0], bad.get(0))
+        for index, bounds in self.token_ranges.items():
+            if 0 <= (offset := index - self.scan_index) < len(values):
+                if (
+                    offset in bad
+                    or len(values[offset]) + self._separator_length != bounds.row_length
+                ):
+                    context = (
+                        f"row ID {row_ids[offset]} had {bounds.row_length} tokens when measured"
+                    )
+                    raise _create_change_error(context, bad.get(offset))
+                self.divided_rows[index] = (int(row_ids[offset]), values[offset])
         super().add_rows(values, row_ids, bad)
+
+    def replace_tail(self, ranges: Ranges, token_ranges: tuple[TokenRange, ...]) -> None:
+        super().replace_tail(ranges, token_ranges)
+        self.token_offset = self._token_checksum = self._token_count = 0
+        self.token_ranges = {bounds.index: bounds for bounds in token_ranges}
+        self.divided_rows = {}
+
+    def list_row_lengths(self) -> list[int]:
+        lengths = [0] * (self.length - self.cursor)
+        for index, _, tokens in self._rows:
+            lengths[index - self.cursor] = len(tokens) + self._separator_length
+        return lengths
 
     def estimate_row_count(self, item_count: int) -> int:
         missing_count = item_count * self._packing.sequence_length - self._token_count
@@ -112,56 +152,61 @@ class TokenBuffer(SplitBuffer):
         fixed_length, requested_count = self.length, self.length - self.cursor + 1
         missing_count = self._packing.sequence_length + self.token_offset
         for index, _, tokens in self._rows:
-            missing_count -= len(tokens) + self._separator_length
+            missing_count -= len(self._get_offsets(index, tokens))
             if missing_count <= 0:
                 fixed_length, requested_count = index + 1, 0
                 break
         tail_count = -(-self._token_count // self._packing.sequence_length)
         return SplitSummary(
-            fixed_length, self.count_bad_rows(fixed_length), tail_count, requested_count
+            fixed_length,
+            self.count_bad_rows(fixed_length),
+            tail_count,
+            requested_count,
+            self.cursor,
+            self.token_offset,
         )
 
     def _check_partial_row(self, row_id: int, tokens: TokenArray, bad_row: BadRow | None) -> None:
         """Raise unless the first row after a resume has the tokens that `token_offset` counts."""
-        if bad_row:
-            change = f"fails with {bad_row.error_type}: {bad_row.message!r}"
-        elif self.token_offset >= len(tokens) + self._separator_length or (
-            self._token_checksum not in (0, compute_token_checksum(row_id, tokens))
+        if (
+            bad_row
+            or self.token_offset >= len(tokens) + self._separator_length
+            or self._token_checksum not in (0, compute_token_checksum(row_id, tokens))
         ):
-            change = "gives other token IDs"
-        else:
-            return
-        raise TransformError(
-            f"the transform differs: {self.token_offset} tokens of row ID {row_id} were delivered "
-            f"before the checkpoint, but the row now {change}. {CHANGED_TRANSFORM_REMEDY}"
-        )
+            context = f"{self.token_offset} tokens of row ID {row_id} were delivered"
+            raise _create_change_error(f"{context} before the checkpoint", bad_row)
+
+    def _get_offsets(self, index: int, tokens: TokenArray) -> range:
+        """Return which tokens of the row at `index` belong to this split."""
+        if bounds := self.token_ranges.get(index):
+            return range(bounds.start, bounds.stop)
+        return range(len(tokens) + self._separator_length)
 
     def _cut_sequence(self) -> PackedSequence:
         length = self._packing.sequence_length
         token_ids = np.empty(length, np.int32)
-        boundaries, row_ids, first_token_offset, filled_count = [0], [], self.token_offset, 0
+        boundaries, row_ids, token_offsets, filled_count = [0], [], [], 0
         while filled_count < length and self._rows:
             index, row_id, tokens = self._rows[0]
-            part = tokens[self.token_offset : self.token_offset + length - filled_count]
+            offsets = self._get_offsets(index, tokens)
+            taken = offsets[self.token_offset : self.token_offset + length - filled_count]
+            part = tokens[taken.start : taken.stop]
             token_ids[filled_count : filled_count + len(part)] = part
-            filled_count += len(part)
-            self.cursor, self.token_offset = index, self.token_offset + len(part)
-            if self._packing.separator_token_id is not None and filled_count < length:
-                token_ids[filled_count] = self._packing.separator_token_id
-                filled_count += 1
-                self.token_offset += 1
-            if self.token_offset >= len(tokens) + self._separator_length:
+            filled_count += len(taken)
+            if self._packing.separator_token_id is not None and len(part) < len(taken):
+                token_ids[filled_count - 1] = self._packing.separator_token_id
+            self.cursor, self.token_offset = index, self.token_offset + len(taken)
+            if taken.stop == offsets.stop:
                 self._rows.popleft()
                 self.cursor, self.token_offset, self._token_checksum = index + 1, 0, 0
-            if filled_count > boundaries[-1]:
+            if taken:
                 boundaries.append(filled_count)
                 row_ids.append(row_id)
+                token_offsets.append(taken.start)
         if filled_count < length:
             token_ids[filled_count:] = self._packing.padding_token_id
         self._add_token_count(-filled_count)
-        return PackedSequence(
-            token_ids, boundaries, row_ids, first_token_offset, length - filled_count
-        )
+        return PackedSequence(token_ids, boundaries, row_ids, token_offsets, length - filled_count)
 
     def _add_token_count(self, token_count: int) -> None:
         self._token_count += token_count
@@ -174,11 +219,12 @@ class TokenBuffer(SplitBuffer):
         for offset, row_id in enumerate(row_ids.tolist()):
             if offset not in bad:
                 self._rows.append((self.scan_index + offset, row_id, values[offset]))
-                token_count += len(values[offset]) + self._separator_length
+                token_count += len(self._get_offsets(self.scan_index + offset, values[offset]))
         self._seen_row_count += len(values) - len(bad)
         self._seen_token_count += token_count
         self._add_token_count(token_count)
 
     def _remove_last_rows(self, row_count: int) -> None:
         for _ in range(row_count):
-            self._add_token_count(-len(self._rows.pop()[2]) - self._separator_length)
+            index, _, tokens = self._rows.pop()
+            self._add_token_count(-len(self._get_offsets(index, tokens)))

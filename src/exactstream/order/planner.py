@@ -1,8 +1,7 @@
 """The run's side of the order: confirms rounds, rebalances splits and ends epochs."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
-from typing import NamedTuple, TypeVar
+from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
@@ -18,52 +17,29 @@ from exactstream.order.events import (
     SummaryReport,
     SummaryRequest,
 )
-from exactstream.order.schedule import Schedule, encode_tail_counts, spread_splits
-from exactstream.order.shuffle import derive_key
-from exactstream.order.splits import (
-    Ranges,
-    count_positions,
-    create_split_table,
-    divide_evenly,
-    move_suffixes,
+from exactstream.order.ownership import get_owner, select_owned
+from exactstream.order.schedule import create_schedule
+from exactstream.order.state import (
+    NONDETERMINISM_MESSAGE,
+    JobSettings,
+    JobState,
+    select_token_ranges,
 )
-from exactstream.order.state import NONDETERMINISM_MESSAGE, JobSettings, JobState, Phase
-
-T = TypeVar("T")
-
-
-class PhaseTables(NamedTuple):
-    phase: Phase
-    split_tables: list[list[Ranges]]
-
-
-def merge_by_owner(rank_values: Sequence[Sequence[T]], split_count: int) -> list[T]:
-    """Take each split's value from the rank that owns it. Raise unless each has exactly one."""
-    world_size = len(rank_values)
-    for rank, values in enumerate(rank_values):
-        if len(values) != (owned_count := len(range(rank, split_count, world_size))):
-            raise ValueError(f"rank {rank} owns {owned_count} splits but reported {len(values)}")
-    return [rank_values[i % world_size][i // world_size] for i in range(split_count)]
+from exactstream.order.transitions import (
+    PhaseTables,
+    SourceSummaries,
+    Transition,
+    TransitionRules,
+)
+from exactstream.order.transitions_v1 import RulesV1
+from exactstream.order.transitions_v2 import RulesV2
 
 
-def compute_length_changes(
-    table: Sequence[Ranges], summaries: Sequence[SplitSummary], split_order: Iterable[int]
-) -> list[int]:
-    """Return how many positions each split gains when the movable ones are divided evenly.
-
-    The remainder of that division goes to the first splits of `split_order`.
-    """
-    lengths = [count_positions(r) - s.fixed_length for r, s in zip(table, summaries, strict=True)]
-    unassigned_count = sum(lengths)
-    changes = []
-    for length, summary in zip(lengths, summaries, strict=True):
-        granted_count = min(summary.requested_count, unassigned_count)
-        unassigned_count -= granted_count
-        changes.append(granted_count - length)
-    shares = divide_evenly(unassigned_count, len(table))
-    for split_id, share in zip(split_order, shares, strict=True):
-        changes[split_id] += share
-    return changes
+def _create_rules(settings: JobSettings, state: JobState) -> TransitionRules:
+    if state.phase.order_version == 1:
+        return RulesV1(settings, state.split_count)
+    following = create_schedule(state.phase, state.split_count).create_next_phase(state.slot)
+    return RulesV2(settings, state.split_count, state.step, following.first_item)
 
 
 class Planner:
@@ -87,13 +63,15 @@ class Planner:
         self._world_size = world_size
         self._worker_count = world_size * replica_count
         self._send_event = send_event
-        self._phases = {0: PhaseTables(state.phase, state.split_tables)}
-        self._schedule = Schedule(state.phase, state.split_count)
+        self._phases = {0: PhaseTables(state.phase, state.split_tables, state.token_ranges)}
+        self._schedule = create_schedule(state.phase, state.split_count)
+        self._rules = _create_rules(settings, state)
         self._progress: dict[int, Progress] = {}
         # How many workers are at each (ready round, is exhausted), to find the minimum quickly.
         self._progress_counts: Counter[tuple[int, bool]] = Counter()
         self._request: SummaryRequest | None = None
-        self._summaries: dict[int, list[SplitSummary]] = {}
+        self._summaries: dict[int, dict[int, list[SplitSummary]]] = {}  # By worker.
+        self._source_summaries: dict[int, SourceSummaries] = {}  # Of the completed requests.
         self.auditor = TransformAuditor(settings, state, world_size, self._worker_count, send_event)
 
     @property
@@ -142,20 +120,23 @@ class Planner:
 
     def _record_progress(self, worker: int, progress: Progress) -> None:
         if previous := self._progress.get(worker):
-            key = (previous.ready_round, previous.exhausted_source is not None)
+            key = (previous.ready_round, previous.exhausted_sources != ())
             self._progress_counts[key] -= 1
             if not self._progress_counts[key]:
                 del self._progress_counts[key]
         self._progress[worker] = progress
-        self._progress_counts[progress.ready_round, progress.exhausted_source is not None] += 1
+        self._progress_counts[progress.ready_round, progress.exhausted_sources != ()] += 1
         if len(self._progress) < self._worker_count:
             return
         if previous and (self.confirmed_round, False) in self._progress_counts:
             return  # The minimum is unchanged, and finding it takes a pass over all rounds.
         ready_round, is_exhausted = min(self._progress_counts)
         has_advanced, self.confirmed_round = ready_round > self.confirmed_round, ready_round
-        if ready_round == self._schedule.stop_round:
-            self._end_tail_phase()
+        if self._schedule.stale_tails:
+            self._send_request(self._schedule.stale_tails, needs_lengths=True)
+        elif ready_round == self._schedule.stop_round:
+            stop_slot = ready_round * self.start.split_count
+            self._change_phase(self._rules.end_phase(self._schedule, stop_slot))
         elif is_exhausted:
             self._request_summaries()
         elif has_advanced:
@@ -164,41 +145,59 @@ class Planner:
     def _request_summaries(self) -> None:
         if self.confirmed_round * self.start.split_count < self.start.slot:
             raise TransformError(NONDETERMINISM_MESSAGE)
-        source_index = min(
-            progress.exhausted_source
+        exhausted = {
+            source_index
             for progress in self._progress.values()
             if progress.ready_round == self.confirmed_round
-            and progress.exhausted_source is not None
-        )
-        self._request = SummaryRequest(self.confirmed_round, source_index)
+            for source_index in progress.exhausted_sources
+        }
+        self._send_request(self._rules.select_sources(exhausted), needs_lengths=False)
+
+    def _send_request(self, source_indices: Iterable[int], *, needs_lengths: bool) -> None:
+        self._summaries.clear()
+        self._request = SummaryRequest(self.confirmed_round, tuple(source_indices), needs_lengths)
         self._broadcast_event(self._request)
 
     def _rebalance_splits(self, request: SummaryRequest) -> None:
-        """Move positions between a source's splits or, if none can move, start its tail."""
-        index = request.source_index
-        rank_summaries = [self._summaries[rank] for rank in range(self._world_size)]
-        summaries = merge_by_owner(rank_summaries, self.start.split_count)
-        self._check_bad_row_count(index, sum(summary.bad_row_count for summary in summaries))
-        tables = self._phases[self.phase_index].split_tables
-        slot = request.round_index * self.start.split_count
-        phase = self._schedule.create_next_phase(slot, ends_epochs=False)
-        changes = compute_length_changes(tables[index], summaries, self._get_split_order(index))
-        if any(changes):
-            self._change_phase(phase, {index: move_suffixes(tables[index], changes)})
+        """Move positions between splits or start tails. A tail can need a second request."""
+        phase = self._schedule.create_next_phase(request.round_index * self.start.split_count)
+        tables, summaries = (
+            self._phases[self.phase_index]._replace(phase=phase),
+            self._source_summaries,
+        )
+        for index in request.source_indices:
+            summaries[index] = self._merge_summaries(index)
+            self._check_bad_row_count(
+                index, sum(s.bad_row_count for s in summaries[index].values())
+            )
+        if not request.needs_lengths and (
+            indices := [i for i in summaries if self._rules.needs_lengths(tables, i, summaries[i])]
+        ):
+            self._send_request(indices, needs_lengths=True)
             return
-        tail_counts = [summary.tail_count for summary in summaries]
-        self._check_item_count(index, sum(tail_counts))
-        sources = list(phase.sources)
-        sources[index] = replace(sources[index], tail_counts=encode_tail_counts(tail_counts))
-        self._change_phase(Phase(request.round_index, tuple(sources)), {})
+        transition = self._rules.rebalance_sources(tables, summaries)
+        tail_counts = create_schedule(transition.phase, self.start.split_count).tail_counts
+        for index in sorted(summaries.keys() & tail_counts):
+            self._check_item_count(index, int(tail_counts[index].sum()))
+        self._change_phase(transition)
 
-    def _get_split_order(self, source_index: int) -> Iterable[int]:
-        """A mixture spreads a source's last rows over the round, so that they fill no step."""
-        if not self._settings.is_mixture:
-            return range(self.start.split_count)
-        source = self._schedule.phase.sources[source_index]
-        key = derive_key(source.epoch, *source.settings.name.encode())
-        return map(int, spread_splits(self.start.split_count, key))
+    def _merge_summaries(self, source_index: int) -> SourceSummaries:
+        """Take each split's summary from its owner. Raise `ValueError` unless each has one."""
+        split_ids: list[list[int]] = [[] for _ in range(self._world_size)]
+        for split_id, ranges in enumerate(
+            self._phases[self.phase_index].split_tables[source_index]
+        ):
+            if ranges:
+                split_ids[get_owner(split_id, self._world_size)].append(split_id)
+        merged: dict[int, SplitSummary] = {}
+        for rank, owned in enumerate(split_ids):
+            reported = self._summaries[rank].get(source_index, [])
+            if len(reported) != len(owned):
+                raise ValueError(
+                    f"rank {rank} owns {len(owned)} splits but reported {len(reported)}"
+                )
+            merged.update(zip(owned, reported, strict=True))
+        return merged
 
     def _check_bad_row_count(self, source_index: int, bad_row_count: int) -> None:
         source = self._schedule.phase.sources[source_index]
@@ -208,8 +207,13 @@ class Planner:
 
     def _check_item_count(self, source_index: int, tail_count: int) -> None:
         source, settings = self._schedule.phase.sources[source_index], self._settings
-        round_count = self.confirmed_round - source.epoch_first_round
-        item_count = round_count * self.start.split_count + tail_count
+        if source.position_count < source.settings.row_count:
+            return  # A partial epoch may be shorter than a step.
+        item_count = tail_count
+        if any(s.cursor or s.token_offset for s in self._source_summaries[source_index].values()):
+            item_count += (self.confirmed_round - source.epoch_first_round) * self.start.split_count
+        elif source.is_in_tail:
+            return  # It was checked before its tail reset the token offsets.
         needs_full_step = settings.drop_last and not settings.is_mixture
         if item_count < (settings.global_batch_size if needs_full_step else 1):
             raise ConfigurationError(
@@ -218,28 +222,23 @@ class Planner:
                 f"global_batch_size={settings.global_batch_size} and drop_last={settings.drop_last}"
             )
 
-    def _end_tail_phase(self) -> None:
-        split_count, old_sources = self.start.split_count, self._schedule.phase.sources
-        slot = self.confirmed_round * split_count
-        phase = self._schedule.create_next_phase(slot, ends_epochs=True)
-        new_tables = {
-            index: create_split_table(source.settings.row_count, split_count)
-            for index, source in enumerate(phase.sources)
-            if source.epoch != old_sources[index].epoch
-        }
-        self._change_phase(phase, new_tables)
-
-    def _change_phase(self, phase: Phase, new_tables: dict[int, list[Ranges]]) -> None:
-        old_tables = self._phases[self.phase_index].split_tables
-        tables = [new_tables.get(index, table) for index, table in enumerate(old_tables)]
+    def _change_phase(self, transition: Transition) -> None:
+        phase, new_tables, new_token_ranges = transition
+        old, split_count = self._phases[self.phase_index], self.start.split_count
+        sources = {i: s for i, s in enumerate(phase.sources) if s != old.phase.sources[i]}
+        tables = [new_tables.get(index, table) for index, table in enumerate(old.split_tables)]
+        token_ranges = {i: r for i, r in old.token_ranges.items() if i not in new_tables}
         self.phase_index += 1
-        self._phases[self.phase_index] = PhaseTables(phase, tables)
-        self._schedule = Schedule(phase, self.start.split_count)
+        self._phases[self.phase_index] = PhaseTables(phase, tables, token_ranges | new_token_ranges)
+        self._schedule = create_schedule(phase, split_count)
         self._request = None
         self._summaries.clear()
+        self._source_summaries.clear()
         self._progress.clear()
         self._progress_counts.clear()
+        header, world_size = replace(phase, sources=()), self._world_size
         for worker in range(self._worker_count):
-            owned = slice(worker % self._world_size, None, self._world_size)
-            ranges = {index: table[owned] for index, table in new_tables.items()}
-            self._send_event(worker, PhaseChange(phase, ranges))
+            rank = worker % world_size
+            ranges = {i: select_owned(table, rank, world_size) for i, table in new_tables.items()}
+            owned = select_token_ranges(new_token_ranges, split_count, rank, world_size)
+            self._send_event(worker, PhaseChange(header, sources, ranges, owned))

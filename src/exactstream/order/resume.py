@@ -2,105 +2,128 @@
 
 from msgspec.structs import replace
 
-from exactstream.errors import ConfigurationError
-from exactstream.order.schedule import Schedule, compute_shares
+from exactstream.order.changes import apply_weights, compute_period, list_weight_changes
+from exactstream.order.defaults import choose_lane_counts
+from exactstream.order.resume_checks import check_resumable
+from exactstream.order.schedule import create_schedule
+from exactstream.order.schedule_base import compute_shares
 from exactstream.order.splits import create_split_table
-from exactstream.order.state import JobSettings, JobState, Phase, SourceCursors, SourcePhase
-
-_MIN_SPLIT_COUNTS = (64, 3072)
-_BLOCKS_PER_SPLIT = 64
-_OPEN_BLOCK_BYTES = 1 << 30  # Over all splits, each of which keeps one block in memory.
-
-
-def choose_split_count(global_batch_size: int, block_count: int, block_bytes: int) -> int:
-    """Return the smallest multiple of `global_batch_size` that reaches the corpus's minimum."""
-    memory_limit = _OPEN_BLOCK_BYTES // max(1, block_bytes)
-    lowest, highest = _MIN_SPLIT_COUNTS
-    minimum = max(lowest, min(highest, block_count // _BLOCKS_PER_SPLIT, memory_limit))
-    return -(-minimum // global_batch_size) * global_batch_size
+from exactstream.order.state import (
+    ORDER_VERSION,
+    JobSettings,
+    JobState,
+    Phase,
+    SourceCursors,
+    SourcePhase,
+)
+from exactstream.order.transitions_v2 import reset_placement, start_passes
 
 
-def create_initial_state(settings: JobSettings) -> JobState:
+def create_initial_state(settings: JobSettings, order_version: int | None = None) -> JobState:
+    """Return the state before step 0. A new job has the latest order version."""
     split_count = settings.split_count or settings.default_split_count
-    return _apply_sources(settings, JobState(split_count, 0, 0, Phase(0, ()), [], [], []))
+    phase = Phase(0, (), order_version or ORDER_VERSION)
+    return _apply_settings(settings, JobState(split_count, 0, 0, phase, [], [], []), False)
 
 
 def create_resumed_state(settings: JobSettings, saved: JobSettings, state: JobState) -> JobState:
-    """Apply `settings` to a checkpoint's `state`, or raise if they would repeat or lose rows."""
-    _check_settings(settings, saved, state)
-    _check_sources(settings, state.phase)
-    resumed = _apply_sources(settings, state)
-    if not settings.is_mixture or _describe_mix(resumed) == _describe_mix(state):
-        return resumed
+    """Apply `settings` to a checkpoint's `state`, or raise if they would repeat or lose rows.
+
+    If `settings` equals `saved`, the run continues exactly as the one that saved `state` did.
+    """
+    check_resumable(settings, saved, state)
+    columns = {source.settings.name: source.settings.columns for source in state.phase.sources}
+    has_other_items = settings.packing != saved.packing or any(
+        source.columns != columns.get(source.name, source.columns) for source in settings.sources
+    )
+    return _apply_settings(settings, state, has_other_items)
+
+
+def _apply_settings(settings: JobSettings, state: JobState, has_other_items: bool) -> JobState:
+    """`has_other_items` says that the undelivered rows may give other items than before."""
+    state = _add_sources(settings, state)
+    if state.phase.order_version == 1:
+        return _resume_version_1(settings, state, has_other_items)
+    return _resume_version_2(settings, state, has_other_items)
+
+
+def _resume_version_1(settings: JobSettings, state: JobState, has_other_items: bool) -> JobState:
+    phase = apply_weights(settings, state.phase, state.step)
+    has_other_mix = settings.is_mixture and _describe_mix(phase) != _describe_mix(state.phase)
+    # The rounds that need no confirmation rely on one row from every split in every round.
+    has_other_items &= settings.is_mixture or settings.packing is not None
+    if not (has_other_mix or has_other_items):
+        return replace(state, phase=phase)
     # A new schedule starts with a new round. The slots that this leaves unused consume nothing.
-    schedule = Schedule(state.phase, state.split_count)
-    phase = schedule.create_next_phase(state.slot, ends_epochs=False)
-    slot = phase.first_round * state.split_count
-    return _apply_sources(settings, replace(state, phase=phase, slot=slot))
+    phase = create_schedule(state.phase, state.split_count).create_next_phase(state.slot)
+    if has_other_items:
+        phase = replace(phase, sources=tuple(replace(s, tail_counts=None) for s in phase.sources))
+    phase = apply_weights(settings, phase, state.step)
+    return replace(state, phase=phase, slot=phase.first_round * state.split_count)
 
 
-def _describe_mix(state: JobState) -> dict[str, tuple[int, bool]]:
-    """Return the settings on which the schedule depends."""
-    sources = state.phase.sources
-    shares = compute_shares(sources)
-    return {sources[i].settings.name: (share, sources[i].repeats) for i, share in shares.items()}
+def _describe_mix(phase: Phase) -> dict[int, tuple[int, bool]]:
+    """Return the settings on which a schedule of order version 1 depends."""
+    shares = compute_shares(phase.sources)
+    return {index: (share, phase.sources[index].repeats) for index, share in shares.items()}
 
 
-def _check_equal(name: str, saved_value: object, value: object) -> None:
-    if saved_value != value:
-        raise ConfigurationError(
-            f"{name} mismatch: checkpoint has {saved_value!r}, loader has {value!r}"
-        )
+def _resume_version_2(settings: JobSettings, state: JobState, has_other_items: bool) -> JobState:
+    schedule = create_schedule(state.phase, state.split_count)
+    following = schedule.create_next_phase(state.slot)
+    item, period = following.first_item, compute_period(settings, state.split_count)
+    change_items = list_weight_changes(settings, state.step, item)
 
+    def keeps_placement(phase: Phase) -> bool:
+        mix = (compute_shares(phase.sources), period)
+        return not has_other_items and mix == (schedule.shares, state.phase.period)
 
-def _check_settings(settings: JobSettings, saved: JobSettings, state: JobState) -> None:
-    _check_equal("seed", saved.seed, settings.seed)
-    _check_equal("split_count", state.split_count, settings.split_count or state.split_count)
-    _check_equal("packing", saved.packing, settings.packing)
-    _check_equal("transform_version", saved.transform_version, settings.transform_version)
-    if saved.is_mixture and not settings.is_mixture:
-        names = [source.settings.name for source in state.phase.sources]
-        raise ConfigurationError(
-            f"the checkpoint mixes the sources {names}, but the loader has a single index "
-            "location; pass a mapping of names to Source objects"
-        )
-
-
-def _check_sources(settings: JobSettings, phase: Phase) -> None:
-    saved_sources = {source.settings.name: source.settings for source in phase.sources}
-    names = {source.name for source in settings.sources}
-    omitted = {s.fingerprint: name for name, s in saved_sources.items() if name not in names}
-    for source in settings.sources:
-        if saved := saved_sources.get(source.name):
-            prefix = f"source {source.name!r}: " if settings.is_mixture else ""
-            _check_equal(f"{prefix}corpus fingerprint", saved.fingerprint, source.fingerprint)
-            _check_equal(f"{prefix}columns", saved.columns, source.columns)
-        elif source.fingerprint in omitted:
-            raise ConfigurationError(
-                f"source {source.name!r} is the corpus that the checkpoint names "
-                f"{omitted[source.fingerprint]!r}; keep that name, or its rows would repeat"
-            )
-
-
-def _apply_sources(settings: JobSettings, state: JobState) -> JobState:
-    """Update the known sources, pause the omitted ones and add the new ones, sorted by name."""
-    requested = {source.name: source for source in settings.sources}
-    entries = []
-    for index, source in enumerate(state.phase.sources):
-        paused = replace(source.settings, weight=0.0)
-        updated = replace(source, settings=requested.pop(source.settings.name, paused))
-        entries.append(
-            (updated, state.split_tables[index], state.cursors[index], state.bad_row_counts[index])
-        )
-    for added in requested.values():
-        table = create_split_table(added.row_count, state.split_count)
-        cursors = SourceCursors([0] * state.split_count, [0] * state.split_count)
-        entries.append((SourcePhase(added, 0, state.phase.first_round), table, cursors, 0))
-    entries.sort(key=lambda entry: entry[0].settings.name)
+    if state.phase.stop_item == item and item in change_items:
+        # The planner applies this step's weights, as it would have without the resume.
+        phase = apply_weights(settings, state.phase, state.step - 1)
+        if keeps_placement(phase):
+            return replace(state, phase=phase)
+    stop_item = next((stop for stop in change_items if stop > item), None)
+    phase = apply_weights(settings, state.phase, state.step)
+    if not keeps_placement(phase):
+        following = reset_placement(following)
+    elif stop_item == phase.stop_item:
+        return replace(state, phase=phase)
+    following = replace(following, stop_item=stop_item, period=period)
+    phase, tables, _ = start_passes(
+        apply_weights(settings, following, state.step), state.split_count
+    )
     return replace(
         state,
-        phase=Phase(state.phase.first_round, tuple(entry[0] for entry in entries)),
-        split_tables=[entry[1] for entry in entries],
-        cursors=[entry[2] for entry in entries],
-        bad_row_counts=[entry[3] for entry in entries],
+        phase=phase,
+        slot=phase.first_round * state.split_count,
+        split_tables=[tables.get(index, table) for index, table in enumerate(state.split_tables)],
+    )
+
+
+def _add_sources(settings: JobSettings, state: JobState) -> JobState:
+    """Add the sources that `state` lacks, still paused, and sort all by name."""
+    phase, split_count = state.phase, state.split_count
+    names = [source.settings.name for source in phase.sources]
+    rows = zip(phase.sources, state.split_tables, state.cursors, state.bad_row_counts, strict=True)
+    entries = dict(zip(names, rows, strict=True))
+    lane_counts = choose_lane_counts(settings, split_count)
+    for added in settings.sources:
+        if added.name not in entries:
+            source = SourcePhase(replace(added, weight=0.0), 0, phase.first_round)
+            if phase.order_version == 1:
+                table = create_split_table(added.row_count, split_count)
+            else:
+                source = replace(source, lane_count=lane_counts[added.name], stripes=())
+                table = [()] * split_count
+            cursors = SourceCursors([0] * split_count, [0] * split_count)
+            entries[added.name] = (source, table, cursors, 0)
+    indices = {name: index for index, name in enumerate(sorted(entries))}
+    return replace(
+        state,
+        phase=replace(phase, sources=tuple(entries[name][0] for name in indices)),
+        split_tables=[entries[name][1] for name in indices],
+        cursors=[entries[name][2] for name in indices],
+        bad_row_counts=[entries[name][3] for name in indices],
+        token_ranges={indices[names[i]]: ranges for i, ranges in state.token_ranges.items()},
     )

@@ -1,8 +1,12 @@
 """The split table: which position ranges each split holds, and how they move between splits."""
 
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import chain
+
+import numpy as np
+
+from exactstream.order.shuffle import IntArray, compute_offsets
 
 Ranges = tuple[tuple[int, int], ...]
 
@@ -10,6 +14,23 @@ Ranges = tuple[tuple[int, int], ...]
 def divide_evenly(total: int, part_count: int) -> list[int]:
     quotient, remainder = divmod(total, part_count)
     return [quotient + 1] * remainder + [quotient] * (part_count - remainder)
+
+
+def divide_proportionally(total: int, rates: Sequence[int]) -> list[int]:
+    """Round each part down, and give the remainder to the first parts."""
+    total_rate = sum(rates)
+    parts = [total * rate // total_rate for rate in rates]
+    remainder = total - sum(parts)
+    return [part + (index < remainder) for index, part in enumerate(parts)]
+
+
+def create_ranges(positions: Iterable[int]) -> Ranges:
+    """Return the fewest ranges that list `positions` in their order."""
+    ranges: list[tuple[int, int]] = []
+    for position in positions:
+        start = ranges.pop()[0] if ranges and ranges[-1][1] == position else position
+        ranges.append((start, position + 1))
+    return tuple(ranges)
 
 
 def get_initial_ranges(position_count: int, split_count: int, split_id: int) -> Ranges:
@@ -25,6 +46,13 @@ def create_split_table(position_count: int, split_count: int) -> list[Ranges]:
 
 def count_positions(ranges: Ranges) -> int:
     return sum(stop - start for start, stop in ranges)
+
+
+def list_positions(ranges: Sequence[tuple[int, int]]) -> IntArray:
+    starts, stops = np.array(ranges, np.int64).reshape(-1, 2).T
+    offsets = compute_offsets(stops - starts)
+    shifts: IntArray = (starts - offsets[:-1]).repeat(stops - starts)
+    return shifts + np.arange(len(shifts))
 
 
 def slice_ranges(ranges: Ranges, start_index: int, stop_index: int) -> Ranges:

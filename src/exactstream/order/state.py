@@ -1,22 +1,39 @@
 """The values that determine the rest of a job's order.
 
 An *item* is a good row, or a sequence when packing. *Slot* `r * split_count + s` is the turn of
-split `s` in round `r`, and holds at most one item. Rounds are numbered across epochs.
+split `s` in round `r`, and holds at most one item. Rounds are numbered across epochs. A *pass* is
+an epoch of one source, or the part of one that a fractional `epoch_count` selects.
 """
 
-from msgspec import Struct
+from bisect import bisect_right
+from typing import TypeVar
 
+from msgspec import Struct
+from msgspec.structs import replace
+
+from exactstream.order.ownership import get_owned_splits, select_owned
 from exactstream.order.splits import Ranges
 
-ORDER_VERSION = 1
+ORDER_VERSION = 2  # Of new jobs. A job keeps the version of its first run.
 DEFAULT_SOURCE_NAME = "default"
-NONDETERMINISM_MESSAGE = (
-    "rows after the checkpoint gave other results than in the run that saved it: the transform "
-    "must accept the same rows, and return the same token counts, on every run"
-)
 CHANGED_TRANSFORM_REMEDY = (
     "Restore the transform, its environment and lists_as_numpy, or use a new checkpoint_location"
 )
+NONDETERMINISM_MESSAGE = (
+    "rows gave other results than in the run that saved the checkpoint, or on another rank: the "
+    "transform must accept the same rows, and return the same token counts, on every run. "
+    f"{CHANGED_TRANSFORM_REMEDY}"
+)
+
+
+T = TypeVar("T")
+Changes = tuple[tuple[int, T], ...]  # Ascending steps above 0, each with the value from there on.
+
+
+def get_scheduled_value(first_value: T, changes: Changes[T], step: int) -> T:
+    """Return the value at `step` of a schedule that has `first_value` at step 0."""
+    change_count = bisect_right(changes, step, key=lambda change: change[0])
+    return changes[change_count - 1][1] if change_count else first_value
 
 
 class SourceSettings(Struct, frozen=True):
@@ -24,11 +41,22 @@ class SourceSettings(Struct, frozen=True):
     fingerprint: str
     row_count: int
     weight: float = 1.0
-    epoch_count: int | None = 1
+    epoch_count: int | float | None = 1
     ends_job: bool = False
     columns: tuple[str, ...] | None = None
+    weight_changes: Changes[float] = ()  # Empty in a `SourcePhase`, whose `weight` is current.
+    block_count: int = 1
+    decoded_byte_count: int = 1
     allow_repeated_rows: bool = False
     subset: tuple[float, float] = (0.0, 1.0)  # Disjoint ranges of one corpus share no row.
+
+    @property
+    def block_bytes(self) -> float:
+        """The mean decoded size of a block."""
+        return max(1, self.decoded_byte_count / self.block_count)
+
+    def get_weight(self, step: int) -> float:
+        return get_scheduled_value(self.weight, self.weight_changes, step)
 
 
 class PackingSettings(Struct, frozen=True):
@@ -50,6 +78,15 @@ class JobSettings(Struct, frozen=True):
     max_bad_row_fraction: float = 0.25
     packing: PackingSettings | None = None
     transform_version: str | None = None
+    shuffle: bool = True
+    batch_size_changes: Changes[int] = ()  # `global_batch_size` applies before the first.
+
+    @property
+    def batch_sizes(self) -> list[int]:
+        return [self.global_batch_size, *(size for _, size in self.batch_size_changes)]
+
+    def get_batch_size(self, step: int) -> int:
+        return get_scheduled_value(self.global_batch_size, self.batch_size_changes, step)
 
     def get_bad_row_limit(self, row_count: int) -> int:
         """Return the bad rows that an epoch may have. A tiny source gets 100 by default."""
@@ -57,12 +94,54 @@ class JobSettings(Struct, frozen=True):
         return int(max(min(100, 400 * fraction), fraction * row_count))
 
 
-class SourcePhase(Struct, frozen=True):
+class SourcePhase(Struct, frozen=True, omit_defaults=True):
+    """One source's part of a phase.
+
+    Attributes:
+        tail_counts: In a tail of order version 1, each split's items at the phase's start.
+        lane_count: How many blocks each split alternates among.
+        first_position: Where the pass starts in its epoch.
+        stripes: The splits' lengths at the start of the pass, as pairs of a length and a count of
+            splits. Empty until the pass starts, and None in order version 1.
+        is_in_tail: Whether the lengths of all remaining rows were reported in this pass.
+        tail_item_count: The items left at the phase's start, once they are in the right splits.
+        is_remixed: Whether the mix has changed since the last rebalance.
+    """
+
     settings: SourceSettings
     epoch: int = 0
     epoch_first_round: int = 0
-    # Set once no position can move: each split's remaining items at the phase's first round.
     tail_counts: bytes | None = None
+    lane_count: int = 1
+    first_position: int = 0
+    stripes: tuple[tuple[int, int], ...] | None = None
+    is_in_tail: bool = False
+    tail_item_count: int | None = None
+    is_remixed: bool = False
+
+    @property
+    def pass_key(self) -> tuple[int, int]:
+        """Identifies the pass. All cursors return to 0 when it changes."""
+        return self.epoch, self.first_position
+
+    @property
+    def position_count(self) -> int:
+        """The positions of the pass, consumed or not."""
+        if self.stripes is None:
+            return self.settings.row_count
+        return sum(length * count for length, count in self.stripes)
+
+    @property
+    def stop_position(self) -> int:
+        return self.first_position + self.position_count
+
+    @property
+    def position_limit(self) -> int:
+        """Where `epoch_count` ends the current epoch. Not above 0 after the last."""
+        row_count, epoch_count = self.settings.row_count, self.settings.epoch_count
+        if epoch_count is None:
+            return row_count
+        return min(row_count, max(1, round(epoch_count * row_count)) - self.epoch * row_count)
 
     @property
     def repeats(self) -> bool:
@@ -71,14 +150,49 @@ class SourcePhase(Struct, frozen=True):
 
     @property
     def is_finished(self) -> bool:
-        return self.settings.epoch_count is not None and self.epoch >= self.settings.epoch_count
+        return self.first_position >= self.position_limit
 
 
 class Phase(Struct, frozen=True):
-    """Consecutive rounds with the same split tables and the same schedule."""
+    """Consecutive rounds with the same split tables and the same schedule.
+
+    Attributes:
+        first_item: In order version 2, the number of the first item. Item `n` comes from split
+            `n % split_count`.
+        stop_item: The first item of the next step that has other weights.
+        period: Every run of this many items holds each source's share.
+    """
 
     first_round: int
     sources: tuple[SourcePhase, ...]
+    order_version: int = 1  # Checkpoints of format 1 lack this field.
+    first_item: int = 0
+    stop_item: int | None = None
+    period: int = 1
+
+    def replace_sources(self, changed: dict[int, SourcePhase]) -> "Phase":
+        """Return this phase with other sources at the indices of `changed`."""
+        return replace(self, sources=tuple(changed.get(i, s) for i, s in enumerate(self.sources)))
+
+
+class TokenRange(Struct, frozen=True, array_like=True, gc=False):
+    """Of the row at `index` of a split, a tail gave that split only tokens `start` to `stop`."""
+
+    index: int
+    start: int
+    stop: int
+    row_length: int  # Including the separator.
+
+
+TokenRanges = dict[int, tuple[TokenRange, ...]]  # One source's, by split ID.
+
+
+def select_token_ranges(
+    token_ranges: dict[int, TokenRanges], split_count: int, rank: int, world_size: int
+) -> dict[int, TokenRanges]:
+    """Return each source's token ranges in the splits that `rank` owns."""
+    owned = get_owned_splits(split_count, rank, world_size).tolist() if token_ranges else []
+    return {index: {i: r[i] for i in owned if i in r} for index, r in token_ranges.items()}
 
 
 class SourceCursors(Struct, frozen=True):
@@ -89,10 +203,9 @@ class SourceCursors(Struct, frozen=True):
     # Of the ID and tokens of each partly delivered row, or 0 if unknown. Empty if all are 0.
     token_checksums: list[int] = []
 
-    def select_splits(self, splits: slice) -> "SourceCursors":
-        return SourceCursors(
-            self.cursors[splits], self.token_offsets[splits], self.token_checksums[splits]
-        )
+    def select_rank(self, rank: int, world_size: int) -> "SourceCursors":
+        fields = (self.cursors, self.token_offsets, self.token_checksums)
+        return SourceCursors(*(select_owned(values, rank, world_size) for values in fields))
 
     def list_token_checksums(self) -> list[int]:
         return self.token_checksums or [0] * len(self.cursors)
@@ -118,22 +231,23 @@ class JobState(Struct, frozen=True):
     bad_row_counts: list[int]  # Behind the cursors, in each source's current epoch.
     # By source name, rows on which every run's transform must agree.
     samples: dict[str, list[RowOutcome]] = {}
+    token_ranges: dict[int, TokenRanges] = {}  # By source index.
 
     def select_rank(self, rank: int, world_size: int) -> "JobState":
         """Return this state with only the splits that `rank` owns, and one good sample row."""
-        owned = slice(rank, None, world_size)
         return JobState(
             self.split_count,
             self.step,
             self.slot,
             self.phase,
-            [table[owned] for table in self.split_tables],
-            [cursors.select_splits(owned) for cursors in self.cursors],
+            [select_owned(table, rank, world_size) for table in self.split_tables],
+            [cursors.select_rank(rank, world_size) for cursors in self.cursors],
             self.bad_row_counts,
             {
                 name: [o for o in rows if not o.error_type][:1]
                 for name, rows in self.samples.items()
             },
+            select_token_ranges(self.token_ranges, self.split_count, rank, world_size),
         )
 
 

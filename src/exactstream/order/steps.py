@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from exactstream.order.ownership import get_owner
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import BadRow, JobSettings, Phase
 from exactstream.order.windows import CursorTable, Window
@@ -50,7 +51,7 @@ class _PendingWindow:
 
 
 def _count_max_rank_items(slots: IntArray, split_count: int, world_size: int) -> int:
-    return int(np.bincount(slots % split_count % world_size).max())
+    return int(np.bincount(get_owner(slots % split_count, world_size)).max())
 
 
 @lru_cache(maxsize=4096)
@@ -69,22 +70,35 @@ class StepCutter:
 
     def __init__(self, settings: JobSettings, world_size: int, start: StepBoundary) -> None:
         self.steps: deque[Step] = deque()
-        self.lookahead_count = settings.global_batch_size if settings.drop_last else 1
         self.pending_item_count = 0  # Of all ranks.
-        self._batch_size = settings.global_batch_size
+        self._settings = settings
         self._is_packed = settings.packing is not None
         self._world_size = world_size
         self._boundary = start
         self._windows: deque[_PendingWindow] = deque()
         self._bad_rows: deque[tuple[int, BadRow]] = deque()
 
+    @property
+    def batch_size(self) -> int:
+        """The size of the next step to cut."""
+        return self._settings.get_batch_size(self._boundary.step)
+
+    @property
+    def lookahead_count(self) -> int:
+        """How many items must follow that step for it not to be the last of its epoch."""
+        return self.get_min_item_count(self._boundary.step + 1)
+
+    def get_min_item_count(self, step: int) -> int:
+        """Return the fewest items with which `step` is delivered."""
+        return self._settings.get_batch_size(step) if self._settings.drop_last else 1
+
     def add_window(self, window: Window, phase: Phase, occupied_slots: range | IntArray) -> None:
         if len(occupied_slots):
             self._windows.append(_PendingWindow(window, phase, occupied_slots))
         self._bad_rows += window.bad_rows
         self.pending_item_count += len(occupied_slots)
-        while self.pending_item_count >= self._batch_size + self.lookahead_count:
-            self._append_step(self._cut_step(self._batch_size))
+        while self.pending_item_count >= self.batch_size + self.lookahead_count:
+            self._append_step(self._cut_step(self.batch_size))
 
     def add_bad_rows(self, slot: int, bad_rows: Iterable[BadRow]) -> None:
         self._bad_rows.extend((slot, bad_row) for bad_row in bad_rows)
@@ -94,8 +108,8 @@ class StepCutter:
 
     def end_epoch(self, next_epoch: int, cursor_table: CursorTable, phase_index: int) -> None:
         """Emit the epoch's last step, whose boundary is the start of phase `phase_index`."""
-        has_step = self.pending_item_count >= self.lookahead_count
-        step = self._cut_step(min(self._batch_size, self.pending_item_count) if has_step else 0)
+        has_step = self.pending_item_count >= self.get_min_item_count(self._boundary.step)
+        step = self._cut_step(min(self.batch_size, self.pending_item_count) if has_step else 0)
         dropped = self._cut_step(self.pending_item_count)
         step.is_last_in_epoch = True
         step.dropped_row_ids = dropped.row_ids

@@ -1,7 +1,7 @@
 """Interleaves the items of a rank's splits into consecutive rounds."""
 
 from array import array
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -48,7 +48,7 @@ class Window:
 
 
 def assemble_window(
-    previous: CursorTable, sources: IntArray, buffers: Mapping[int, Sequence[SplitBuffer]]
+    previous: CursorTable, sources: IntArray, buffers: Mapping[int, Mapping[int, SplitBuffer]]
 ) -> Window:
     """Take an item from `buffers` for each entry of `sources`, the rounds after `previous`."""
     first_round, split_count = previous.stop_round, previous.split_count
@@ -64,9 +64,10 @@ def assemble_window(
         slots = (round_offsets + first_round) * split_count + previous.split_ids[columns]
         slot_parts.append(slots)
         start = 0
-        for column, item_count in enumerate(is_selected.sum(axis=0).tolist()):
-            if item_count:
-                taken = source_buffers[column].take_items(item_count)
+        item_counts = is_selected.sum(axis=0).tolist()
+        for column, buffer in source_buffers.items():
+            if item_count := item_counts[column]:
+                taken = buffer.take_items(item_count)
                 items += taken.items
                 row_ids += taken.row_ids
                 if taken.increments is not None:

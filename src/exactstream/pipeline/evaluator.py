@@ -30,7 +30,7 @@ def _list_origins(scans: Sequence[Scan]) -> list[_RowOrigin]:
 
 def _describe_row(scans: Sequence[Scan], task_index: int) -> str:
     scan, offset = _list_origins(scans)[task_index]
-    return describe_row(scan.block.block, int(scan.row_ids[offset]))
+    return describe_row(scan.blocks[offset].block, int(scan.row_ids[offset]))
 
 
 def _group_scans(scans: Iterable[Scan], min_row_count: int) -> Iterator[list[Scan]]:
@@ -165,13 +165,13 @@ class Evaluator:
     ) -> dict[int, BadRow]:
         """Store the results of the rows that succeed again in `values`. Return the bad ones."""
         resolver = self.resolvers[self._source_names[scan.buffer.source_index]]
-        index, block, epoch = scan.source, scan.block.block, scan.buffer.epoch
-        nearby_ids = range(block.first_row_id, block.first_row_id + block.row_count)
-        nearby_ids = nearby_ids[:: -(-block.row_count // _NEARBY_ROW_COUNT) | 1]
-        nearby_rows = decode_block_rows(index, block, scan.block.payload, nearby_ids, epoch)
-        rows, bad_rows = scan.decode_again(), {}
+        index, epoch, bad_rows = scan.source, scan.buffer.epoch, {}
         for offset, first_failure in failures.items():
-            row = SourceRow(index, int(scan.row_ids[offset]), epoch, rows[offset])
+            block, payload = scan.blocks[offset].block, scan.blocks[offset].payload
+            nearby_ids = range(block.first_row_id, block.first_row_id + block.row_count)
+            nearby_ids = nearby_ids[:: -(-block.row_count // _NEARBY_ROW_COUNT) | 1]
+            nearby_rows = decode_block_rows(index, block, payload, nearby_ids, epoch)
+            row = SourceRow(index, int(scan.row_ids[offset]), epoch, scan.decode_again(offset))
             values[offset], failure = resolver.resolve_failure(row, first_failure, nearby_rows)
             if failure:
                 bad_rows[offset] = self._record_row(scan, offset, "transform", failure)

@@ -22,8 +22,8 @@ from exactstream.order.events import (
     SequencerEvent,
     TransformNotice,
 )
+from exactstream.order.layout import LayoutCache
 from exactstream.order.sequencer import Sequencer
-from exactstream.order.shuffle import EpochShuffle
 from exactstream.order.state import JobSettings, JobState
 from exactstream.order.steps import Step
 from exactstream.pipeline.depth import DepthController
@@ -96,7 +96,7 @@ class Prefetcher:
             send_event(TransformNotice())
         self._depth = self._create_depth_controller()
         self._readers: dict[SplitBuffer, SplitReader] = {}
-        self._shuffles: dict[int, EpochShuffle] = {}
+        self._layouts = LayoutCache(job)
         self._read_threads = DaemonThreadPool(settings.prefetch.request_count, "read")
         self._inbox: SimpleQueue[PlannerEvent | None] = SimpleQueue()
         self._outbox: SimpleQueue[PrefetchedStep | BaseException | None] = SimpleQueue()
@@ -147,7 +147,7 @@ class Prefetcher:
     def get_required_round(self) -> int:
         """Return the rounds that other ranks need confirmed to take the same steps."""
         sequencer = self._sequencer
-        stop_slot = self.boundary.slot + sequencer.cutter.lookahead_count
+        stop_slot = self.boundary.slot + sequencer.cutter.get_min_item_count(self.boundary.step)
         return min(-(-stop_slot // sequencer.split_count), sequencer.assembled_round)
 
     def handle_event(self, event: PlannerEvent) -> None:
@@ -221,7 +221,7 @@ class Prefetcher:
                     self._idle_stop_round = None
                     self._sequencer.handle_event(event)
                 if isinstance(event, PhaseChange):
-                    self._remove_finished_readers(event)
+                    self._remove_finished_readers()
                 event = self._inbox.get_nowait()
 
     def _advance_rounds(self) -> bool:
@@ -303,11 +303,12 @@ class Prefetcher:
 
     def _create_reader(self, buffer: SplitBuffer) -> SplitReader:
         index = self._settings.indexes[self._source_names[buffer.source_index]]
-        shuffle = self._shuffles.get(buffer.source_index)
-        if shuffle is None or shuffle.epoch != buffer.epoch:
-            shuffle = EpochShuffle(index.segment_row_counts, self._settings.job.seed, buffer.epoch)
-            self._shuffles[buffer.source_index] = shuffle
-        reader = SplitReader(buffer, index, shuffle, self._submit_read if index.is_remote else None)
+        layout = self._layouts.get_layout(
+            self._sequencer.schedule.phase, buffer.source_index, index
+        )
+        reader = SplitReader(
+            buffer, index, layout, self._submit_read if index.has_high_latency else None
+        )
         self._readers[buffer] = reader
         return reader
 
@@ -316,9 +317,10 @@ class Prefetcher:
         future.add_done_callback(lambda _: self._inbox.put(None))
         return future
 
-    def _remove_finished_readers(self, change: PhaseChange) -> None:
+    def _remove_finished_readers(self) -> None:
+        current = {b for buffers in self._sequencer.buffers.values() for b in buffers.values()}
         for buffer in list(self._readers):
-            if buffer.epoch != change.phase.sources[buffer.source_index].epoch:
+            if buffer not in current:
                 self._uncut_byte_count += self._readers.pop(buffer).byte_count
         self._update_sizes()
 

@@ -28,7 +28,7 @@ class ProgressFilter:
         sent, latest = self._sent, self._latest
         if latest is not sent and (
             latest.phase_index != sent.phase_index
-            or latest.exhausted_source is not None
+            or latest.exhausted_sources
             or latest.ready_round == stop_round
             or sent.ready_round - required_round
             <= _MIN_REPORTED_FRACTION * max(0, latest.ready_round - required_round)

@@ -2,98 +2,74 @@
 
 from __future__ import annotations
 
-from bisect import bisect_right
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from functools import partial
-from itertools import accumulate
 from typing import Any
 
+import numpy as np
 from msgspec import Struct
 
 from exactstream.formats.base import BlockRows
 from exactstream.index import Block, Index, Segment
 from exactstream.order.buffers import SplitBuffer
-from exactstream.order.shuffle import EpochShuffle, IntArray
-from exactstream.order.splits import slice_ranges
+from exactstream.order.layout_base import Layout
+from exactstream.order.shuffle import IntArray
+from exactstream.order.splits import list_positions, slice_ranges
 
 # Starts a read in another thread. Without one, reads run in the caller's thread.
 SubmitRead = Callable[[Callable[[], Any]], Future[Any]]
 
-
-class ShuffledSegment:
-    """A segment whose blocks are in the epoch's order."""
-
-    def __init__(self, index: Index, shuffle: EpochShuffle, position: int) -> None:
-        self._shuffle = shuffle
-        self._segment_id, self.start = shuffle.locate_position(position)
-        self._segment: Segment = index.read_segment(self._segment_id)
-        row_counts = self._segment.block_row_counts
-        self._block_order = shuffle.get_block_order(self._segment_id, len(row_counts)).tolist()
-        shuffled_counts = map(row_counts.__getitem__, self._block_order)
-        self._block_starts = list(accumulate(shuffled_counts, initial=self.start))
-        self.stop = self._block_starts[-1]
-
-    def locate_block(self, position: int) -> ShuffledBlock:
-        order_index = bisect_right(self._block_starts, position) - 1
-        start, stop = self._block_starts[order_index : order_index + 2]
-        block_index = self._block_order[order_index]
-        row_order = self._shuffle.get_row_order(self._segment_id, block_index, stop - start)
-        return ShuffledBlock(self._segment.get_block(block_index), start, stop, row_order)
+_MAX_SCAN_ROWS = 256
 
 
-class ShuffledBlock(Struct):
-    """The block that holds the positions from `start` to `stop`."""
+class OpenBlock(Struct):
+    """A block that a split is fetching or reading."""
 
     block: Block
-    start: int
-    stop: int
-    row_order: IntArray
+    segment_id: int
+    block_index: int
+    unread_count: int
     request: Future[Any] | None = None
     payload: Any = None
     rows: BlockRows | None = None
-    next_position: int = -1  # Where `rows` continues.
 
 
 class Scan(Struct):
-    """The decoded rows of consecutive positions in one block."""
+    """The decoded rows of consecutive positions of one split."""
 
     buffer: SplitBuffer
     source: Index
-    block: ShuffledBlock
-    block_offset: int
+    blocks: list[OpenBlock]  # One per row.
     rows: list[Any]
     row_ids: IntArray
     decode_errors: dict[int, Exception]
 
-    def decode_again(self) -> list[Any]:
-        """Return new copies of the rows, since a failed transform may have changed the first."""
-        rows = self.source.open_block(self.block.block, self.block.payload, self.block.row_order)
-        return rows.decode_rows(self.block_offset, self.block_offset + len(self.row_ids))[0]
+    def decode_again(self, offset: int) -> Any:
+        """Return a new copy of a row, since a failed transform may have changed the first."""
+        block, payload = self.blocks[offset].block, self.blocks[offset].payload
+        row_order = self.row_ids[offset : offset + 1] - block.first_row_id
+        return self.source.open_block(block, payload, row_order).decode_rows(0, 1)[0][0]
 
     def locate_row(self, offset: int) -> tuple[str, int, int]:
         """Return a row's path, its index in that file and its ID."""
-        block, row_id = self.block.block, int(self.row_ids[offset])
+        block, row_id = self.blocks[offset].block, int(self.row_ids[offset])
         return block.path, block.first_row_index + row_id - block.first_row_id, row_id
 
 
 class SplitReader:
-    """Keeps one split's current segment and block, and the blocks that are being fetched."""
+    """Keeps the segments and blocks of one split's lanes, and those that are being fetched."""
 
     def __init__(
-        self,
-        buffer: SplitBuffer,
-        index: Index,
-        shuffle: EpochShuffle,
-        submit_read: SubmitRead | None,
+        self, buffer: SplitBuffer, index: Index, layout: Layout, submit_read: SubmitRead | None
     ) -> None:
         self._buffer = buffer
         self._index = index
-        self._shuffle = shuffle
+        self._layout = layout
         self._submit_read = submit_read
-        self._segment: ShuffledSegment | None = None
-        self._segment_request: Future[ShuffledSegment] | None = None
-        self._blocks: list[ShuffledBlock] = []  # In the order of use.
+        self._segments: dict[int, Segment | Future[Segment]] = {}
+        self._blocks: dict[tuple[int, int], OpenBlock] = {}  # The least recently needed first.
+        self._max_block_count = 0
         self.byte_count = 0  # Of the rows in the buffer.
         self._released_index = buffer.cursor
 
@@ -107,26 +83,36 @@ class SplitReader:
         Requests the blocks that have not arrived, and skips the buffer's pending positions.
         Stops early once the positions amount to `max_bytes`.
         """
-        buffer, block_number = self._buffer, 0
+        buffer = self._buffer
         start_index = buffer.scan_index + buffer.pending_count
         ranges = slice_ranges(buffer.ranges, start_index, buffer.scan_index + position_count)
-        for position, range_stop in ranges:
-            while position < range_stop:
-                if (block := self._get_block(block_number, position)) is None:
-                    return
-                stop = min(range_stop, block.stop)
-                byte_count = block.block.decoded_byte_count * (stop - position)
-                byte_count //= block.stop - block.start
-                if block_number or (block.request and not block.request.done()):
-                    block_number += 1
-                else:
-                    self.byte_count += byte_count
-                    yield partial(self._decode_rows, block, position, stop)
-                    if stop == block.stop:
-                        del self._blocks[0]
-                position = stop
-                if (max_bytes := max_bytes - byte_count) <= 0:
-                    return
+        segment_ids, offsets = self._layout.locate_positions(list_positions(ranges))
+        distinct_ids = set(segment_ids.tolist())
+        segments = {i: segment for i in distinct_ids if (segment := self._get_segment(i))}
+        if not ranges or len(segments) < len(distinct_ids):
+            return
+        rows = self._layout.locate_rows(
+            segment_ids, offsets, lambda i: segments[i].block_row_counts
+        )
+        keys = list(zip(segment_ids.tolist(), rows.block_indices.tolist(), strict=True))
+        blocks, is_waiting = [], False
+        for key in keys:
+            block = self._blocks.pop(key, None) or self._request_block(segments[key[0]], *key)
+            self._blocks[key] = block
+            byte_count = block.block.decoded_byte_count // block.block.row_count
+            is_waiting = is_waiting or bool(block.request and not block.request.done())
+            if not is_waiting:
+                blocks.append(block)
+                self.byte_count += byte_count
+                block.unread_count -= 1
+            if (max_bytes := max_bytes - byte_count) <= 0:
+                break
+        self._evict_blocks(distinct_ids, len(set(keys[len(blocks) :])))
+        for start in range(0, len(blocks), _MAX_SCAN_ROWS):
+            part = slice(start, min(len(blocks), start + _MAX_SCAN_ROWS))
+            yield partial(
+                self._decode_rows, blocks[part], rows.block_offsets[part], rows.row_ids[part]
+            )
 
     def release_bytes(self) -> int:
         """Return the estimated size of the rows that have left the buffer since the last call."""
@@ -139,42 +125,53 @@ class SplitReader:
         self._released_index = buffer.cursor
         return byte_count
 
-    def _get_block(self, block_number: int, position: int) -> ShuffledBlock | None:
-        while block_number < len(self._blocks):
-            block = self._blocks[block_number]
-            if block.start <= position < block.stop:
-                return block
-            del self._blocks[block_number]  # The split's range ends inside or before this block.
-        if (segment := self._get_segment(position)) is None:
-            return None
-        block = segment.locate_block(position)
+    def _request_block(self, segment: Segment, segment_id: int, block_index: int) -> OpenBlock:
+        block, request = segment.get_block(block_index), None
         if self._submit_read:
-            block.request = self._submit_read(partial(self._index.fetch_block, block.block))
-        self._blocks.append(block)
-        return block
+            request = self._submit_read(partial(self._index.fetch_block, block))
+        return OpenBlock(block, segment_id, block_index, block.row_count, request)
 
-    def _get_segment(self, position: int) -> ShuffledSegment | None:
-        while not (self._segment and self._segment.start <= position < self._segment.stop):
-            if self._submit_read is None:
-                self._segment = ShuffledSegment(self._index, self._shuffle, position)
-            elif self._segment_request is None:
-                read_segment = partial(ShuffledSegment, self._index, self._shuffle, position)
-                self._segment_request = self._submit_read(read_segment)
-            elif self._segment_request.done():
-                self._segment, self._segment_request = self._segment_request.result(), None
-            else:
-                return None
-        return self._segment
+    def _get_segment(self, segment_id: int) -> Segment | None:
+        if (segment := self._segments.get(segment_id)) is None:
+            read_segment = partial(self._index.read_segment, segment_id)
+            segment = self._submit_read(read_segment) if self._submit_read else read_segment()
+            self._segments[segment_id] = segment
+        if isinstance(segment, Future):
+            return segment.result() if segment.done() else None
+        return segment
 
-    def _decode_rows(self, block: ShuffledBlock, position: int, stop: int) -> Scan:
-        if block.request:
-            block.payload, block.request = block.request.result(), None
-        elif block.payload is None:
-            block.payload = self._index.fetch_block(block.block)
-        if block.rows is None or block.next_position != position:
-            block.rows = self._index.open_block(block.block, block.payload, block.row_order)
-        block.next_position = stop
-        start_offset, stop_offset = position - block.start, stop - block.start
-        rows, errors = block.rows.decode_rows(start_offset, stop_offset)
-        row_ids = block.row_order[start_offset:stop_offset] + block.block.first_row_id
-        return Scan(self._buffer, self._index, block, start_offset, rows, row_ids, errors)
+    def _evict_blocks(self, segment_ids: set[int], awaited_count: int) -> None:
+        """Forget the blocks that the split has finished or left."""
+        lane_count = self._layout.lane_count
+        self._max_block_count = max(self._max_block_count, 2 * lane_count + awaited_count)
+        unfinished = [(key, block) for key, block in self._blocks.items() if block.unread_count > 0]
+        self._blocks = dict(unfinished[-self._max_block_count :])
+        needed_ids = segment_ids.union(segment_id for segment_id, _ in self._blocks)
+        self._segments = {segment_id: self._segments[segment_id] for segment_id in needed_ids}
+
+    def _open_block(self, block: OpenBlock) -> BlockRows:
+        if block.rows is None:
+            request, row_count = block.request, block.block.row_count
+            block.payload = request.result() if request else self._index.fetch_block(block.block)
+            fields = np.full((row_count, 3), (block.segment_id, block.block_index, row_count)).T
+            row_order = self._layout.permute_rows(
+                fields[0], fields[1], fields[2], np.arange(row_count)
+            )
+            block.rows = self._index.open_block(block.block, block.payload, row_order)
+        return block.rows
+
+    def _decode_rows(self, blocks: list[OpenBlock], offsets: IntArray, row_ids: IntArray) -> Scan:
+        """Decode each block's consecutive offsets with one call."""
+        rows: list[Any] = [None] * len(blocks)
+        errors = {}
+        keys = 2 * np.array([block.block.first_row_id for block in blocks]) + offsets
+        order = keys.argsort()
+        indices, start = order.tolist(), 0
+        for stop in [*(np.flatnonzero(np.diff(keys[order]) != 1) + 1).tolist(), len(indices)]:
+            run, offset = indices[start:stop], offsets.item(indices[start])
+            decoded = self._open_block(blocks[run[0]]).decode_rows(offset, offset + len(run))
+            for index, row in zip(run, decoded[0], strict=True):
+                rows[index] = row
+            errors.update({run[i]: error for i, error in decoded[1].items()})
+            start = stop
+        return Scan(self._buffer, self._index, blocks, rows, row_ids, errors)

@@ -11,15 +11,22 @@ from exactstream.formats import ReadOptions
 from exactstream.index import Index, open_index
 from exactstream.options import LoaderOptions, PackingOptions, Source, TransformOptions
 from exactstream.order.balance import MIN_UTILIZATION, compute_balance
+from exactstream.order.changes import check_weights
 from exactstream.order.packing import convert_token_ids
-from exactstream.order.resume import choose_split_count
-from exactstream.order.state import DEFAULT_SOURCE_NAME, PackingSettings, SourceSettings
+from exactstream.order.state import DEFAULT_SOURCE_NAME, Changes, PackingSettings, SourceSettings
 from exactstream.pipeline.transform import TransformCaller
 from exactstream.pipeline.transform_pool import TransformPool
 from exactstream.runtime.environment import detect_rank
 from exactstream.storage import Location
 from exactstream.threads import map_requests
-from exactstream.validation import check_integer, check_optional_count, check_rank, check_type
+from exactstream.validation import (
+    check_epoch_count,
+    check_integer,
+    check_rank,
+    check_schedule,
+    check_type,
+    check_weight,
+)
 
 MAX_SPLIT_COUNT = 1 << 20
 _MAX_WORLD_SIZE = 1 << 20
@@ -68,26 +75,27 @@ def resolve_topology(
 
 
 def resolve_sources(
-    index_location: Location | Mapping[str, Source],
-    epoch_count: int | None,
+    index_location: Location | Source | Mapping[str, Source],
+    epoch_count: float | None,
     columns: Sequence[str] | None,
     options: LoaderOptions,
 ) -> dict[str, Source]:
     """Return the sources sorted by name, each with its own columns."""
-    if not isinstance(index_location, Mapping):
+    if not isinstance(index_location, Mapping | Source):
         source = Source(
             index_location, epoch_count=epoch_count, data_location=options.data_location
         )
         index_location = {DEFAULT_SOURCE_NAME: source}
     elif epoch_count != 1 or options.data_location is not None:
-        raise ConfigurationError("in a mixture, set epoch_count and data_location on each Source")
+        raise ConfigurationError("set epoch_count and data_location on each Source")
+    elif isinstance(index_location, Source):
+        index_location = {DEFAULT_SOURCE_NAME: index_location}
     for name, source in index_location.items():
         if not isinstance(name, str) or not isinstance(source, Source):
             raise ConfigurationError(
                 f"a mixture maps names to Source objects, got {name!r}: {type(source).__name__}"
             )
-    if not any(source.weight for source in index_location.values()):
-        raise ConfigurationError("a mixture needs a source with a positive weight")
+    check_weights([check_weight(source.weight) for source in index_location.values()])
     return {
         convert_text(name): replace(
             source, columns=columns if source.columns is None else source.columns
@@ -120,15 +128,25 @@ def open_sources(sources: Mapping[str, Source], options: LoaderOptions) -> dict[
 
 
 def describe_source(name: str, source: Source, index: Index) -> SourceSettings:
+    weight, weight_changes = check_weight(source.weight)
     return SourceSettings(
         name,
         index.fingerprint,
         index.row_count,
-        float(source.weight),
-        check_optional_count("epoch_count", source.epoch_count),
+        weight,
+        check_epoch_count(source.epoch_count),
         bool(source.ends_job),
         tuple(sorted(map(convert_text, source.columns))) if source.columns else None,
+        weight_changes,
+        index.block_count,
+        index.decoded_byte_count,
     )
+
+
+def describe_batch_sizes(global_batch_size: int | Mapping[int, int]) -> tuple[int, Changes[int]]:
+    """Return the size of step 0, and each later change."""
+    check_size = partial(check_integer, minimum=1, maximum=MAX_SPLIT_COUNT)
+    return check_schedule("global_batch_size", global_batch_size, check_size)
 
 
 def describe_packing(packing: PackingOptions | None) -> PackingSettings | None:
@@ -141,12 +159,6 @@ def describe_packing(packing: PackingOptions | None) -> PackingSettings | None:
 
 def _sum_block_bytes(indexes: Iterable[Index]) -> int:
     return sum(index.decoded_byte_count // index.block_count for index in indexes)
-
-
-def get_default_split_count(global_batch_size: int, indexes: Sequence[Index]) -> int:
-    """A split keeps a block of every source in memory, which counts as one larger block."""
-    block_count = max(index.block_count for index in indexes)
-    return choose_split_count(global_batch_size, block_count, _sum_block_bytes(indexes))
 
 
 def create_transform_pool(

@@ -84,9 +84,9 @@ def _expand_sequences(event: BatchReceived, batch: Batch, with_digests: bool) ->
     """Replace the entry of each sequence by one entry for each row in it."""
     sequence_indices, token_offsets, token_arrays = [], [], []
     for sequence_index, sequence in enumerate(batch.rows):
+        token_offsets += sequence.token_offsets
         for start, stop in pairwise(sequence.document_boundaries):
             sequence_indices.append(sequence_index)
-            token_offsets.append(0 if start else sequence.first_token_offset)
             token_arrays.append(sequence.token_ids[start:stop])
     event.row_ids = [row_id for sequence in batch.rows for row_id in sequence.row_ids]
     event.split_ids = [event.split_ids[index] for index in sequence_indices]

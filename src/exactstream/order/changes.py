@@ -1,0 +1,97 @@
+"""Weights and batch sizes that change at given steps."""
+
+import math
+from collections.abc import Iterator, Sequence
+
+from msgspec.structs import replace
+
+from exactstream.errors import ConfigurationError
+from exactstream.order.state import Changes, JobSettings, Phase, get_scheduled_value
+
+_Schedule = tuple[float, Changes[float]]  # The value at step 0, and its changes.
+
+
+def check_weights(schedules: Sequence[_Schedule]) -> None:
+    """Raise `ConfigurationError` if all sources are paused at some step."""
+    for step in sorted({0, *(step for _, changes in schedules for step, _ in changes)}):
+        if not any(get_scheduled_value(*schedule, step) for schedule in schedules):
+            raise ConfigurationError(
+                f"a mixture needs a source with a positive weight, but all are 0 at step {step}"
+            )
+
+
+def count_items(settings: JobSettings, start_step: int, stop_step: int) -> int:
+    """Return the items of the steps from `start_step` to `stop_step`, if all are full."""
+    item_count = 0
+    for step, batch_size in reversed(
+        [(0, settings.global_batch_size), *settings.batch_size_changes]
+    ):
+        if (first_step := max(step, start_step)) < stop_step:
+            item_count += (stop_step - first_step) * batch_size
+            stop_step = first_step
+    return item_count
+
+
+def list_weight_changes(settings: JobSettings, step: int, item: int) -> dict[int, int]:
+    """Return each step from `step` on that has new weights, by its first item, in ascending order.
+
+    `item` is the first item of `step`. Only a mixture's last step is short, so the rest follow.
+    """
+    steps = {s for source in settings.sources for s, _ in source.weight_changes if s >= step}
+    return {item + count_items(settings, step, s): s for s in sorted(steps)}
+
+
+def compute_period(settings: JobSettings, split_count: int) -> int:
+    """Return the largest `Phase.period` that divides a round and every step."""
+    return math.gcd(split_count, *settings.batch_sizes) if settings.is_mixture else 1
+
+
+def apply_weights(settings: JobSettings, phase: Phase, step: int) -> Phase:
+    """Give each source its settings at `step`. A source that `settings` omits is paused."""
+    requested = {source.name: source for source in settings.sources}
+    sources = []
+    for source in phase.sources:
+        if current := requested.get(source.settings.name):
+            current = replace(current, weight=current.get_weight(step), weight_changes=())
+        sources.append(replace(source, settings=current or replace(source.settings, weight=0.0)))
+    return replace(phase, sources=tuple(sources))
+
+
+def check_consumed_steps(settings: JobSettings, history: dict[int, JobSettings], step: int) -> None:
+    """Raise `ConfigurationError` if a schedule has other values before `step` than the job had.
+
+    `history` has the settings of the earlier runs by their first step, in ascending order. A
+    single number is no schedule: it applies from the resume on.
+    """
+    for (start_step, saved), stop_step in zip(history.items(), [*history, step][1:], strict=True):
+        for name, schedule, saved_schedule in _pair_schedules(settings, saved):
+            steps = {s for s, _ in (*schedule[1], *saved_schedule[1]) if s > start_step}
+            for checked_step in sorted(s for s in (start_step, *steps) if s < stop_step):
+                value = get_scheduled_value(*schedule, checked_step)
+                saved_value = get_scheduled_value(*saved_schedule, checked_step)
+                if value != saved_value:
+                    raise ConfigurationError(
+                        f"the schedule of {name} rewrites consumed steps: it has {value:.15g} at "
+                        f"step {checked_step}, which ran with {saved_value:.15g}. Keep the values "
+                        f"before step {step}, where the checkpoint resumes"
+                    )
+
+
+def _pair_schedules(
+    settings: JobSettings, saved: JobSettings
+) -> Iterator[tuple[str, _Schedule, _Schedule]]:
+    """Yield the name of each schedule of `settings`, that schedule, and the one of `saved`."""
+    if settings.batch_size_changes:
+        yield (
+            "global_batch_size",
+            (settings.global_batch_size, settings.batch_size_changes),
+            (saved.global_batch_size, saved.batch_size_changes),
+        )
+    saved_weights = {s.name: (s.weight, s.weight_changes) for s in saved.sources}
+    for source in settings.sources:
+        if source.weight_changes:
+            yield (
+                f"the weight of source {source.name!r}",
+                (source.weight, source.weight_changes),
+                saved_weights.get(source.name, (0.0, ())),
+            )

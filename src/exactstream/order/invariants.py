@@ -1,0 +1,36 @@
+"""Checks a state before it is committed."""
+
+from collections.abc import Iterator, Sequence
+from itertools import compress
+
+from exactstream.errors import CheckpointError
+from exactstream.order.splits import Ranges, count_positions, is_partition, slice_ranges
+from exactstream.order.state import JobState, TokenRange
+
+
+def check_state(state: JobState) -> None:
+    """Raise unless each source's splits partition its positions and contain their cursors."""
+    split_ids = range(state.split_count)
+    for index, (source, table, cursors) in enumerate(
+        zip(state.phase.sources, state.split_tables, state.cursors, strict=True)
+    ):
+        name, token_ranges = source.settings.name, state.token_ranges.get(index, {})
+        parts: list[Ranges] = [((0, source.first_position),)] if source.first_position else []
+        for split_id in compress(split_ids, table):
+            parts += _omit_leading_parts(table[split_id], token_ranges.get(split_id, ()))
+        is_complete = len(table) == len(cursors.cursors) == state.split_count
+        if not (is_complete and is_partition(parts, source.stop_position)):
+            raise CheckpointError(f"the splits of source {name!r} do not partition its positions")
+        for split_id in compress(split_ids, cursors.cursors):
+            if not 0 <= (cursor := cursors.cursors[split_id]) <= count_positions(table[split_id]):
+                raise CheckpointError(f"cursor {cursor} is outside split {split_id} of {name!r}")
+
+
+def _omit_leading_parts(ranges: Ranges, token_ranges: Sequence[TokenRange]) -> Iterator[Ranges]:
+    """Yield a split's positions. A divided row counts only where its last token is."""
+    start_index = 0
+    for bounds in token_ranges:
+        if bounds.stop < bounds.row_length:
+            yield slice_ranges(ranges, start_index, bounds.index)
+            start_index = bounds.index + 1
+    yield slice_ranges(ranges, start_index, count_positions(ranges))

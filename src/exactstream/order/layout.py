@@ -1,0 +1,67 @@
+"""Selects the mapping of positions to rows for a source."""
+
+from collections.abc import Sequence
+from typing import Protocol
+
+import numpy as np
+
+from exactstream.order.layout_base import Layout
+from exactstream.order.layout_v1 import LayoutV1
+from exactstream.order.layout_v2 import LayoutV2
+from exactstream.order.shuffle import IntArray, compute_offsets, derive_key
+from exactstream.order.state import JobSettings, Phase
+
+
+class _SegmentShape(Protocol):
+    @property
+    def block_row_counts(self) -> Sequence[int] | IntArray: ...
+
+
+class CorpusShape(Protocol):
+    """What a layout needs of an `Index`."""
+
+    @property
+    def segment_row_counts(self) -> IntArray: ...
+
+    @property
+    def block_count(self) -> int: ...
+
+    def read_segment(self, segment_id: int) -> _SegmentShape: ...
+
+
+def create_layout(
+    settings: JobSettings, phase: Phase, source_index: int, corpus: CorpusShape
+) -> Layout:
+    """Return the layout of the source's current pass, which must have started."""
+    source = phase.sources[source_index]
+    if not settings.shuffle:
+        return Layout(corpus.segment_row_counts)
+    if source.stripes is None:
+        return LayoutV1(corpus.segment_row_counts, settings.seed, source.epoch)
+    key = derive_key(2, settings.seed, source.epoch, *source.settings.name.encode())
+    lengths, counts = zip(*source.stripes, strict=True)
+    offsets = source.first_position + compute_offsets(np.repeat(lengths, counts))
+    return LayoutV2(corpus.segment_row_counts, corpus.block_count, key, offsets, source.lane_count)
+
+
+class LayoutCache:
+    """Keeps the layout of each source's current pass."""
+
+    def __init__(self, settings: JobSettings) -> None:
+        self._settings = settings
+        self._layouts: dict[int, tuple[tuple[int, int], Layout]] = {}
+
+    def get_layout(self, phase: Phase, source_index: int, corpus: CorpusShape) -> Layout:
+        pass_key, entry = phase.sources[source_index].pass_key, self._layouts.get(source_index)
+        if entry is None or entry[0] != pass_key:
+            entry = (pass_key, create_layout(self._settings, phase, source_index, corpus))
+            self._layouts[source_index] = entry
+        return entry[1]
+
+
+def read_row_ids(layout: Layout, corpus: CorpusShape, positions: IntArray) -> IntArray:
+    """Return the row ID at each of `positions`, with one `read_segment` call per segment."""
+    segment_ids, offsets = layout.locate_positions(positions)
+    return layout.locate_rows(
+        segment_ids, offsets, lambda segment_id: corpus.read_segment(segment_id).block_row_counts
+    ).row_ids

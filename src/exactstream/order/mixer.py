@@ -1,0 +1,132 @@
+"""Assigns a source to each item of a mixture in order version 2.
+
+Item `n` of the job comes from split `n % split_count` and lies in *column* `n % period`. The
+sources' shares are laid end to end over the columns. A column inside one share always has that
+source. A column that several shares overlap alternates among them in proportion. So a source
+lives on about `weight * split_count` splits, and every `period` items hold each source's share.
+"""
+
+from functools import lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from exactstream.order.shuffle import IntArray, compute_offsets, derive_keys
+
+_MAX_ITEM = 1 << 61
+
+
+def divide_turns(
+    turns: IntArray, left_share: int | IntArray, total: int | IntArray
+) -> tuple[NDArray[np.bool_], IntArray]:
+    """Divide numbered turns between two sides as Bresenham's line does.
+
+    Return whether each turn goes to the left side, and its number among that side's turns.
+    """
+    products = turns % total * left_share
+    left_counts = turns // total * left_share + products // total
+    is_left = products % total + left_share >= total
+    return is_left, np.where(is_left, left_counts, turns - left_counts)
+
+
+class Mixer:
+    """A pure function of the shares, the split count and the period, which divides the latter."""
+
+    def __init__(self, shares: tuple[tuple[int, int], ...], split_count: int, period: int) -> None:
+        """`shares` has a source index and a positive integer weight for each active source."""
+        self._source_indices = np.array([index for index, _ in shares], np.int64)
+        self._share_indices = {index: number for number, (index, _) in enumerate(shares)}
+        self._split_count = split_count
+        self._period = period
+        self._round_turn_count = split_count // period  # Of each column.
+        self._column_width = sum(share for _, share in shares)
+        self._bounds = compute_offsets(np.array([share for _, share in shares], np.int64)) * period
+        column_starts = np.arange(period) * self._column_width
+        self._first_shares = self._bounds.searchsorted(column_starts, "right") - 1
+        self._stop_shares = self._bounds.searchsorted(column_starts + self._column_width)
+
+    def select_sources(self, items: IntArray) -> IntArray:
+        """Return the source index for each item number of a one-dimensional array."""
+        rounds, split_ids = np.divmod(items, self._split_count)
+        turns = self._rotate_turns(rounds, split_ids // self._period, 1)
+        columns = split_ids % self._period
+        firsts, stops = self._first_shares[columns], self._stop_shares[columns]
+        # Halve the shares of each column until one is left.
+        while len(shared := np.flatnonzero(stops - firsts > 1)):
+            first, stop = firsts[shared], stops[shared]
+            middle, column_starts = (first + stop) // 2, columns[shared] * self._column_width
+            start = np.maximum(self._bounds[first], column_starts)
+            total = np.minimum(self._bounds[stop], column_starts + self._column_width) - start
+            left_share = self._bounds[middle] - start
+            is_left, turns[shared] = divide_turns(turns[shared], left_share, total)
+            firsts[shared] = np.where(is_left, first, middle)
+            stops[shared] = np.where(is_left, middle, stop)
+        sources: IntArray = self._source_indices[firsts]
+        return sources
+
+    def compute_split_rates(self, source_index: int) -> tuple[IntArray, IntArray]:
+        """Return the source's splits and their relative item rates, by descending rate and ID."""
+        columns, widths = self._get_columns(source_index)
+        split_ids = (np.arange(0, self._split_count, self._period)[:, None] + columns).ravel()
+        rates = np.tile(widths, self._round_turn_count)
+        order = (-rates).argsort(kind="stable")
+        return split_ids[order], rates[order]
+
+    def list_items(self, source_index: int, first_item: int, item_count: int) -> IntArray:
+        """Return the numbers of the source's next `item_count` items, from `first_item` on."""
+        columns, widths = self._get_columns(source_index)
+        first_turn = first_item // self._split_count * self._round_turn_count
+        margin = 2 * self._round_turn_count  # The first and the last round count only in part.
+        is_whole = widths == self._column_width
+        turns = first_turn + np.arange(item_count // max(1, int(is_whole.sum())) + margin)
+        parts = [(self._locate_turns(turns)[:, None] + columns[is_whole]).ravel()]
+        for column in columns[~is_whole].tolist():
+            turns = self._list_turns(source_index, column, first_turn, item_count + margin)
+            parts.append(self._locate_turns(turns) + column)
+        items = np.concatenate(parts)
+        return np.sort(items[items >= first_item])[:item_count]
+
+    def _get_columns(self, source_index: int) -> tuple[IntArray, IntArray]:
+        """Return the columns that the source's share overlaps, and the width of each overlap."""
+        share_index, width = self._share_indices[source_index], self._column_width
+        start, stop = self._bounds[share_index : share_index + 2].tolist()
+        columns = np.arange(start // width, -(-stop // width))
+        return columns, np.minimum(stop, (columns + 1) * width) - np.maximum(start, columns * width)
+
+    def _rotate_turns(self, rounds: IntArray, offsets: IntArray, direction: int) -> IntArray:
+        """Without a new rotation in each round, a column's splits could get unequal mixes."""
+        turn_count = self._round_turn_count
+        rotations = (derive_keys(0, rounds) % np.uint64(turn_count)).view(np.int64)
+        return rounds * turn_count + (offsets + direction * rotations) % turn_count
+
+    def _locate_turns(self, turns: IntArray) -> IntArray:
+        """Return the item number of each of the turns of column 0."""
+        rounds, offsets = np.divmod(turns, self._round_turn_count)
+        return self._rotate_turns(rounds, offsets, -1) * self._period
+
+    def _list_turns(
+        self, source_index: int, column: int, first_turn: int, turn_count: int
+    ) -> IntArray:
+        """Return the source's next turns in a shared column, by inverting `divide_turns`."""
+        column_start = column * self._column_width
+        first, stop = self._first_shares.item(column), self._stop_shares.item(column)
+        levels = []
+        while stop - first > 1:
+            middle, start = (first + stop) // 2, max(self._bounds.item(first), column_start)
+            total = min(self._bounds.item(stop), column_start + self._column_width) - start
+            left_share = self._bounds.item(middle) - start
+            left_count = first_turn * left_share // total
+            if self._share_indices[source_index] < middle:
+                levels.append((left_share, total, total - 1))
+                first_turn, stop = left_count, middle
+            else:
+                levels.append((total - left_share, total, 0))
+                first_turn, first = first_turn - left_count, middle
+        turns = first_turn + np.arange(turn_count)
+        for share, total, rounding in reversed(levels):
+            turns = np.minimum(turns, _MAX_ITEM // self._period * share // total)
+            turns = turns // share * total + (turns % share * total + rounding) // share
+        return turns
+
+
+get_mixer = lru_cache(maxsize=8)(Mixer)

@@ -1,0 +1,91 @@
+"""Moves the last items of a pass to the splits that have the source's next slots."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from exactstream.order.splits import (
+    Ranges,
+    count_positions,
+    create_ranges,
+    list_positions,
+    slice_ranges,
+)
+from exactstream.order.state import TokenRange, TokenRanges
+from exactstream.order.transitions import SourceSummaries
+
+
+class _RowPart(NamedTuple):
+    position: int
+    start: int
+    stop: int
+    row_length: int
+
+
+class Tail:
+    """The undelivered tokens of all splits of a source, concatenated in split order.
+
+    Without packing, a good row counts as one token and `item_length` is 1.
+    """
+
+    def __init__(
+        self,
+        table: Sequence[Ranges],
+        token_ranges: TokenRanges,
+        summaries: SourceSummaries,
+        item_length: int,
+    ) -> None:
+        self._item_length = item_length
+        self._consumed_table = list(table)
+        self._consumed_token_ranges: TokenRanges = {}
+        self._parts: dict[int, _RowPart] = {}  # By position.
+        for split_id, summary in sorted(summaries.items()):
+            ranges, cursor = table[split_id], summary.cursor
+            rest = slice_ranges(ranges, cursor, count_positions(ranges))
+            rows = zip(list_positions(rest).tolist(), summary.row_lengths, strict=True)
+            parts = [_RowPart(position, 0, length, length) for position, length in rows]
+            split_ranges = token_ranges.get(split_id, ())
+            for bounds in split_ranges:
+                if (offset := bounds.index - cursor) >= 0:
+                    parts[offset] = parts[offset]._replace(start=bounds.start)
+            if summary.token_offset:
+                parts[0] = parts[0]._replace(start=parts[0].start + summary.token_offset)
+            for part in parts:
+                # A row's tokens are delivered in order, so its earliest part implies the others.
+                earliest = min(part, self._parts.get(part.position, part))
+                self._parts[part.position] = earliest
+            self._consumed_table[split_id] = slice_ranges(ranges, 0, cursor)
+            if consumed := tuple(bounds for bounds in split_ranges if bounds.index < cursor):
+                self._consumed_token_ranges[split_id] = consumed
+        token_count = sum(part.stop - part.start for part in self._parts.values())
+        self.item_count = -(-token_count // item_length)
+
+    def distribute_items(self, split_ids: Sequence[int]) -> tuple[list[Ranges], TokenRanges]:
+        """Return tables in which item `i` follows the consumed prefix of `split_ids[i]`."""
+        table, token_ranges = list(self._consumed_table), dict(self._consumed_token_ranges)
+        stack = list(reversed(self._parts.values()))
+        assigned: defaultdict[int, list[_RowPart]] = defaultdict(list)
+        for split_id in split_ids[:-1]:
+            assigned[split_id] += _pop_tokens(stack, self._item_length)
+        assigned[split_ids[-1]] += reversed(stack)
+        for split_id, parts in assigned.items():
+            if added := tuple(
+                TokenRange(index, part.start, part.stop, part.row_length)
+                for index, part in enumerate(parts, count_positions(table[split_id]))
+                if part.stop - part.start < part.row_length
+            ):
+                token_ranges[split_id] = token_ranges.get(split_id, ()) + added
+            table[split_id] += create_ranges(part.position for part in parts)
+        return table, token_ranges
+
+
+def _pop_tokens(stack: list[_RowPart], token_count: int) -> list[_RowPart]:
+    parts = []
+    while token_count:
+        part = stack.pop()
+        if (stop := part.start + token_count) < part.stop:
+            stack.append(part._replace(start=stop))
+            part = part._replace(stop=stop)
+        parts.append(part)
+        token_count -= part.stop - part.start
+    return parts

@@ -1,0 +1,209 @@
+"""Rebalances, tails, the ends of passes and changes of the mix in order version 2."""
+
+import heapq
+from collections.abc import Iterable, Mapping
+from itertools import groupby
+
+from msgspec.structs import replace
+
+from exactstream.order.changes import apply_weights, list_weight_changes
+from exactstream.order.mixer import Mixer
+from exactstream.order.schedule_base import Schedule, compute_shares
+from exactstream.order.schedule_v2 import get_phase_mixer
+from exactstream.order.splits import Ranges, divide_proportionally, move_suffixes
+from exactstream.order.state import JobSettings, Phase, SourcePhase
+from exactstream.order.tails import Tail
+from exactstream.order.transitions import (
+    PhaseTables,
+    SourceSummaries,
+    Transition,
+    count_movable_positions,
+    equalize_splits,
+    list_summaries,
+)
+
+# A tail starts when the movable positions would last this many rounds. Its rows are evaluated
+# twice, but a shorter one needs more rebalances. At least 2, so that every request can be granted.
+_TAIL_ROUND_COUNT = 4
+
+
+def reset_placement(phase: Phase) -> Phase:
+    """Cancel the plans that depend on the previous mix or item size. No position moves yet."""
+    return phase.replace_sources(
+        {
+            index: replace(
+                source, tail_item_count=0 if source.tail_item_count == 0 else None, is_remixed=True
+            )
+            for index, source in enumerate(phase.sources)
+            if source.stripes
+        }
+    )
+
+
+def start_passes(phase: Phase, split_count: int) -> Transition:
+    """Give positions to each active source that is between two passes."""
+    mixer, sources, tables = get_phase_mixer(phase, split_count), {}, {}
+    for index in compute_shares(phase.sources):
+        if (source := phase.sources[index]).stripes:
+            continue
+        split_ids, rates = mixer.compute_split_rates(index)
+        position = source.first_position
+        lengths = divide_proportionally(source.position_limit - position, rates.tolist())
+        table: list[Ranges] = [()] * split_count
+        for split_id, length in zip(split_ids.tolist(), lengths, strict=True):
+            if length:
+                table[split_id] = ((position, position + length),)
+                position += length
+        stripes = tuple((length, len(list(run))) for length, run in groupby(lengths) if length)
+        sources[index], tables[index] = replace(source, stripes=stripes), table
+    return Transition(phase.replace_sources(sources), tables, {})
+
+
+class _SourceSplits:
+    """The splits that have slots of a source, followed by those that only hold its positions."""
+
+    def __init__(
+        self,
+        table: list[Ranges],
+        mixer: Mixer,
+        index: int,
+        summaries: SourceSummaries,
+        is_packed: bool,
+    ) -> None:
+        split_ids, rates = (values.tolist() for values in mixer.compute_split_rates(index))
+        self._table = table
+        self._rates: list[int] = rates
+        self._split_ids: list[int] = split_ids + sorted(summaries.keys() - split_ids)
+        self._ranges = [table[split_id] for split_id in self._split_ids]
+        splits = list_summaries(summaries, self._split_ids, is_packed=is_packed)
+        self._lengths = count_movable_positions(self._ranges, splits)
+        del splits[len(rates) :]
+        self._requests = [s.requested_count if is_packed else 1 for s in splits]
+        round_length = sum(max(1, s.fixed_length - s.cursor) if is_packed else 1 for s in splits)
+        self.is_near_end = sum(self._lengths) <= _TAIL_ROUND_COUNT * round_length
+
+    def fill_empty_splits(self) -> list[Ranges] | None:
+        """Give each split without movable positions some of the longest split's.
+
+        After a change of the mix, this cuts far fewer ranges than `divide_positions` would.
+        """
+        lengths = list(self._lengths)
+        donors = [(-length, i) for i, length in enumerate(lengths)]
+        heapq.heapify(donors)
+        for i, target in enumerate(divide_proportionally(sum(lengths), self._rates)):
+            if not lengths[i]:
+                donor = donors[0][1]
+                lengths[i] = min(target, lengths[donor] // 2)
+                lengths[donor] -= lengths[i]
+                heapq.heapreplace(donors, (-lengths[donor], donor))
+        return None if lengths == self._lengths else self._move_positions(lengths)
+
+    def divide_positions(self) -> list[Ranges]:
+        """Grant the requests, and divide the other movable positions by the splits' rates."""
+        shares = divide_proportionally(sum(self._lengths) - sum(self._requests), self._rates)
+        lengths = [request + share for request, share in zip(self._requests, shares, strict=True)]
+        return self._move_positions(lengths + [0] * (len(self._lengths) - len(lengths)))
+
+    def _move_positions(self, lengths: list[int]) -> list[Ranges]:
+        changes = [new - old for new, old in zip(lengths, self._lengths, strict=True)]
+        table, moved = list(self._table), move_suffixes(self._ranges, changes)
+        for split_id, ranges in zip(self._split_ids, moved, strict=True):
+            table[split_id] = ranges
+        return table
+
+
+class RulesV2:
+    """Implements `TransitionRules` for a run that starts with `step` at item `first_item`."""
+
+    def __init__(self, settings: JobSettings, split_count: int, step: int, first_item: int) -> None:
+        self._settings = settings
+        self._split_count = split_count
+        self._weight_changes = list_weight_changes(settings, step, first_item)
+        # Otherwise a round takes one row from every split, and equal lengths end in one round.
+        self._moves_tails = settings.is_mixture or settings.packing is not None
+
+    def select_sources(self, exhausted_sources: Iterable[int]) -> tuple[int, ...]:
+        return tuple(sorted(exhausted_sources))
+
+    def needs_lengths(self, tables: PhaseTables, index: int, summaries: SourceSummaries) -> bool:
+        if tables.phase.sources[index].is_in_tail:
+            return True
+        return self._moves_tails and self._describe_splits(tables, index, summaries).is_near_end
+
+    def rebalance_sources(
+        self, tables: PhaseTables, summaries: Mapping[int, SourceSummaries]
+    ) -> Transition:
+        if not self._moves_tails:
+            return self._equalize_only_source(tables, summaries[0])
+        phase, packing = tables.phase, self._settings.packing
+        mixer = get_phase_mixer(phase, self._split_count)
+        sources, new_tables, token_ranges = {}, {}, {}
+        for index, source_summaries in summaries.items():
+            source = phase.sources[index]
+            if self.needs_lengths(tables, index, source_summaries):
+                tail = Tail(
+                    tables.split_tables[index],
+                    tables.token_ranges.get(index, {}),
+                    source_summaries,
+                    packing.sequence_length if packing else 1,
+                )
+                sources[index] = replace(source, is_in_tail=True, tail_item_count=tail.item_count)
+                if tail.item_count:
+                    items = mixer.list_items(index, phase.first_item, tail.item_count)
+                    split_ids = (items % self._split_count).tolist()
+                    new_tables[index], token_ranges[index] = tail.distribute_items(split_ids)
+            else:
+                splits = self._describe_splits(tables, index, source_summaries)
+                filled_table = splits.fill_empty_splits() if source.is_remixed else None
+                new_tables[index] = filled_table or splits.divide_positions()
+                sources[index] = replace(source, is_remixed=False)
+        return Transition(phase.replace_sources(sources), new_tables, token_ranges)
+
+    def end_phase(self, schedule: Schedule, stop_slot: int) -> Transition:
+        phase, split_count = schedule.create_next_phase(stop_slot), self._split_count
+        ended: dict[int, SourcePhase] = {}
+        if phase.first_item == phase.stop_item:
+            # A pass that ends here too does so in the next phase, as it would after a resume.
+            phase = apply_weights(self._settings, phase, self._weight_changes[phase.first_item])
+            later_items = (item for item in self._weight_changes if item > phase.first_item)
+            phase = replace(phase, stop_item=next(later_items, None))
+        else:
+            for index in schedule.shares:
+                if phase.sources[index].tail_item_count == 0:
+                    ended[index] = _end_pass(phase.sources[index], phase.first_round)
+            phase = phase.replace_sources(ended)
+            if not self._settings.is_mixture and not phase.sources[0].first_position:
+                phase = replace(phase, first_item=-(-phase.first_item // split_count) * split_count)
+        if compute_shares(phase.sources) != schedule.shares:
+            phase = reset_placement(phase)
+        phase, tables, _ = start_passes(phase, split_count)
+        empty_table: list[Ranges] = [()] * split_count
+        return Transition(phase, dict.fromkeys(ended, empty_table) | tables, {})
+
+    def _describe_splits(
+        self, tables: PhaseTables, index: int, summaries: SourceSummaries
+    ) -> _SourceSplits:
+        mixer = get_phase_mixer(tables.phase, self._split_count)
+        is_packed = self._settings.packing is not None
+        return _SourceSplits(tables.split_tables[index], mixer, index, summaries, is_packed)
+
+    def _equalize_only_source(self, tables: PhaseTables, summaries: SourceSummaries) -> Transition:
+        phase, split_count = tables.phase, self._split_count
+        splits = list_summaries(summaries, range(split_count), is_packed=False)
+        split_order = ((phase.first_item + i) % split_count for i in range(split_count))
+        if table := equalize_splits(tables.split_tables[0], splits, split_order):
+            return Transition(phase, {0: table}, {})
+        source = replace(phase.sources[0], tail_item_count=sum(s.tail_count for s in splits))
+        return Transition(phase.replace_sources({0: source}), {}, {})
+
+
+def _end_pass(source: SourcePhase, next_round: int) -> SourcePhase:
+    epoch_count, position = divmod(source.stop_position, source.settings.row_count)
+    return SourcePhase(
+        source.settings,
+        source.epoch + epoch_count,
+        next_round,
+        lane_count=source.lane_count,
+        first_position=position,
+        stripes=(),
+    )

@@ -1,0 +1,162 @@
+"""One source of the sequential model.
+
+`lengths[position]` is a row's token count including the separator, or None for a bad row. Without
+packing, every good row has length 1 and `sequence_length` is None.
+"""
+
+from dataclasses import dataclass, field
+
+
+class RowPart(int):
+    """A position of which a tail gave a split only the tokens at `offsets`."""
+
+    def __new__(cls, position, offsets):
+        part = super().__new__(cls, position)
+        part.offsets = offsets
+        return part
+
+
+def divide_total(total, rates):
+    parts = [total * rate // sum(rates) for rate in rates]
+    return [part + (index < total - sum(parts)) for index, part in enumerate(parts)]
+
+
+@dataclass
+class ModelSource:
+    get_lengths: object  # Maps an epoch to its list of lengths.
+    weight: float = 1
+    epoch_count: float = 1
+    ends_job: bool = False
+    epoch: int = 0
+    positions: range = range(0)  # The current pass. Earlier passes took the positions before it.
+    is_in_tail: bool = False  # The slots of all its remaining items are known.
+    was_in_tail: bool = False
+    is_remixed: bool = False
+    splits: list = field(default_factory=list)  # The unconsumed positions of each split.
+    token_offsets: list = field(default_factory=list)
+
+    def __post_init__(self):
+        self.lengths = self.get_lengths(0)
+
+    def count_later_positions(self):
+        """Count the positions that `epoch_count` allows from the start of this pass on."""
+        total = max(1, round(self.epoch_count * len(self.lengths)))
+        return total - self.epoch * len(self.lengths) - self.positions.start
+
+    def start_pass(self, rates, max_position_count):
+        """Divide the next positions among the splits, which are the keys of `rates`."""
+        start = self.positions.start
+        self.positions = range(start, len(self.lengths))[:max_position_count]
+        positions = iter(self.positions)
+        sizes = divide_total(len(self.positions), rates.values())
+        for split_id, size in zip(rates, sizes, strict=True):
+            self.splits[split_id] = [next(positions) for _ in range(size)]
+
+    def end_pass(self, split_count):
+        epoch_count, position = divmod(self.positions.stop, len(self.lengths))
+        self.epoch += epoch_count
+        self.lengths = self.get_lengths(self.epoch)
+        self.positions = range(position, position)
+        self.splits = [[] for _ in range(split_count)]
+        self.token_offsets = [0] * split_count
+        self.is_in_tail = self.was_in_tail = self.is_remixed = False
+
+    def list_passed_bad_rows(self):
+        """Return the (epoch, position) of each bad row behind the cursors."""
+        unconsumed = {position for split in self.splits for position in split}
+        unconsumed.update(range(self.positions.stop, len(self.lengths)))
+        return [
+            (epoch, position)
+            for epoch in range(self.epoch + 1)
+            for position, length in enumerate(self.get_lengths(epoch))
+            if length is None and (epoch < self.epoch or position not in unconsumed)
+        ]
+
+    def get_offsets(self, position):
+        if isinstance(position, RowPart):
+            return position.offsets
+        return range(self.lengths[position] or 0)
+
+    def count_tokens(self, split_id):
+        token_count = sum(len(self.get_offsets(position)) for position in self.splits[split_id])
+        return token_count - self.token_offsets[split_id]
+
+    def has_tokens(self):
+        return any(map(self.count_tokens, range(len(self.splits))))
+
+    def find_prefix_length(self, split_id, token_count):
+        """Return how many positions hold the next `token_count` tokens; None if they all do not."""
+        token_count += self.token_offsets[split_id]
+        for index, position in enumerate(self.splits[split_id]):
+            token_count -= len(self.get_offsets(position))
+            if token_count <= 0:
+                return index + 1
+        return None
+
+    def take_tokens(self, split_id, token_count):
+        split, skipped_count = self.splits[split_id], self.token_offsets[split_id]
+        positions = split[: self.find_prefix_length(split_id, token_count)]
+        tokens = [(i, offset) for i, p in enumerate(positions) for offset in self.get_offsets(p)]
+        tokens = tokens[skipped_count : skipped_count + token_count]
+        last_index, last_offset = tokens[-1]
+        offsets = self.get_offsets(split[last_index])
+        self.token_offsets[split_id] = (offsets.index(last_offset) + 1) % len(offsets)
+        del split[: last_index + (self.token_offsets[split_id] == 0)]
+        return tuple((int(positions[index]), offset) for index, offset in tokens)
+
+    def summarize_splits(self, sequence_length):
+        """Return how many positions of each split cannot move, and how many more it requests."""
+        fixed, requests = [], []
+        for split_id, split in enumerate(self.splits):
+            prefix_length = self.find_prefix_length(split_id, sequence_length or 1)
+            if prefix_length is None:
+                fixed.append(len(split))
+            else:
+                fixed.append(prefix_length if sequence_length else prefix_length - 1)
+            requests.append(len(split) + 1 if sequence_length and prefix_length is None else 0)
+        return fixed, requests
+
+    def equalize_splits(self, sequence_length, split_order):
+        """Move positions between the splits, or start the tail if none would move."""
+        fixed, requests = self.summarize_splits(sequence_length)
+        movable_count, targets = sum(map(len, self.splits)) - sum(fixed), []
+        for fixed_length, request in zip(fixed, requests, strict=True):
+            targets.append(fixed_length + min(request, movable_count))
+            movable_count -= min(request, movable_count)
+        shares = divide_total(movable_count, [1] * len(self.splits))
+        targets = {i: target + shares[split_order.index(i)] for i, target in enumerate(targets)}
+        self.is_in_tail = not self.resize_splits(targets)
+
+    def resize_splits(self, targets):
+        """Move suffixes until the splits have the lengths `targets`. Return whether any moved."""
+        surplus = [p for split_id, n in targets.items() for p in self.splits[split_id][n:]]
+        positions = iter(surplus)
+        for split_id, target in targets.items():
+            split = self.splits[split_id]
+            del split[target:]
+            split += [next(positions) for _ in range(target - len(split))]
+        return bool(surplus)
+
+    def distribute_tail(self, item_length, split_ids):
+        """Pack the rest of all rows in one stream, and give each item to the next split ID."""
+        self.is_in_tail = self.was_in_tail = True
+        if not self.has_tokens():
+            return
+        starts = {}
+        for split, token_offset in zip(self.splits, self.token_offsets, strict=True):
+            for index, position in enumerate(split):
+                start = self.get_offsets(position).start + (0 if index else token_offset)
+                starts[int(position)] = min(start, starts.get(position, start))
+            split.clear()
+        self.token_offsets = [0] * len(self.splits)
+        split, space, empty_rows = None, 0, []
+        for position, start in starts.items():
+            offsets = range(start, self.lengths[position] or 0)
+            if not offsets:
+                empty_rows.append(position)
+            while offsets:
+                if not space:
+                    split, space = self.splits[next(split_ids)], item_length
+                split += [*empty_rows, RowPart(position, offsets[:space])]
+                offsets, space, empty_rows = offsets[space:], max(0, space - len(offsets)), []
+        split += empty_rows
