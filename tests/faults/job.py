@@ -27,12 +27,21 @@ class FaultJob(ConsumeJob):
         is_packed_mixture: Whether the job packs the tokens of two weighted sources.
     """
 
+    extra_worker_count = 0  # Added to the world size that each fault draws.
+    timeout_options = (
+        f"--checkpoint-timeout {CHECKPOINT_TIMEOUT_SECONDS} --peer-timeout 20 "
+        "--join-timeout 30 --barrier-timeout 40 --request-timeout 5"
+    )
+
     def __init__(self, directory, seed, launch_count, *, is_packed_mixture=False, proxy=None):
         super().__init__(Path(directory))
         self.generator = random.Random(seed)
         self.proxy = proxy
         self.temporary_directory = self.directory / "temporary"
         self.temporary_directory.mkdir(parents=True)
+        self.variables = {"TMPDIR": str(self.temporary_directory)}
+        self.launches = []
+        self.exit_delays = []  # Each fault, with the seconds until its last process had exited.
         self._root = proxy.bucket.url if proxy else str(self.directory)
         self.checkpoint_location = f"{self._root}/checkpoints"
         self._weights = {"code": 1, "web": 2} if is_packed_mixture else None
@@ -54,7 +63,7 @@ class FaultJob(ConsumeJob):
     def _create_source(self, name, row_count):
         directory = self.directory / f"{name}-data"
         seed = self.generator.getrandbits(32)
-        generate_corpus(
+        self.bad_row_ids[name] = generate_corpus(
             directory, row_count=row_count, shard_count=5, bad_row_fraction=0.04, seed=seed
         )
         self.data_locations[name] = f"{self._root}/{name}-data"
@@ -72,17 +81,16 @@ class FaultJob(ConsumeJob):
         start_step = records[-1].latest.step if records and records[-1].latest else 0
         options = (
             f"{self._options} --stop-step {start_step + LAUNCH_STEP_COUNT} "
-            f"--checkpoint-timeout {CHECKPOINT_TIMEOUT_SECONDS} --peer-timeout 20 "
-            "--join-timeout 30 --barrier-timeout 40 --request-timeout 5 "
-            f"--step-time {choose([0, 0.002, 0.01])} "
+            f"{self.timeout_options} --step-time {choose([0, 0.002, 0.01])} "
             f"--prefetch-rows {choose([0, 100, 400])} {choose(['', '--wait-for-checkpoints'])} "
             f"{choose(TRANSFORM_OPTIONS)} {options}"
         )
-        variables = {"TMPDIR": str(self.temporary_directory)}
-        variables |= self.proxy.bucket.environment if self.proxy else {}
+        variables = self.variables | (self.proxy.bucket.environment if self.proxy else {})
         arguments = self.get_worker_arguments(options, self._weights)
         launch_options.setdefault("lock_step", self.generator.random() < 0.7)
-        return Launch(arguments, world_size, breakpoints, variables=variables, **launch_options)
+        launch = Launch(arguments, world_size, breakpoints, variables=variables, **launch_options)
+        self.launches.append(launch)
+        return launch
 
     def read_log_records(self):
         return read_records(open_store(self.checkpoint_location))

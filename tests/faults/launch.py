@@ -26,6 +26,10 @@ class Launch(WorkerProcesses):
         arguments: Those of `exactstream consume`. The logs go to a new subdirectory.
         breakpoints: A list of `Breakpoint` for some ranks.
         run_id: "" leaves `EXACTSTREAM_RUN_ID` unset. The default is a new one.
+
+    Attributes:
+        fault_time: The Unix time of the last signal or release of a breakpoint.
+        exit_time: The Unix time at which `wait_for_exit` first found no process running.
     """
 
     def __init__(
@@ -35,6 +39,7 @@ class Launch(WorkerProcesses):
         self.log_directory = parent_directory / f"launch-{time.monotonic_ns()}"
         self.log_directory.mkdir(parents=True)
         super().__init__(self.log_directory, world_size, HANG_TIMEOUT_SECONDS)
+        self.fault_time = self.exit_time = None
         self._control_sockets = []
         self._environment = os.environ | dict(variables)
         self._environment.pop("EXACTSTREAM_RUN_ID", None)
@@ -93,12 +98,28 @@ class Launch(WorkerProcesses):
 
     def release_breakpoint(self, rank):
         self._control_sockets[rank].sendall(RELEASE_COMMAND)
+        self.fault_time = time.time()
+
+    def send_signal(self, signal_number, ranks=None):
+        self.fault_time = time.time()
+        return super().send_signal(signal_number, ranks)
 
     def wait_for_exit(self):
         """Wait for the workers and their tracked descendants. Return the exit codes by rank."""
         self.wait_for_workers()
         self.wait_for_descendants()
+        self.exit_time = self.exit_time or time.time()
         return self.get_exit_codes()
+
+    def get_exit_delay(self):
+        """Return the seconds from `fault_time` to the last exit, or 0 without a fault."""
+        return self.exit_time - self.fault_time if self.fault_time else 0.0
+
+    def check_exit_delay(self, max_seconds):
+        assert self.get_exit_delay() < max_seconds, (
+            f"the last process of {self.log_directory} exited {self.get_exit_delay():.1f} s after "
+            f"the fault, expected under {max_seconds} s"
+        )
 
     def check_success(self):
         assert self.wait_for_exit() == [0] * len(self.ranks), "a worker failed"

@@ -12,6 +12,7 @@ from typing import NamedTuple
 from exactstream import CheckpointError, list_checkpoints, roll_back_to_checkpoint
 from exactstream.testing.events import ErrorRaised, RunJoined
 from tests.faults.job import CHECKPOINT_TIMEOUT_SECONDS, LAUNCH_STEP_COUNT
+from tests.faults.launch import Launch
 from tests.faults.worker import DISK_ERROR_MARKER, DROPPED_MESSAGE_MARKER, Breakpoint
 
 # The stages of one checkpoint, in order. "unsynced-" lies between link() and the directory's fsync.
@@ -53,6 +54,7 @@ SUPERSEDED_ERRORS = {"RunSupersededError", "BarrierError"}
 # For a run that stays at a breakpoint while another one starts or ends.
 LONG_TIMEOUTS = "--wait-for-checkpoints --checkpoint-timeout 600 --peer-timeout 600"
 LONG_PAUSE_SECONDS = CHECKPOINT_TIMEOUT_SECONDS + 2
+MAX_SECONDS_AFTER_FAULT = 60
 
 
 class Fault(NamedTuple):
@@ -93,8 +95,14 @@ def list_faults(*, is_remote):
     return [fault for fault in faults if fault.is_possible(is_remote=is_remote)]
 
 
-def inject_fault(job, fault):
-    injectors = {
+def parse_faults(text):
+    """Parse `ACTION:STAGE[:VARIANT]` entries that are separated by whitespace."""
+    return [Fault(*entry.split(":")) for entry in text.split()]
+
+
+def inject_fault(job, fault, injectors=None):
+    """Call the injector of `fault.action`, and bound the time until its processes had exited."""
+    injectors = injectors or {
         "kill": inject_kill,
         "short-pause": inject_pause,
         "long-pause": inject_pause,
@@ -106,8 +114,13 @@ def inject_fault(job, fault):
         **dict.fromkeys(DISK_ACTIONS, inject_disk_fault),
         **dict.fromkeys(PROXY_ACTIONS, inject_object_store_fault),
     }
+    first_launch_index = len(job.launches)
     try:
-        return injectors[fault.action](job, fault)
+        has_effect = injectors[fault.action](job, fault)
+        slowest_launch = max(job.launches[first_launch_index:], key=Launch.get_exit_delay)
+        job.exit_delays.append((fault, slowest_launch.get_exit_delay()))
+        slowest_launch.check_exit_delay(MAX_SECONDS_AFTER_FAULT)
+        return has_effect
     except StageNotReachedError:
         return False
     except Exception as error:
@@ -123,9 +136,10 @@ class StageNotReachedError(Exception):
 def launch_until_stage(job, fault, options="", **launch_options):
     """Yield a launch, the rank that is blocked at the fault's stage, and the target ranks."""
     world_size = job.generator.choice([3, 4] if "outcome" in fault.stage else [2, 2, 2, 3, 3, 5])
+    world_size += job.extra_worker_count
     worker_rank = job.generator.randrange(1, world_size)
     rank = worker_rank if fault.stage.endswith(WORKER_STAGE_SUFFIXES) else 0
-    targets = {"coordinator": [0], "worker": [worker_rank]}.get(fault.variant, range(world_size))
+    targets = select_targets(fault, worker_rank, world_size)
     breakpoints = {rank: [Breakpoint(fault.stage, draw_skip_count(job, fault), fault.action)]}
     if fault.stage in START_STAGES:  # The barrier cannot tell that a rank will never connect.
         launch_options["lock_step"] = False
@@ -134,6 +148,10 @@ def launch_until_stage(job, fault, options="", **launch_options):
             launch.check_success()
             raise StageNotReachedError
         yield launch, rank, targets
+
+
+def select_targets(fault, worker_rank, world_size):
+    return {"coordinator": [0], "worker": [worker_rank]}.get(fault.variant, range(world_size))
 
 
 def draw_skip_count(job, fault):
@@ -157,9 +175,9 @@ def check_error_types(launch, expected_types):
     return error_types
 
 
-def inject_kill(job, fault):
-    with launch_until_stage(job, fault) as (launch, rank, targets):
-        launch.track_descendants(targets)
+def inject_kill(job, fault, **launch_options):
+    with launch_until_stage(job, fault, **launch_options) as (launch, rank, targets):
+        launch.track_descendants()
         has_effect = launch.send_signal(signal.SIGKILL, targets)
         if rank not in targets:
             launch.release_breakpoint(rank)

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.faults.job import FaultJob
-from tests.faults.scenarios import Fault, inject_fault
+from tests.faults.scenarios import inject_fault, parse_faults
 
 FILE_SYSTEM_FAULTS = {
     "plain-kill": """
@@ -41,7 +41,7 @@ OBJECT_STORE_FAULTS = {
 
 
 def inject_and_verify(directory, name, fault_text, proxy=None):
-    faults = [Fault(*text.split(":")) for text in fault_text.split()]
+    faults = parse_faults(fault_text)
     launch_count = sum(fault.launch_count for fault in faults)
     job = FaultJob(directory, name, launch_count, is_packed_mixture="packed" in name, proxy=proxy)
     for fault in faults:

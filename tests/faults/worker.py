@@ -14,6 +14,7 @@ import sys
 import threading
 import time
 import weakref
+from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import asdict
 from typing import NamedTuple
@@ -27,6 +28,8 @@ DISK_ERROR_MARKER = "Injected disk error"
 DROPPED_MESSAGE_MARKER = "Dropped a message"
 IO_ERROR_SECONDS = 0.3
 PR_SET_PDEATHSIG = 1
+# The actions that end the training script, with the exit code of each.
+SCRIPT_EXIT_CODES = {"exception": 1, "exit": 3, "exit-without-close": 3}
 
 # A key is a type tag or a directory. Its value names two stages: "before-..." and "after-...".
 MESSAGE_STAGES = {
@@ -93,6 +96,8 @@ class FaultInjector:
             self.is_disk_full = True
         elif action == "io-error":
             self.io_error_deadline = time.monotonic() + IO_ERROR_SECONDS
+        elif action in SCRIPT_EXIT_CODES:
+            end_script(action)
         return action
 
     def wait_for_release(self):
@@ -110,8 +115,12 @@ class FaultInjector:
 
     def save_checkpoint(self, original, *arguments, **options):
         self.pass_stage("before-save")
+        if self.breakpoints and self.breakpoints[0][:2] == ("during-model-save", self.pass_count):
+            options["commit_after"] = Future()  # The script ends before this model save does.
         future = original(*arguments, **options)
         future.add_done_callback(self.finish_checkpoint)
+        self.pass_stage("during-model-save")
+        self.pass_stage("after-save")
         return future
 
     def finish_checkpoint(self, future):
@@ -165,6 +174,14 @@ class FaultInjector:
         if time.monotonic() < self.io_error_deadline:
             raise_disk_error(errno.EIO)
         return original(*arguments)
+
+
+def end_script(action):
+    if action == "exception":
+        raise FloatingPointError("the loss is NaN")
+    if action == "exit-without-close":  # As in a script without a `with` block.
+        Loader.__exit__ = lambda *arguments: None
+    sys.exit(SCRIPT_EXIT_CODES[action])
 
 
 def raise_disk_error(error_number):
