@@ -18,9 +18,10 @@ from exactstream.checkpoint.records import CommitRecord, StartRecord
 from exactstream.checkpoint.skips import list_pending_skips
 from exactstream.storage import open_store
 from tests.promises import client, records
-from tests.promises.launch import NO_FAULT_OPTIONS, Launch, is_running, record_reference
+from tests.promises.launch import NO_FAULT_OPTIONS, Launch, record_reference
 from tests.support import minio
 from tests.support.fault_proxy import run_fault_proxy
+from tests.support.worker_processes import is_running
 
 PROXY_FAILURES = ("reset", "unavailable", "lost_response", "short_body")
 MAX_LAUNCHES_PER_FAULT = 3
@@ -142,7 +143,7 @@ class Campaign:
             launch.wait_for_steps(self.generator.randint(12, 40))
             while not (launch.has_exited_worker() or self.has_saved_checkpoint()):
                 launch.wait_for_steps(1)
-            exit_codes = {process.poll() for process in launch.processes}
+            exit_codes = set(launch.get_exit_codes())
             assert exit_codes <= {None, 0, 1}, f"{launch.name} exited with {exit_codes}"
             if exit_codes == {None} or 0 in exit_codes:
                 return launch
@@ -152,7 +153,7 @@ class Campaign:
 
     def check_timeout_failure(self, launch):
         """Fail unless each exited worker raised an error that a timeout explains."""
-        exit_codes = [code for p in launch.processes if (code := p.poll()) is not None]
+        exit_codes = [code for code in launch.get_exit_codes() if code is not None]
         logs = records.read_logs(self.record_directory, launch.name)
         error_types = [close.error_type for close in records.select_records(logs, records.Closed)]
         assert set(exit_codes) == {1}, f"{launch.name} exited with {exit_codes}"
@@ -165,8 +166,7 @@ class Campaign:
 
     def kill_launches(self):
         for launch in self.launches:
-            if any(process.poll() is None for process in launch.processes):
-                launch.track_descendants()
+            launch.track_descendants()
             launch.send_signal(signal.SIGKILL)
             launch.wait_for_exit()
 
@@ -332,7 +332,7 @@ def record_job(
         client.create_corpus(campaign.corpus_location)
         for inject_fault in campaign.iterate_faults(fault_names, seconds):
             launch = campaign.start_fault_target()
-            if any(process.poll() == 0 for process in launch.processes):
+            if 0 in launch.get_exit_codes():
                 break  # The data has ended.
             launch.track_descendants()
             inject_fault(launch)
