@@ -59,9 +59,9 @@ def read_expected_rows(
     if settings.transform_takes_context:  # It receives the row ID, which needs a counting pass.
         row_counts = map_files(partial(_count_rows, data), files, byte_count, process_count)
         first_row_ids = np.cumsum([0, *row_counts[:-1]]).tolist()
-    evaluate_file = partial(_evaluate_file, data, source, settings)
+    read_columns = partial(_read_expected_columns, data, source, settings)
     tasks = list(zip(files, first_row_ids, strict=True))
-    results = map_files(evaluate_file, tasks, byte_count, process_count)
+    results = map_files(read_columns, tasks, byte_count, process_count)
     file_offsets = np.cumsum([0, *(len(result[0]) for result in results)])
     columns = (np.concatenate(parts) for parts in zip(*results, strict=True))
     return ExpectedRows([file.name for file in files], file_offsets, *columns)
@@ -69,32 +69,34 @@ def read_expected_rows(
 
 def _count_rows(data: DataFiles, file: ObjectInfo) -> int:
     return len(
-        _evaluate_file(data, LoggedSource(), LoggedSettings(global_batch_size=1), (file, 0))[0]
+        _read_expected_columns(
+            data, LoggedSource(), LoggedSettings(global_batch_size=1), (file, 0)
+        )[0]
     )
 
 
-def _evaluate_file(
+def _read_expected_columns(
     data: DataFiles, source: LoggedSource, settings: LoggedSettings, task: tuple[ObjectInfo, int]
 ) -> tuple[Column, Column, Column]:
     file, first_row_id = task
-    evaluator = _RowEvaluator(source.name, settings)
+    builder = _ExpectedRowBuilder(source.name, settings)
     results = array("I")
     with closing(open_store(data.location, data.storage_options)) as store:
         rows = iterate_file_rows(store, file, source.columns)
         for row_id, row in enumerate(islice(rows, data.row_limits.get(file.name)), first_row_id):
-            results.extend(evaluator.evaluate_row(row, row_id))
+            results.extend(builder.build_row(row, row_id))
     stage_codes, digests, unit_counts = np.frombuffer(results, np.uint32).reshape(-1, 3).T
     unit_type = np.uint32 if settings.sequence_length else np.uint8
     return stage_codes.astype(np.uint8), digests.copy(), unit_counts.astype(unit_type)
 
 
-class _RowEvaluator:
+class _ExpectedRowBuilder:
     def __init__(self, source_name: str, settings: LoggedSettings) -> None:
         self._source_name = source_name
         self._settings = settings
         self._transform = import_transform(settings.transform) if settings.transform else None
 
-    def evaluate_row(self, row: Row | None, row_id: int) -> tuple[int, int, int]:
+    def build_row(self, row: Row | None, row_id: int) -> tuple[int, int, int]:
         """Return the row's stage code, digest and unit count."""
         if row is None:
             return FAILED_STAGE_CODES["decode"], 0, 0
