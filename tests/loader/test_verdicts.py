@@ -133,11 +133,12 @@ def raise_error(error):
     raise error
 
 
-def test_environment_errors_on_many_consecutive_calls_cost_no_row(job):
+@pytest.mark.parametrize("calls", [range(100), range(300, 400)], ids=str)
+def test_environment_errors_on_many_consecutive_calls_cost_no_row(job, calls):
     call_numbers = count()
 
     def transform_row(_):
-        return 300 <= next(call_numbers) < 400 and raise_error(OSError(errno.EIO, "stale handle"))
+        return next(call_numbers) in calls and raise_error(OSError(errno.EIO, "stale handle"))
 
     row_ids = job.run_workers([{"transform": transform_row}], prefetch_rows=0)
     assert (sorted(row_ids), job.list_failures()) == (GOOD_IDS, [])

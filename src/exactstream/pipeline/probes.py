@@ -90,5 +90,5 @@ def _resolve_rows(
         if offset not in failures:
             verdicts[row] = Verdict(values[offset])
         elif failures[offset].kind is FailureKind.BAD_ROW or len(failures) > len(good_rows):
-            verdicts[row] = resolver.resolve_failure(row, failures[offset], good_rows)
+            verdicts[row] = resolver.resolve_failure(row, failures[offset], good_rows or rows)
     return verdicts

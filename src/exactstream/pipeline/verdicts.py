@@ -114,8 +114,7 @@ class VerdictResolver:
                 if not is_outdated:
                     _sleep_before_retry(retry_count)
                     retry_count += 1
-                    if self._controls:
-                        self._poll_rows([self._controls[0]])
+                    self._poll_other_row(row, nearby_rows)
             is_outdated = False
             values, failures = self.transform_rows(calls)
             for offset in offsets:
@@ -180,6 +179,13 @@ class VerdictResolver:
                 self._record_recovery(failure)
                 return
         raise _create_host_error(control, failure, "which it accepted earlier")
+
+    def _poll_other_row(self, row: SourceRow, nearby_rows: Iterable[SourceRow]) -> None:
+        """Wait for a fault that affects all rows to end, without using up the retries of `row`."""
+        for other in chain(self._controls, nearby_rows):
+            if other.row_id != row.row_id and not other.decode_error:
+                self._poll_rows([other])
+                return
 
     def _poll_rows(self, rows: Sequence[SourceRow]) -> SourceRow | None:
         """Return one of `rows` that the transform accepts within the call and time limits."""
