@@ -110,3 +110,21 @@ def test_read_waits_for_a_remount(mount_point, write_table, tmp_path):
         (tmp_path / "unmounted").rename(mount_point / "web")
         write_table("mounts", "fuse.gcsfuse")
         assert future.result() == b"x"
+
+
+def test_loader_reads_a_network_mount_concurrently(mount_point, write_table, monkeypatch):
+    write_table("mounts", "nfs4")
+    index = create_corpus(mount_point, 400, file_count=20)
+    read, active_reads, concurrent_counts = os.pread, [], []
+
+    def read_slowly(*arguments):
+        active_reads.append(arguments)
+        concurrent_counts.append(len(active_reads))
+        time.sleep(0.05)
+        active_reads.pop()
+        return read(*arguments)
+
+    monkeypatch.setattr(os, "pread", read_slowly)
+    with Loader(index, global_batch_size=8) as loader:
+        assert sorted(row["id"] for batch in loader for row in batch.rows) == list(range(400))
+    assert max(concurrent_counts) > 1

@@ -123,7 +123,6 @@ class Index:
         self.location = index_store.location
         self.data_location = data_store.location
         self.stores = [index_store, data_store]
-        self.is_remote = index_store.is_remote or data_store.is_remote
         self.fingerprint = root.fingerprint
         self.row_count = root.row_count
         self.file_count = root.file_count
