@@ -16,7 +16,7 @@ from exactstream.coordination.messages import (
     ErrorDescription,
     RunSettings,
 )
-from exactstream.errors import CheckpointError, CheckpointOutcomeUnknownError
+from exactstream.errors import CheckpointError, CheckpointOutcomeUnknownError, format_message
 from exactstream.order.ownership import merge_by_owner
 from exactstream.order.planner import Planner
 from exactstream.order.state import JobState, SourceCursors
@@ -127,7 +127,7 @@ class CheckpointCollector:
         elif isinstance(result, CheckpointOutcomeUnknownError):
             outcome = CheckpointOutcome(key, None, ErrorDescription.from_error(result))
         else:
-            outcome = _create_refusal(key, str(result))
+            outcome = _create_refusal(key, format_message(result))
         self._send_outcomes(range(self._settings.worker_count), outcome)
 
     def list_pending(self, now: float) -> list[PendingCheckpointStatus]:
