@@ -29,9 +29,14 @@ class Mutation(NamedTuple):
     failure_pattern: str
 
     def create_source(self):
-        source = (PACKAGE_DIRECTORY / self.path).read_text()
+        path = PACKAGE_DIRECTORY / self.path
+        source = path.read_text() if path.exists() else ""
         if (count := source.count(self.original)) != 1:
-            raise ValueError(f"{self.path} contains {self.original!r} {count} times, expected once")
+            raise AssertionError(
+                f"the mutation {self.name} no longer applies: src/exactstream/{self.path} contains "
+                f"{self.original!r} {count} times, expected once. Update its entry in "
+                "tests/mutations/mutations.py to put the same bug into the new code."
+            )
         return source.replace(self.original, self.replacement)
 
 
@@ -115,6 +120,14 @@ MUTATIONS = [
         "if isinstance(error, OSError):",
         "if False:",
         f"{_LOADER_TESTS}::test_storage_error_in_transform_makes_no_row_bad",
+        "rows were lost or repeated",
+    ),
+    Mutation(
+        "ignore_failed_control_rows",
+        "pipeline/verdicts.py",
+        "repeats = [failures.pop(offset) for offset in offsets]",
+        "repeats, failures = [failures[offset] for offset in offsets], {}",
+        f"{_LOADER_TESTS}::test_host_fault_in_transform_makes_no_row_bad",
         "rows were lost or repeated",
     ),
     Mutation(
