@@ -1,15 +1,22 @@
 """The loader."""
 
+import inspect
+import sys
 import threading
 import weakref
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from functools import partial
 from types import TracebackType
 from typing import Any, NoReturn, Self
 
 from exactstream.batch import Batch, collate_step, find_boundary
-from exactstream.checkpoint.records import STATE_DICT_METADATA, Checkpoint, encode_metadata
+from exactstream.checkpoint.records import (
+    SAVED_MODEL_STEP_KEY,
+    STATE_DICT_METADATA,
+    Checkpoint,
+    encode_metadata,
+)
 from exactstream.checkpoint.run_log import NO_CHECKPOINT
 from exactstream.errors import ConfigurationError
 from exactstream.metrics import LoaderMetrics
@@ -83,10 +90,15 @@ class Loader:
         options: LoaderOptions = _DEFAULT_OPTIONS,
     ) -> None:
         check_type("options", options, LoaderOptions)
+        saves_checkpoints = checkpoint_location is not None and not read_only
+        misuse.check_data_loader_worker(saves_checkpoints=saves_checkpoints)
+        self._is_world_size_detected = world_size is None
         topology = configuration.resolve_topology(rank, world_size, replica_index, replica_count)
         self.rank, self.world_size = topology.rank, topology.world_size
         self.replica_index, self.replica_count = topology.replica_index, topology.replica_count
         self._is_state_loaded = False
+        self._state_metadata: dict[str, Any] = dict(STATE_DICT_METADATA)
+        self._pass_tracker = misuse.PassTracker(epoch_count)
         max_count = configuration.MAX_SPLIT_COUNT
         batch_size, batch_size_changes = configuration.describe_batch_sizes(global_batch_size)
         sources = configuration.resolve_sources(index_location, epoch_count, columns, options)
@@ -126,7 +138,6 @@ class Loader:
         store = None
         if checkpoint_location is not None:
             store = open_store(checkpoint_location, options.storage)
-        saves_checkpoints = store is not None and not read_only
         self._configuration = RunConfiguration(
             pipeline, topology, options, store, saves_checkpoints, bool(supersede)
         )
@@ -179,10 +190,24 @@ class Loader:
     ) -> None:
         self._close_run(error if is_failure(error) else None)
 
-    def __iter__(self) -> Self:
-        return self
+    def __setattr__(self, name: str, value: object) -> None:
+        """Refuse to change an argument, which would have no effect. Subclasses may reuse names."""
+        is_argument = name in _PARAMETER_NAMES and (type(self) is Loader or name in vars(self))
+        if is_argument and "_run" in vars(self) and vars(self).get(name, self) != value:
+            raise ConfigurationError(
+                f"{name} cannot be assigned. Save a checkpoint, close this loader, and create a "
+                f"new Loader with {name}={value!r}"
+            )
+        super().__setattr__(name, value)
+
+    def __iter__(self) -> Iterator[Batch]:
+        """Continue after the last batch. Raises `ConfigurationError` if the data has ended."""
+        self._pass_tracker.start_pass(sys._getframe(1).f_code)
+        return misuse.PassIterator(self, self._pass_tracker)
 
     def __next__(self) -> Batch:
+        if self._is_world_size_detected:
+            misuse.check_detected_world_size(self.world_size)
         if not self._run.has_iterated:
             misuse.check_caller()
             if self._configuration.saves_checkpoints and not self._is_state_loaded:
@@ -234,8 +259,23 @@ class Loader:
         self._get_boundary(after_batch)
         checkpoint = self.resumed_checkpoint
         if self._run.has_iterated:
-            checkpoint = self.save_checkpoint(STATE_DICT_METADATA, after_batch=after_batch).result()
+            checkpoint = self.save_checkpoint(
+                self._state_metadata, after_batch=after_batch
+            ).result()
         return _describe_state(checkpoint)
+
+    def mark_state_saved(self, state: Mapping[str, Any]) -> None:
+        """Declare that a model checkpoint with `state` is completely written.
+
+        Until then, `retained_checkpoint_count` keeps every result of this run's `state_dict`,
+        because any of them may belong to the newest model. From the next `state_dict` on, it may
+        delete those before `state`. Only the call on rank 0 counts, and it never blocks.
+
+        Raises:
+            ConfigurationError: `state` is not a result of `state_dict`.
+        """
+        _get_checkpoint_id(state)
+        self._state_metadata[SAVED_MODEL_STEP_KEY] = int(state["step"])
 
     def load_state_dict(self, state: Mapping[str, Any] | None) -> None:
         """Resume from the result of `state_dict`, or from step 0 if it is None.
@@ -273,7 +313,7 @@ class Loader:
         indexes = self._configuration.pipeline.indexes.values()
         statistics = [store.statistics for index in indexes for store in index.stores]
         return LoaderMetrics(
-            step=run.prefetcher.boundary.step,
+            step=run.boundary.step,
             row_count=run.row_count,
             bad_row_count=run.bad_row_count,
             startup_seconds=run.startup_seconds,
@@ -315,10 +355,13 @@ class Loader:
             raise ConfigurationError("checkpoints need a checkpoint_location and read_only=False")
         self._run.check_usable()
         if after_batch is None:
-            return self._run.prefetcher.boundary
+            return self._run.boundary
         if (boundary := find_boundary(after_batch, self._batch_owner)) is None:
             raise ConfigurationError(f"after_batch is not a batch of this loader: {after_batch!r}")
         return boundary
+
+
+_PARAMETER_NAMES = frozenset(inspect.signature(Loader).parameters)
 
 
 def _describe_state(checkpoint: Checkpoint | None) -> dict[str, Any]:
@@ -330,8 +373,8 @@ def _describe_state(checkpoint: Checkpoint | None) -> dict[str, Any]:
 
 
 def _get_checkpoint_id(state: Mapping[str, Any]) -> str:
-    checkpoint_id = state.get("checkpoint_id")
-    if state.get("version") != _STATE_VERSION or not isinstance(checkpoint_id, str):
+    checkpoint_id = state.get("checkpoint_id") if isinstance(state, Mapping) else None
+    if not isinstance(checkpoint_id, str) or state.get("version") != _STATE_VERSION:
         raise ConfigurationError(f"state must be a result of Loader.state_dict, got {state!r}")
     step_text = checkpoint_id.partition("-")[0].lstrip("0") or "0"  # An ID starts with its step.
     if step_text != str(state.get("step")):

@@ -29,6 +29,8 @@ class Source:
         ends_job: Whether the job ends when this source has. Otherwise the others fill in.
         data_location: Where the data is, if it moved after indexing.
         columns: Replaces the loader's `columns` for this source.
+        allow_repeated_rows: Whether a resume may start this source although the job has consumed
+            rows of its files under another name.
     """
 
     index_location: Location
@@ -38,6 +40,7 @@ class Source:
     ends_job: bool = False
     data_location: Location | None = None
     columns: Sequence[str] | None = None
+    allow_repeated_rows: bool = False
 
     def __post_init__(self) -> None:
         check_weight(self.weight)

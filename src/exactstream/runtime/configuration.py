@@ -140,6 +140,7 @@ def describe_source(name: str, source: Source, index: Index) -> SourceSettings:
         weight_changes,
         index.block_count,
         index.decoded_byte_count,
+        allow_repeated_rows=bool(source.allow_repeated_rows),
     )
 
 

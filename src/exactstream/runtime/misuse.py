@@ -76,7 +76,7 @@ class PassTracker:
     chunk; it is recognized by a short last chunk, or by its use of `itertools.islice`.
     """
 
-    def __init__(self, epoch_count: int | None) -> None:
+    def __init__(self, epoch_count: float | None) -> None:
         self.is_exhausted = False
         self.batch_count = 0  # Of the current pass.
         self._previous_batch_count = 0
@@ -89,7 +89,7 @@ class PassTracker:
         self._empty_pass_count += self.is_exhausted
         follows_short_chunk = 0 < self.batch_count < self._previous_batch_count
         reads_chunks = follows_short_chunk or "islice" in caller.co_names
-        is_within_epochs = self._pass_count <= (self._epoch_count or 1)
+        is_within_epochs = self._pass_count - 1 < (self._epoch_count or 1)
         if self._empty_pass_count > int(reads_chunks) and not is_within_epochs:
             raise ConfigurationError(
                 "the Loader has delivered its last batch, and iterating again does not restart "

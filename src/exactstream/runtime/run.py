@@ -16,10 +16,12 @@ from exactstream.coordination.transport.network import NetworkThread
 from exactstream.errors import ConfigurationError, TooManyBadRowsError, TransformError
 from exactstream.order.events import PlannerEvent
 from exactstream.order.state import JobState
+from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.prefetcher import PrefetchedStep, Prefetcher
 from exactstream.runtime.configuration import warn_about_balance, warn_about_memory
 from exactstream.runtime.launch import RunConfiguration, create_rendezvous, create_run_log
 from exactstream.runtime.saver import CheckpointSaver
+from exactstream.runtime.skip_filter import SkipFilter
 
 OTHER_PROCESS_MESSAGE = (
     "a Loader works only in the process that created it. Iterate over it directly instead of "
@@ -68,6 +70,7 @@ class Run:
         self.dropped_row_ids: dict[int, list[int]] = {}
         self.saver = CheckpointSaver(self._send_report, timeouts.commit_after_seconds)
         self._configuration = configuration
+        self._skip_filter = SkipFilter()
         self._process_id = os.getpid()
         self._create_time = time.monotonic()
         self._wait_start_time: float | None = None
@@ -108,6 +111,11 @@ class Run:
     def is_in_own_process(self) -> bool:
         return os.getpid() == self._process_id
 
+    @property
+    def boundary(self) -> StepBoundary:
+        """The cursors after the last step that the consumer has received."""
+        return self._skip_filter.held_boundary or self.prefetcher.boundary
+
     def wait_until_started(self) -> None:
         if not self.is_in_own_process:
             raise ConfigurationError(OTHER_PROCESS_MESSAGE)
@@ -127,14 +135,10 @@ class Run:
         """Return the next step to deliver, or None after the last."""
         self._wait_start_time = start_time = time.monotonic()
         try:
-            while True:
-                self.check_usable()
-                try:
-                    entry = self.prefetcher.take_step(_POLL_SECONDS)
-                except Empty:
-                    continue
-                if entry is None or self._consume_step(entry):
-                    return entry
+            self.check_usable()
+            if entry := self._skip_filter.take_step(self._take_prefetched_step, self.boundary):
+                self.row_count += len(entry.step.items)
+            return entry
         finally:
             self._wait_start_time = None
             if self.startup_seconds is None:
@@ -209,8 +213,19 @@ class Run:
         self._error = self._error or error
         self._enter_state(RunState.FAILED)
 
-    def _consume_step(self, entry: PrefetchedStep) -> bool:
-        """Account for a step, and return whether the consumer receives it."""
+    def _take_prefetched_step(self) -> PrefetchedStep | None:
+        while True:
+            self.check_usable()
+            try:
+                entry = self.prefetcher.take_step(_POLL_SECONDS)
+            except Empty:
+                continue
+            if entry:
+                self._consume_step(entry)
+            return entry
+
+    def _consume_step(self, entry: PrefetchedStep) -> None:
+        """Record the bad and dropped rows of a step, whether it is delivered or skipped."""
         step = entry.step
         self.bad_row_count += len(step.bad_rows)
         if self._configuration.saves_checkpoints:
@@ -220,11 +235,6 @@ class Run:
             logger.info(
                 "drop_last dropped row IDs %s of epoch %d", step.dropped_row_ids, step.epoch
             )
-        skipped_steps = self.resumed_checkpoint.skipped_steps if self.resumed_checkpoint else ()
-        if not step.global_item_count or any(step.step in steps for steps in skipped_steps):
-            return False
-        self.row_count += len(step.items)
-        return True
 
     def _send_report(self, report: CursorReport) -> None:
         self._network.call_soon(self._network.session.report_cursors, report)
@@ -240,6 +250,8 @@ class Run:
 
     def start_run(self, checkpoint: CheckpointEntry | None, run_number: int) -> None:
         self.resumed_checkpoint = checkpoint.to_checkpoint() if checkpoint else None
+        if self.resumed_checkpoint:
+            self._skip_filter = SkipFilter(self.resumed_checkpoint.skipped_steps)
         self.run_number = run_number
         if self._configuration.topology.worker == 0:
             pipeline = self._configuration.pipeline
