@@ -56,6 +56,11 @@ def test_two_sources_may_share_an_index_from_the_start(arguments, index_location
         assert run_steps(arguments, a=Source(index_location), b=Source(index_location)) == {*"ab"}
 
 
+def test_a_restart_before_a_scheduled_source_starts_is_accepted(arguments, index_location):
+    sources = {"web": Source(index_location), "annealing": Source(index_location, {0: 0, 12: 1})}
+    assert [len(run_steps(arguments, **sources)) for _ in range(3)] == [1, 1, 2]
+
+
 def test_other_rows_in_files_of_equal_names_and_sizes_are_accepted(arguments, tmp_path):
     first = create_corpus(tmp_path / "first", 300, create_row=lambda _: {"text": "a"})
     second = create_corpus(tmp_path / "second", 300, create_row=lambda _: {"text": "b"})
@@ -69,6 +74,6 @@ def test_only_overlapping_subsets_repeat_rows(tmp_path):
 
     initial = create_initial_state(create_settings("train", (0.0, 0.9)))
     store, state = open_store(tmp_path), replace(initial, cursors=create_state(1).cursors)
-    check_corpora(store, create_settings("held-out", (0.9, 1.0)), state, {})
+    check_corpora(store, create_settings("held-out", (0.9, 1.0)), JOB, state, {})
     with pytest.raises(ConfigurationError, match="would repeat"):
-        check_corpora(store, create_settings("held-out", (0.8, 1.0)), state, {})
+        check_corpora(store, create_settings("held-out", (0.8, 1.0)), JOB, state, {})

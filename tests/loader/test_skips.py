@@ -35,6 +35,18 @@ def test_settings_that_move_rows_wait_until_the_skips_are_passed(arguments, tmp_
     assert min(run_steps(arguments, 1, **change)[0]) == 10
 
 
+def test_a_schedule_can_change_the_batch_size_right_after_the_skips(arguments):
+    _, checkpoint = run_steps(arguments, 2)
+    steps, _ = run_steps(arguments)
+    skip_steps(arguments, checkpoint, range(6, 9))
+    with pytest.raises(ConfigurationError, match="global_batch_size from step 8 mismatch"):
+        run_steps(arguments, global_batch_size={0: 16, 8: 32})
+    resized, _ = run_steps(arguments, global_batch_size={0: 16, 9: 32})
+    expected = [row_id for step, ids in steps.items() if not 6 <= step < 9 for row_id in ids]
+    assert [row_id for row_ids in resized.values() for row_id in row_ids] == expected
+    assert len(resized[9]) == 32
+
+
 def test_skips_name_the_rows_of_the_run_that_delivered_them(arguments):
     _, checkpoint = run_steps(arguments, 2)
     with Loader(**arguments | {"global_batch_size": 32}) as loader:  # It saves no checkpoint.

@@ -45,7 +45,11 @@ def write_file_tables(
 
 
 def check_corpora(
-    store: Store, settings: JobSettings, state: JobState, corpora: Mapping[str, CorpusFiles]
+    store: Store,
+    settings: JobSettings,
+    saved_settings: JobSettings,
+    state: JobState,
+    corpora: Mapping[str, CorpusFiles],
 ) -> None:
     """Raise if a source's files have changed, or if a source would start on consumed rows.
 
@@ -58,6 +62,7 @@ def check_corpora(
         for source, cursors in zip(state.phase.sources, state.cursors, strict=True)
         if any(source.pass_key) or any(cursors.cursors) or any(cursors.token_offsets)
     }
+    accepted_names = {*consumed, *(s.name for s in saved_settings.sources if _is_used(s))}
     for source in settings.sources:
         previous, files = saved.get(source.name), corpora.get(source.name)
         if previous and previous.fingerprint != source.fingerprint:
@@ -69,11 +74,17 @@ def check_corpora(
                     f"{files.describe_difference(stored)}"
                 )
             continue
-        has_started = source.name in consumed or (previous and previous.weight)
-        is_used = source.weight or source.weight_changes
-        if is_used and not has_started and not source.allow_repeated_rows:
+        if (
+            _is_used(source)
+            and source.name not in accepted_names
+            and not source.allow_repeated_rows
+        ):
             others = [other for other in consumed.values() if _do_subsets_overlap(source, other)]
             _check_repeated_rows(source, others, files, find_table)
+
+
+def _is_used(source: SourceSettings) -> bool:
+    return bool(source.weight or source.weight_changes)
 
 
 def _find_file_table(store: Store, fingerprint: str) -> bytes | None:

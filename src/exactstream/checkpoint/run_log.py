@@ -36,7 +36,11 @@ from exactstream.checkpoint.records import (
 )
 from exactstream.checkpoint.retention import list_unused_manifests, select_expired
 from exactstream.checkpoint.rollback_guard import check_rollback_holds
-from exactstream.checkpoint.skips import check_pending_skips, describe_step_settings
+from exactstream.checkpoint.skips import (
+    check_pending_skips,
+    describe_step_settings,
+    list_pending_skips,
+)
 from exactstream.errors import (
     CheckpointLocationLostError,
     CheckpointOutcomeUnknownError,
@@ -280,7 +284,7 @@ class RunLog:
 
     def _resume_manifest(self, entry: CheckpointEntry, manifest: Manifest) -> JobState:
         settings, saved = self._run.settings, manifest.settings_changes[-1].settings
-        check_corpora(self.store, settings, manifest.state, self._run.corpora)
+        check_corpora(self.store, settings, saved, manifest.state, self._run.corpora)
         check_pending_skips(entry, saved, settings)
         self._changes = manifest.settings_changes
         if settings != saved:
@@ -325,5 +329,9 @@ class RunLog:
             manifest=reference,
             bad_row_segment=segment,
             root_run_number=parent.root_run_number if parent else self.run_number,
-            skip_settings=parent.skip_settings if parent else None,
+            skip_settings=(
+                describe_step_settings(run.settings)
+                if parent and list_pending_skips(parent)
+                else None
+            ),
         )

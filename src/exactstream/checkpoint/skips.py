@@ -6,34 +6,51 @@ from msgspec.structs import replace
 from exactstream.checkpoint.encoding import compute_checksum
 from exactstream.checkpoint.records import CheckpointEntry, StartRecord, StepSettings
 from exactstream.errors import ConfigurationError
-from exactstream.order.state import Changes, JobSettings
+from exactstream.order.state import JobSettings
 
 _MAX_DESCRIPTION_LENGTH = 400
-
-
-def _describe_changes(changes: Changes[float], unit: float = 1) -> str:
-    return "".join(f", {value / unit:.12g} from step {step}" for step, value in changes)
+_STEP_SEPARATOR = " from step "
 
 
 def describe_step_settings(settings: JobSettings) -> StepSettings:
-    """Return the settings that may change at a resume and that move rows to other steps."""
-    active = [source for source in settings.sources if source.weight or source.weight_changes]
-    total_weight = sum(source.weight for source in active)
-    sources = ", ".join(
-        f"{source.name} (share={source.weight / total_weight:.12g}"
-        f"{_describe_changes(source.weight_changes, total_weight)}, "
-        f"epoch_count={source.epoch_count})"
-        for source in active
-    )
-    if len(sources) > _MAX_DESCRIPTION_LENGTH:
-        sources = f"{len(active)} with checksum {compute_checksum(msgspec.json.encode(sources))}"
-    batch_size_changes = _describe_changes(settings.batch_size_changes)
-    return {
-        "global_batch_size": f"{settings.global_batch_size}{batch_size_changes}",
+    """Return the settings that may change at a resume and that move rows to other steps.
+
+    Each later value of a schedule has its own key, such as "global_batch_size from step 100".
+    """
+    described = {
+        "global_batch_size": str(settings.global_batch_size),
         "drop_last": str(settings.drop_last),
         "sequence_length": str(settings.packing and settings.packing.sequence_length),
-        "sources": sources if settings.is_mixture else "a single index",
+        "sources": _describe_sources(settings, 0),
     }
+    for step, batch_size in settings.batch_size_changes:
+        described[f"global_batch_size{_STEP_SEPARATOR}{step}"] = str(batch_size)
+    for step in sorted({step for source in settings.sources for step, _ in source.weight_changes}):
+        described[f"sources{_STEP_SEPARATOR}{step}"] = _describe_sources(settings, step)
+    return described
+
+
+def _describe_sources(settings: JobSettings, step: int) -> str:
+    if not settings.is_mixture:
+        return "a single index"
+    total_weight = sum(source.get_weight(step) for source in settings.sources)
+    text = ", ".join(
+        f"{source.name} (share={weight / total_weight:.12g}, epoch_count={source.epoch_count})"
+        for source in settings.sources
+        if (weight := source.get_weight(step))
+    )
+    if len(text) > _MAX_DESCRIPTION_LENGTH:
+        return f"the mix with checksum {compute_checksum(msgspec.json.encode(text))}"
+    return text
+
+
+def _find_difference(first: StepSettings, second: StepSettings, stop_step: int) -> str | None:
+    """Return the key of a setting that differs and applies before `stop_step`."""
+    for key in first | second:
+        first_step = int(key.partition(_STEP_SEPARATOR)[2] or 0)
+        if first_step < stop_step and first.get(key) != second.get(key):
+            return key
+    return None
 
 
 def list_pending_skips(entry: CheckpointEntry) -> list[tuple[int, int]]:
@@ -44,16 +61,17 @@ def check_pending_skips(entry: CheckpointEntry, saved: JobSettings, settings: Jo
     """Raise if resuming `entry` with `settings` would skip other rows than the rollback named."""
     if not (pending := list_pending_skips(entry)):
         return
-    actual = describe_step_settings(settings)
-    for name, expected in (entry.skip_settings or describe_step_settings(saved)).items():
-        if actual[name] != expected:
-            steps = ",".join(f"{start}:{stop}" for start, stop in pending)
-            raise ConfigurationError(
-                f"{name} mismatch: skip_steps {steps} name the rows that those steps have with "
-                f"{expected}, loader has {actual[name]}. Keep {name} until a checkpoint at step "
-                f"{max(stop for _, stop in pending)} or later is saved, or remove the skips with "
-                "`exactstream rollback --cancel-skips`"
-            )
+    expected = entry.skip_settings or describe_step_settings(saved)
+    actual, stop_step = describe_step_settings(settings), max(stop for _, stop in pending)
+    if key := _find_difference(expected, actual, stop_step):
+        steps = ",".join(f"{start}:{stop}" for start, stop in pending)
+        raise ConfigurationError(
+            f"{key} mismatch: skip_steps {steps} name the rows that those steps have with "
+            f"{expected.get(key, 'no change')}, loader has {actual.get(key, 'no change')}. Make "
+            f"the change from step {stop_step} on, with a schedule such as {{0: old, {stop_step}: "
+            "new} or at a later resume, or remove the skips with `exactstream rollback "
+            "--cancel-skips`"
+        )
 
 
 def add_skipped_steps(
@@ -97,9 +115,9 @@ def _find_skip_settings(
                 settings_by_step = {s: v for s, v in settings_by_step.items() if s < start_step}
                 settings_by_step[start_step] = record.step_settings
     for step, settings in settings_by_step.items():
-        if changed := [n for n, v in settings.items() if v != settings_by_step[entry.step][n]]:
+        if key := _find_difference(settings_by_step[entry.step], settings, steps.stop):
             raise ConfigurationError(
-                f"{changed[0]} changed at step {step}, so a run from step {entry.step} would have "
+                f"{key} changed at step {step}, so a run from step {entry.step} would have "
                 f"other rows in skip_steps {steps.start}:{steps.stop}. Roll back to the checkpoint "
                 f"at step {step} to skip later steps, or skip only steps before it"
             )
