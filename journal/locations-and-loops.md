@@ -46,7 +46,7 @@ A skip was a step number, so another batch size or mix skipped other rows.
 - Converting a skip to an item range works for a new batch size only within one epoch, and not at all
   for new weights. Storing row IDs would make `rollback` need the data and the transform.
 - Chosen: a skip stores the settings that cut its steps, and a resume with others is refused until the
-  skip is passed. The change is delayed, not applied around the skipped rows.
+  skip is passed. A schedule can make the change from the first step after the skip, but not earlier.
 - Wrong first guess: that these are the settings of the target checkpoint. A run that starts there with
   a new batch size, diverges and never commits would then have its correct restart refused. Start
   records now carry the settings.
