@@ -113,7 +113,8 @@ class StepReplayer:
         skipped = [range(*bounds) for bounds in self._lineage[-1].skipped_steps]
         while steps:
             interval = self._find_interval(steps.start)
-            replay = _IntervalReplay(interval, indexes, steps)
+            builds = _select_builds(indexes, interval.start)
+            replay = _IntervalReplay(interval, builds, steps)
             if reads_data:
                 found = replay.replay_from_data(transform_pool)
             else:
@@ -122,7 +123,7 @@ class StepReplayer:
                 raise ConfigurationError(f"the job ends before step {steps.start}")
             for step in found:
                 is_skipped = any(step.step in skipped_steps for skipped_steps in skipped)
-                yield ReplayedStep(step.step, step.epoch, is_skipped, _list_items(step, indexes))
+                yield ReplayedStep(step.step, step.epoch, is_skipped, _list_items(step, builds))
             steps = steps[len(found) :]
 
     def _find_interval(self, step: int) -> _Interval:
@@ -284,6 +285,15 @@ class _SingleRankJob:
                 )
             layout = self._layouts.get_layout(phase, source_index, index)
             self._evaluate_source_demands(_SourceDemands(source_demands, source, index, layout))
+
+
+def _select_builds(indexes: Mapping[str, Index], state: JobState) -> dict[str, Index]:
+    """Replace each index with the build that `state` names, if its location has that build."""
+    fingerprints = {s.settings.name: s.settings.fingerprint for s in state.phase.sources}
+    return {
+        name: index.find_build(fingerprints.get(name, index.fingerprint)) or index
+        for name, index in indexes.items()
+    }
 
 
 def _add_listed_rows(bad_row_ids: dict[tuple[str, int], set[int]], request: _SourceDemands) -> None:

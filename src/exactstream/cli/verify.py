@@ -43,7 +43,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar=("NAME", "LOCATION"),
         help="the data files of one source of a mixture; repeatable",
     )
-    add("--pattern", metavar="GLOB", help="as given to `index`")
+    add("--pattern", action="append", metavar="GLOB", help="as given to `index`")
+    add("--exclude", action="append", default=[], metavar="GLOB", help="as given to `index`")
     add(
         "--allow-damaged",
         action="append",
@@ -100,7 +101,7 @@ def _describe_data(location: str, arguments: argparse.Namespace) -> DataFiles:
                 row_limits = {
                     file.path: file.row_count for file in index.list_files() if file.damage
                 }
-    return DataFiles(location, arguments.pattern, row_limits, options)
+    return DataFiles(location, arguments.pattern, row_limits, options, arguments.exclude)
 
 
 def print_report(report: VerificationReport, *, with_timing: bool) -> None:

@@ -1,7 +1,7 @@
 """Decides from the data files and the transform which rows are good, and what they contain."""
 
 from array import array
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing
 from dataclasses import dataclass, field
 from functools import partial
@@ -29,9 +29,10 @@ class DataFiles:
     """The files of one source. `row_limits` has the rows to read of each damaged file."""
 
     location: Location
-    pattern: str | None = None
+    pattern: str | Sequence[str] | None = None
     row_limits: Mapping[str, int] = field(default_factory=dict)
     storage_options: StorageOptions | None = None
+    exclusions: Sequence[str] = ()
 
 
 class ExpectedRows(NamedTuple):
@@ -53,7 +54,7 @@ def read_expected_rows(
 ) -> ExpectedRows:
     """Decode and transform every row of `data`."""
     with closing(open_store(data.location, data.storage_options)) as store:
-        files = list_data_files(store, data.pattern)
+        files = list_data_files(store, data.pattern, data.exclusions)
     byte_count = sum(file.size for file in files)
     first_row_ids = [0] * len(files)
     if settings.transform_takes_context:  # It receives the row ID, which needs a counting pass.
