@@ -4,6 +4,8 @@ from collections.abc import Callable, Mapping
 from functools import cache, partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from exactstream.checkpoint.names import get_file_table_name
 from exactstream.errors import ConfigurationError
 from exactstream.order.state import JobSettings, JobState, SourceSettings
@@ -18,11 +20,28 @@ class CorpusFiles(NamedTuple):
         encode_table: Reads the table from the index.
         describe_difference: Names the files in which the index differs from a stored table.
         list_shared_files: Takes a stored table and the index's, and returns their common files.
+        pin_source: Takes the source's settings and a checkpoint's. Returns the former with the
+            checkpoint's index, if a later build in the same location has replaced it.
     """
 
     encode_table: Callable[[], bytes]
     describe_difference: Callable[[bytes], str]
     list_shared_files: Callable[[bytes, bytes], list[str]]
+    pin_source: Callable[[SourceSettings, SourceSettings], SourceSettings]
+
+
+def pin_sources(
+    settings: JobSettings, state: JobState, corpora: Mapping[str, CorpusFiles]
+) -> JobSettings:
+    """Return `settings` with the indexes that `state` names, where those still exist."""
+    saved = {source.settings.name: source.settings for source in state.phase.sources}
+    sources = []
+    for source in settings.sources:
+        previous = saved.get(source.name, source)
+        if previous.fingerprint != source.fingerprint and source.name in corpora:
+            source = corpora[source.name].pin_source(source, previous)
+        sources.append(source)
+    return replace(settings, sources=tuple(sources))
 
 
 def write_file_tables(

@@ -8,7 +8,12 @@ from functools import partial
 from typing import NamedTuple
 
 from exactstream.checkpoint.bad_rows import BadRowChunk
-from exactstream.checkpoint.corpora import CorpusFiles, check_corpora, write_file_tables
+from exactstream.checkpoint.corpora import (
+    CorpusFiles,
+    check_corpora,
+    pin_sources,
+    write_file_tables,
+)
 from exactstream.checkpoint.encoding import PendingObjects, encode_object
 from exactstream.checkpoint.history import RetainedCheckpoints, read_entry, read_retained
 from exactstream.checkpoint.log import (
@@ -284,6 +289,7 @@ class RunLog:
 
     def _resume_manifest(self, entry: CheckpointEntry, manifest: Manifest) -> JobState:
         settings, saved = self._run.settings, manifest.settings_changes[-1].settings
+        settings = pin_sources(settings, manifest.state, self._run.corpora)
         check_corpora(self.store, settings, saved, manifest.state, self._run.corpora)
         check_pending_skips(entry, saved, settings)
         self._changes = manifest.settings_changes

@@ -25,6 +25,7 @@ from exactstream.pipeline.prefetcher import PipelineSettings
 from exactstream.runtime.configuration import Topology
 from exactstream.runtime.environment import detect_run_id
 from exactstream.runtime.process_group import find_process_group_rendezvous
+from exactstream.runtime.replaced_indexes import pin_source
 from exactstream.storage import Store, open_store
 
 # Tells apart the loaders without checkpoints that a worker opens for the same corpus.
@@ -91,6 +92,7 @@ def create_run_log(configuration: RunConfiguration, settings: RunSettings) -> Ru
             index.encode_file_table,
             partial(describe_corpus_difference, index=index),
             list_shared_files,
+            partial(pin_source, index),
         )
         for name, index in configuration.pipeline.indexes.items()
     }

@@ -20,6 +20,7 @@ from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.prefetcher import PrefetchedStep, Prefetcher
 from exactstream.runtime.configuration import warn_about_balance, warn_about_memory
 from exactstream.runtime.launch import RunConfiguration, create_rendezvous, create_run_log
+from exactstream.runtime.replaced_indexes import select_indexes
 from exactstream.runtime.saver import CheckpointSaver
 from exactstream.runtime.skip_filter import SkipFilter
 
@@ -245,7 +246,8 @@ class Run:
         if self.split_count:
             self.prefetcher.close()
         send_event = partial(self._network.call_soon, self._network.session.send_event, generation)
-        self.prefetcher = Prefetcher(self._configuration.pipeline, state, send_event)
+        pipeline = select_indexes(self._configuration.pipeline, state)
+        self.prefetcher = Prefetcher(pipeline, state, send_event)
         self.split_count = state.split_count
 
     def start_run(self, checkpoint: CheckpointEntry | None, run_number: int) -> None:
