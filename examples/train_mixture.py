@@ -46,7 +46,7 @@ with Loader(
         optimizer.step()
         optimizer.zero_grad()
         sequences = [
-            (source, sequence.row_ids, sequence.first_token_offset, sequence.document_boundaries)
+            (source, sequence.row_ids, sequence.token_offsets, sequence.document_boundaries)
             for source, sequence in zip(batch.source_names, batch.rows, strict=True)
         ]
         log_step(batch, loader.rank, loader.world_size, loss=loss.item(), sequences=sequences)

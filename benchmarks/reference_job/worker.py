@@ -72,8 +72,9 @@ def list_fragments(batch, variant: str) -> list[tuple]:
     fragments, source_indices = [], map(list(SOURCES).index, batch.source_names)
     for source, epoch, row in zip(source_indices, batch.source_epochs, batch.rows, strict=True):
         bounds = pairwise(row.document_boundaries)
-        for row_id, (start, stop) in zip(row.row_ids, bounds, strict=True):
-            offset = 0 if start else row.first_token_offset
+        for row_id, offset, (start, stop) in zip(
+            row.row_ids, row.token_offsets, bounds, strict=True
+        ):
             digest = compute_token_digest(row.token_ids[start:stop], offset)
             fragments.append((source, epoch, row_id, digest, offset, stop - start))
     return fragments

@@ -115,10 +115,9 @@ def count_row_tokens(corpus, tokenizer):
 
 def list_token_positions(records):
     for record in records:
-        for source, row_ids, offset, boundaries in record["sequences"]:
-            for row_id, length in zip(row_ids, np.diff(boundaries), strict=True):
+        for source, row_ids, offsets, boundaries in record["sequences"]:
+            for row_id, offset, length in zip(row_ids, offsets, np.diff(boundaries), strict=True):
                 yield from ((source, row_id, offset + index) for index in range(length))
-                offset = 0
 
 
 def test_packed_mixture_with_a_resize_and_a_weight_change(tmp_path):

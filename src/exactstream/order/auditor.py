@@ -144,8 +144,9 @@ class TransformAuditor:
 
     def _request_samples(self) -> None:
         needs_digests = bool(self._settings.packing) or self._worker_count > self._world_size
+        used_names = {s.name for s in self._settings.sources if s.weight or s.weight_changes}
         for name, source in self._sources.items():
-            if source.settings.weight and not source.is_finished:
+            if name in used_names and not source.is_finished:
                 row_ids = [outcome.row_id for outcome in self.samples.get(name, ())]
                 request = ProbeRequest(
                     name, 0, row_ids, is_sample=True, needs_digests=needs_digests

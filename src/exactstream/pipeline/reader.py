@@ -174,4 +174,4 @@ class SplitReader:
                 rows[index] = row
             errors.update({run[i]: error for i, error in decoded[1].items()})
             start = stop
-        return Scan(self._buffer, self._index, blocks, rows, row_ids, errors)
+        return Scan(self._buffer, self._index, blocks, rows, row_ids, dict(sorted(errors.items())))
