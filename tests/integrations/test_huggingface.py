@@ -6,7 +6,7 @@ import pytest
 import torch
 from transformers import TrainerCallback, TrainingArguments
 
-from exactstream import Loader, list_checkpoints, roll_back_to_checkpoint
+from exactstream import Loader, LoaderOptions, list_checkpoints, roll_back_to_checkpoint
 from exactstream.errors import ConfigurationError, RolledBackError
 from exactstream.integrations.huggingface import LoaderTrainer, find_last_checkpoint
 
@@ -47,11 +47,12 @@ def create_trainer(small_corpus, tmp_path):
         include_num_input_tokens_seen="all",
     )
 
-    def create_trainer(trainer_type=LoaderTrainer, **arguments):
+    def create_trainer(trainer_type=LoaderTrainer, retained_count=None, **arguments):
+        options = LoaderOptions(retained_checkpoint_count=retained_count)
         return trainer_type(
             RowCounter(),
             create_arguments(**arguments),
-            create_loader=create_loader,
+            create_loader=partial(create_loader, options=options),
             padding_row={"input_ids": [50]},
         )
 
@@ -191,3 +192,8 @@ def test_tensor_parallelism_without_replicas_is_refused(create_trainer):
     trainer.model._tp_size = 2
     with pytest.raises(ConfigurationError, match=r"over 2 processes.*replica_count=1"):
         trainer.train()
+
+
+def test_retention_keeps_the_state_of_the_last_complete_model(create_trainer, tmp_path):
+    create_trainer(retained_count=1, max_steps=5).train()
+    assert [checkpoint.step for checkpoint in list_checkpoints(tmp_path / "data")] == [4, 5]

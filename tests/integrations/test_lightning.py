@@ -8,9 +8,10 @@ import lightning
 import pytest
 import torch
 from lightning.pytorch.callbacks import ModelCheckpoint, OnExceptionCheckpoint
+from lightning.pytorch.plugins import AsyncCheckpointIO
 from lightning.pytorch.plugins.environments import SLURMEnvironment
 
-from exactstream import CheckpointError, Loader
+from exactstream import CheckpointError, Loader, LoaderOptions, list_checkpoints
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.lightning import LoaderDataModule
 
@@ -219,3 +220,23 @@ def test_exception_between_two_optimizer_steps_saves_nothing(
     with pytest.raises(CheckpointError, match="after 1 of 2 optimizers"):
         trainer.fit(model, LoaderDataModule(create_loader))
     assert not list(tmp_path.glob("*.ckpt"))
+
+
+@pytest.mark.parametrize("is_asynchronous", [False, True])
+def test_retention_keeps_the_last_resumable_checkpoint(
+    create_loader, create_trainer, expected_counts, tmp_path, is_asynchronous
+):
+    class SavingRowCounter(RowCounter):
+        def on_train_batch_end(self, *_):
+            step = self.global_step
+            self.trainer.save_checkpoint(tmp_path / f"{step}.ckpt", weights_only=step > 4)
+            self.trainer.strategy.checkpoint_io.teardown()  # Waits for an asynchronous write.
+
+    create_loader = partial(create_loader, options=LoaderOptions(retained_checkpoint_count=1))
+    plugins = AsyncCheckpointIO() if is_asynchronous else None
+    trainer = create_trainer(plugins=plugins, enable_checkpointing=False)
+    trainer.fit(SavingRowCounter(), LoaderDataModule(create_loader))
+    assert list_checkpoints(tmp_path / "data")[0].step == 4
+    model = RowCounter()
+    create_trainer().fit(model, LoaderDataModule(create_loader), ckpt_path=tmp_path / "4.ckpt")
+    assert model.counts.tolist() == expected_counts

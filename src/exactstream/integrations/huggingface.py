@@ -198,6 +198,7 @@ class LoaderTrainer(Trainer):
         self.accelerator.wait_for_everyone()
         super()._save_checkpoint(model, trial)
         self._saved_directory = directory
+        loader.mark_state_saved(state)
 
     def _save_rng_state(self, output_dir: str) -> None:
         """Write a rank's last file. All must finish before rank 0 marks the directory complete."""

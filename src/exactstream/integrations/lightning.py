@@ -4,7 +4,7 @@ import signal
 import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, cast
@@ -13,6 +13,7 @@ from zipfile import BadZipFile, ZipFile
 import torch
 from fsspec.core import url_to_fs  # type: ignore[import-untyped]
 from lightning.pytorch import LightningDataModule, Trainer
+from lightning.pytorch.plugins import AsyncCheckpointIO
 from lightning.pytorch.plugins.environments import SLURMEnvironment  # type: ignore[attr-defined]
 from lightning.pytorch.trainer.connectors.signal_connector import _HandlersCompose
 
@@ -185,8 +186,30 @@ class LoaderDataModule(LightningDataModule):
         if self._progress is None:
             loader = self._open_training_loader()
             self._training_cleanup.push(loader)
+            self._training_cleanup.enter_context(self._mark_saved_states(loader))
             self._progress = _TrainingProgress(loader, self.trainer)
         return self._progress.iterate_epoch()
+
+    @contextmanager
+    def _mark_saved_states(self, loader: Loader) -> Iterator[None]:
+        """Tell `loader` of each resumable checkpoint. Lightning has no hook that follows a save."""
+        writer: Any = self.trainer.strategy
+        if isinstance(checkpoint_io := writer.checkpoint_io, AsyncCheckpointIO):
+            writer = checkpoint_io.checkpoint_io
+        save_checkpoint = writer.save_checkpoint
+
+        def save_and_mark(checkpoint: dict[str, Any], *args: Any, **kwargs: Any) -> None:
+            state = checkpoint.get(type(self).__qualname__)
+            is_resumable = "optimizer_states" in checkpoint  # Some strategies remove the key.
+            save_checkpoint(checkpoint, *args, **kwargs)
+            if state and is_resumable:
+                loader.mark_state_saved(state["loader"])
+
+        writer.save_checkpoint = save_and_mark
+        try:
+            yield
+        finally:
+            writer.save_checkpoint = save_checkpoint
 
     def _open_training_loader(self) -> Loader:
         trainer = self.trainer

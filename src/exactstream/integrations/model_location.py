@@ -8,8 +8,8 @@ import time
 import xxhash
 from fsspec.core import url_to_fs  # type: ignore[import-untyped]
 
-from exactstream.checkpoint.history import History
-from exactstream.checkpoint.log import read_records
+from exactstream.checkpoint.history import read_retained
+from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.records import Checkpoint
 from exactstream.errors import ConfigurationError
 from exactstream.storage import Location, Store
@@ -75,7 +75,7 @@ class ModelLocation:
 
     def delete_unreferenced_models(self) -> None:
         """Delete this job's models that no retained loader checkpoint names or can still name."""
-        entries = History(read_records(self._store)).list_retained()
+        entries = read_retained(self._store, read_last_record(self._store)).list_retained()
         retained_names = {get_model_name(entry.to_checkpoint()) for entry in entries}
         writer_ids = {key for key in self._list_writer_ids() if key.startswith(self._writer_prefix)}
         save_orders = {
