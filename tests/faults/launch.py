@@ -13,7 +13,7 @@ from pathlib import Path
 from exactstream.testing.barrier import LISTENER_VARIABLE
 from exactstream.testing.events import LOG_FILE_PATTERN, CheckpointFinished
 from exactstream.testing.verification.log_reader import iterate_events
-from tests.faults.worker import METRICS_COMMAND, RELEASE_COMMAND
+from tests.faults.worker import METRICS_COMMAND, RELEASE_COMMAND, STACK_DUMP_SIGNAL
 from tests.support.worker_processes import HangError, WorkerProcesses
 
 HANG_TIMEOUT_SECONDS = 120
@@ -79,6 +79,8 @@ class Launch(WorkerProcesses):
         return self
 
     def __exit__(self, error_type, error, traceback):
+        if isinstance(error, HangError) and self.send_signal(STACK_DUMP_SIGNAL):
+            time.sleep(1)  # Each worker appends its threads' stacks to its output file.
         if error is not None:
             error.add_note(self.describe_workers())
         self._stack.close()

@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from exactstream import Loader, list_checkpoints
+from exactstream import Loader, list_checkpoints, roll_back_to_checkpoint
 from exactstream.checkpoint.status import read_run_status
 from exactstream.testing.events import BatchReceived, CheckpointFinished
 from tests.faults.launch import Launch
@@ -152,3 +152,15 @@ def test_checkpoint_without_a_workers_report_is_refused(tmp_path, signal_number)
     else:
         assert exit_codes == [2, 2, -signal.SIGKILL, 2]
         assert [run.start_step for run in finish_job(job, 3).runs] == [0, 5, 5]
+
+
+def test_worker_that_is_superseded_during_its_last_checkpoint_fails(tmp_path):
+    job = ConsumeJob(tmp_path).generate_source()
+    arguments = job.get_worker_arguments("--stop-step 10 --wait-for-checkpoints")
+    with Launch(arguments, 1, {0: [Breakpoint("before-commit", skip_count=1)]}) as launch:
+        assert launch.wait_for_breakpoint(0)
+        (checkpoint,) = list_checkpoints(job.checkpoint_location)
+        roll_back_to_checkpoint(job.checkpoint_location, checkpoint.checkpoint_id)
+        launch.release_breakpoint(0)
+        assert launch.wait_for_exit() == [2]
+        assert "consume: error: this run was superseded" in launch.read_output(0)

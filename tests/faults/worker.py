@@ -6,6 +6,7 @@ releases it. It then executes the breakpoint's action. The other threads keep ru
 
 import ctypes
 import errno
+import faulthandler
 import json
 import os
 import signal
@@ -28,6 +29,7 @@ DISK_ERROR_MARKER = "Injected disk error"
 DROPPED_MESSAGE_MARKER = "Dropped a message"
 IO_ERROR_SECONDS = 0.3
 PR_SET_PDEATHSIG = 1
+STACK_DUMP_SIGNAL = signal.SIGUSR2
 # The actions that end the training script, with the exit code of each.
 SCRIPT_EXIT_CODES = {"exception": 1, "exit": 3, "exit-without-close": 3}
 
@@ -191,6 +193,7 @@ def raise_disk_error(error_number):
 
 if __name__ == "__main__":
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)  # End with a killed test run.
+    faulthandler.register(STACK_DUMP_SIGNAL)
     FaultInjector(
         socket.socket(fileno=int(sys.argv[1])),
         [Breakpoint(*fields) for fields in json.loads(sys.argv[2])],

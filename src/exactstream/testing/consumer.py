@@ -61,7 +61,9 @@ def run_consumer(
                 options.barrier_timeout_seconds,
             ) as barrier,
         ):
-            _TrainingLoop(options, settings, loader, barrier, writer).run_steps()
+            loop = _TrainingLoop(options, settings, loader, barrier, writer)
+            loop.run_steps()
+        loop.check_run_error()
     except BaseException as error:
         name, message = type(error).__name__, format_message(error)
         writer.write_event(events.ErrorRaised(error_type=name, message=message))
@@ -91,6 +93,7 @@ class _TrainingLoop:
         self._requested_step = self._step_count
         self._dropped_epoch_count = 0
         self._pending_steps: set[int] = set()  # Checkpoints whose outcome is not logged yet.
+        self._last_save: Future[Checkpoint] | None = None
         self._outcome_logged = threading.Condition()
         self._faults: dict[tuple[str, int], Fault] = {
             (fault.point, fault.step): fault
@@ -115,6 +118,15 @@ class _TrainingLoop:
         except BarrierError:
             self._wait_for_outcomes()
             raise
+
+    def check_run_error(self) -> None:
+        """After the loader has closed, raise the last checkpoint's error if it ended the run.
+
+        `Loader.close` does not raise an error that `_log_outcome` has already read.
+        """
+        error = self._last_save.exception() if self._last_save else None
+        if error and not isinstance(error, CheckpointError):
+            raise error
 
     def _run_step(self) -> bool:
         """Take and log a batch, then wait for the other ranks. Return False if the data ended."""
@@ -157,6 +169,7 @@ class _TrainingLoop:
         self._write_event(events.CheckpointRequested(step=step, is_deferred=is_deferred))
         start_time = time.perf_counter()
         future = self._loader.save_checkpoint({"step": step}, commit_after=model_save)
+        self._last_save = future
         self._pending_steps.add(step)
         future.add_done_callback(partial(self._log_outcome, step, time.perf_counter() - start_time))
         self._barrier.wait()
