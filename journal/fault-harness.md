@@ -77,3 +77,24 @@ machine, because the machines share no file system.
 - A manifest whose writer dies before the commit is never deleted, even with a retention, since only
   a committed record can expire one. After eight power losses, locations that retain one checkpoint
   held two to five manifests.
+
+## Host faults
+
+The first campaign never failed the transform, and its timeouts of 5 to 40 s hid waits that last up to
+an hour by default. Further jobs now use the default timeouts. They have their own generators: the plans
+of the first 104 jobs are unchanged for seeds 0 to 2. Files trigger the transform's failures, so that
+they reach transform processes. Most launches have no barrier, which would otherwise end the survivors
+in the loader's place.
+
+| Source | Result |
+|---|---|
+| Before control rows | Both transform tests of the CI sample failed: 3 good rows were listed, and a burst exceeded the bad-row limit. |
+| With control rows, before exits were detected | 17 of 20 jobs hung for the test's 120 s. |
+| With both | 3 of 20 jobs raised on a burst of `OSError` or `MemoryError` from a run's first call, when there is no control row yet. Fixed in the loader. |
+| 30a9e13, the whole campaign at a load average of up to 100 on 32 cores | 2 of 128 jobs failed, as follows. |
+
+- Job 45: a superseded worker took its last step before it was told. Its checkpoints failed with
+  `RunSupersededError`, but `consume` only logged that and exited with 0. It now raises the error.
+- Job 124, unexplained: rank 0 of 9 raised with `commit_after` pending. Rank 7 logged the checkpoint's
+  refusal and then neither an error nor an exit, so it was in the harness's barrier or in `close()`.
+  It did not recur in over 100 similar launches. A hung launch now writes its threads' stacks to its logs.
