@@ -87,7 +87,8 @@ def test_status_names_the_rank_that_delays_a_checkpoint(job, start_run):
     launcher = start_run(3, "--inject-fault stop:mid-checkpoint:10:2")
     wait_until(lambda: find_stopped_worker(launcher))
     wait_until(lambda: get_pending_checkpoints() == [(10, [2])])
-    assert "s for ranks 2\n" in run_command("status", job.checkpoint_location).stdout
+    expected = f"s for rank 2 on {socket.gethostname()}\n"
+    assert expected in run_command("status", job.checkpoint_location).stdout
     assert [checkpoint.step for checkpoint in list_checkpoints(job.checkpoint_location)] == [5]
     find_stopped_worker(launcher).resume()
     assert launcher.wait() == 0
