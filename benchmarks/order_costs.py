@@ -2,8 +2,8 @@
 
 python -m benchmarks.order_costs [CASE ...]
 
-The real planner and one real sequencer run in this process, on synthetic row lengths. A block is
-loaded once by each split that needs it in a pass, as if every split had its own worker.
+The real planner and one real sequencer run in this process, on synthetic row lengths. Each split
+loads its own blocks, as if it had its own worker, and drops one that 64 positions have not needed.
 """
 
 import argparse
@@ -27,6 +27,7 @@ from exactstream.order.splits import list_positions, slice_ranges
 from exactstream.order.state import BadRow, JobSettings, PackingSettings, SourceSettings
 
 _BLOCK_ROW_COUNT = 4  # 64 KiB blocks of 16 KB rows.
+_CACHED_POSITION_COUNT = 64
 _PACKING = PackingSettings(4096, 0)
 _BAD_ROW = BadRow("", 0, 0, 0, "decode", "", "")
 _HEADER = [
@@ -67,7 +68,7 @@ class MeasuredJob:
         self._corpora = [SyntheticCorpus(s.settings.row_count, long_row_count) for s in sources]
         self._layouts, self._tokens = LayoutCache(settings), np.zeros(10_000_000, np.int32)
         self._counts, self._planner_seconds, self._manifest_sizes = Counter(), [], [0]
-        self._evaluated_rows, self._block_loads = set(), set()
+        self._evaluated_rows, self._last_uses = set(), {}
 
     def measure_steps(self, max_step_count: int) -> list[float]:
         sequencer, counts = self._sequencer, self._counts
@@ -89,7 +90,7 @@ class MeasuredJob:
             counts["exchanges"],
             1000 * sum(self._planner_seconds) / counts["steps"],
             1000 * max(self._planner_seconds),
-            len(self._block_loads) / len({load[1:] for load in self._block_loads}),
+            counts["loads"] / len({key[1:] for key in self._last_uses}),
             counts["evaluations"] / len(self._evaluated_rows),
             100 * counts["padding"] / max(1, counts["tokens"]),
             max(self._manifest_sizes) / 1000,
@@ -106,9 +107,12 @@ class MeasuredJob:
         ranges = slice_ranges(buffer.ranges, buffer.scan_index, buffer.scan_index + count)
         row_ids = read_row_ids(layout, corpus, list_positions(ranges))
         self._counts["evaluations"] += count
-        for row_id in row_ids.tolist():
+        for split_index, row_id in enumerate(row_ids.tolist(), buffer.scan_index):
             self._evaluated_rows.add((index, buffer.epoch, row_id))
-            self._block_loads.add((id(buffer), index, buffer.epoch, row_id // _BLOCK_ROW_COUNT))
+            key = (id(buffer), index, buffer.epoch, row_id // _BLOCK_ROW_COUNT)
+            distance = split_index - self._last_uses.get(key, -np.inf)
+            self._counts["loads"] += distance > _CACHED_POSITION_COUNT
+            self._last_uses[key] = split_index
         bad_rows = dict.fromkeys(np.flatnonzero(corpus.is_bad[row_ids]).tolist(), _BAD_ROW)
         buffer.add_rows([self._tokens[:n] for n in corpus.lengths[row_ids]], row_ids, bad_rows)
 
@@ -150,15 +154,16 @@ def create_reweighted_settings() -> JobSettings:
 
 _SMALL_SOURCES = [(500 + 20 * number, 0.005, None) for number in range(100)]
 _SIX_SOURCES = [
-    (40_960, 60, 1, True),
+    (41_420, 60, 1, True),
     (16_000, 20),
     (8000, 10),
     *((400 * n, n, None) for n in (5, 3, 2)),
 ]
 # Settings, the most steps to take, and how many rows have 10 million tokens.
+# 41,420 rows are ten times the open blocks of 64 splits, in lanes that end inside blocks.
 CASES = {
-    "rows": (create_settings(64, [(40_960,)]), 10_000, 0),  # Ten times the open blocks.
-    "packed": (create_settings(64, [(40_960,)], _PACKING), 10_000, 0),
+    "rows": (create_settings(64, [(41_420,)]), 10_000, 0),
+    "packed": (create_settings(64, [(41_420,)], _PACKING), 10_000, 0),
     "six-sources": (create_settings(64, _SIX_SOURCES, _PACKING), 10_000, 0),
     "validation": (create_settings(2048, [(1220,)], _PACKING), 10_000, 0),
     "long-documents": (create_settings(2048, [(30_000,)], _PACKING), 10_000, 2),

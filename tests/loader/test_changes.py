@@ -1,12 +1,16 @@
 """Schedules, partial epochs and changes at a resume, through the real loader."""
 
 from collections import Counter
+from contextlib import closing
 from itertools import islice
 
 import pytest
 
 from exactstream import Loader, PackingOptions, Source, list_checkpoints
 from exactstream.errors import ConfigurationError
+from exactstream.index import open_index
+from exactstream.replay import StepReplayer
+from exactstream.storage import open_store
 from tests.support.loader_jobs import create_corpus, run_ranks
 
 
@@ -93,6 +97,30 @@ def test_a_schedule_cannot_rewrite_consumed_steps(tmp_path, batch_size, weight, 
 def test_invalid_schedules_are_refused_by_name(tmp_path, source_arguments, batch_size, message):
     with pytest.raises(ConfigurationError, match=message):
         Loader({"web": Source(tmp_path, **source_arguments)}, global_batch_size=batch_size)
+
+
+@pytest.mark.parametrize("order_version", [1, 2])
+def test_replay_follows_schedules_between_any_two_checkpoints(tmp_path, monkeypatch, order_version):
+    code, web = create_corpus(tmp_path / "code", 9), create_corpus(tmp_path / "web", 90, {3, 70})
+    weight, epoch_count = ({0: 0, 2: 1, 5: 4, 8: 0.5}, 4.5) if order_version == 2 else (1, 4)
+    sources = {"code": Source(code, weight, epoch_count=epoch_count), "web": Source(web)}
+    arguments, expected = {"split_count": 6, "checkpoint_location": tmp_path / "run"}, []
+    with monkeypatch.context() as patch:
+        patch.setattr("exactstream.order.resume.ORDER_VERSION", order_version)
+        with Loader(sources, global_batch_size={0: 4, 3: 10}, **arguments) as loader:
+            for batch in loader:
+                expected.append(list_rows([batch]))
+                loader.save_checkpoint().result()
+    with (
+        closing(open_store(tmp_path / "run")) as store,
+        open_index(code) as code_index,
+        open_index(web) as web_index,
+    ):
+        indexes = {"code": code_index, "web": web_index}
+        steps = list(StepReplayer(store).replay_steps(range(len(expected)), indexes))
+    assert [
+        sorted((i.source, i.source_epoch, i.row_id) for i in s.items) for s in steps
+    ] == expected
 
 
 def test_a_partial_epoch_can_be_completed_later(tmp_path):

@@ -254,7 +254,7 @@ class SequentialModel(BaseModel):
         movable = {i: len(source.splits[i]) - fixed[i] for i in split_ids}
         total = sum(movable.values())
         round_length = sum(max(1, fixed[i]) if self.sequence_length else 1 for i in rates)
-        if source.was_in_tail or total <= 4 * round_length:
+        if source.was_in_tail or total <= 2 * round_length:
             slots = (split_id for split_id, other in self.iterate_slots() if other == name)
             source.distribute_tail(self.item_length, slots)
             return

@@ -4,6 +4,8 @@ import math
 
 import numpy as np
 
+from exactstream.order.ownership import get_owner
+
 MIN_UTILIZATION = 0.75  # Below this, the loader and `plan` warn.
 
 
@@ -12,7 +14,7 @@ def compute_balance(batch_size: int, split_count: int, world_size: int) -> tuple
     starts = np.arange(0, split_count, math.gcd(batch_size, split_count))
     round_counts, stops = np.divmod(starts + batch_size, split_count)
     # As a function of the rank, the batch size changes only at the owners of these splits.
-    ranks = np.stack(np.broadcast_arrays(0, split_count, starts, stops)) % world_size
+    ranks = get_owner(np.stack(np.broadcast_arrays(0, split_count, starts, stops)), world_size)
     owned_count, owned_before_start, owned_before_stop = (
         -((ranks - split_id) // world_size) for split_id in (split_count, starts, stops)
     )

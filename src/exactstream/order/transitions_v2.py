@@ -23,8 +23,8 @@ from exactstream.order.transitions import (
 )
 
 # A tail starts when the movable positions would last this many rounds. Its rows are evaluated
-# twice, but a shorter one needs more rebalances. At least 2, so that every request can be granted.
-_TAIL_ROUND_COUNT = 4
+# twice. Below 2, a rebalance could not grant every request. See journal/tails-and-mixtures.md.
+_TAIL_ROUND_COUNT = 2
 
 
 def reset_placement(phase: Phase) -> Phase:

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from exactstream.order.ownership import get_owned_splits
 from exactstream.testing.events import DataEnded, RunJoined
 from exactstream.testing.verification.log_reader import Column, WorkerLog
 from exactstream.testing.verification.report import Violation, ViolationKind, create_violations
@@ -77,7 +78,7 @@ def _has_wrong_item_counts(run: LoggedRun, log: WorkerLog) -> bool:
 
 
 def _has_foreign_splits(run: LoggedRun, log: WorkerLog) -> bool:
-    owned = np.arange(log.get_events(RunJoined)[0].rank, run.split_count, run.world_size)
+    owned = get_owned_splits(run.split_count, log.get_events(RunJoined)[0].rank, run.world_size)
     return not np.isin(log.entries.split_ids, owned).all()
 
 
