@@ -98,6 +98,7 @@ class WorkerSession:
         self.is_finished = False
         self.admission_count = 0
         self.confirmed_round = 0
+        self.token = ""  # The secret of the attached coordinator, which identifies its run.
         self.connection_problem = "it has published no address"
         self._settings = settings
         self._worker = worker
@@ -122,7 +123,7 @@ class WorkerSession:
 
     def attach_connection(self, connection: Connection, token: str, now: float) -> None:
         self.detach_connection("it does not answer")
-        self.channel.connection = connection
+        self.channel.connection, self.token = connection, token
         self._attach_time = now
         join = Join(
             PROTOCOL_VERSION, token, self._worker, self._nonce, self._settings, self._host_name

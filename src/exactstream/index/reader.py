@@ -6,9 +6,9 @@ import threading
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from contextlib import closing
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import accumulate
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 import zstandard
@@ -35,14 +35,9 @@ def open_index(
 ) -> Index:
     """Open an index with one read. `data_location` overrides the location that it records."""
     index_store = open_store(index_location, storage_options)
-
-    def open_data_store(root: layout.Root) -> Store:
-        if data_location is not None:
-            return open_store(data_location, storage_options)
-        return open_store(
-            _locate_data(root, index_store.location, storage_options), storage_options
-        )
-
+    open_data_store = partial(
+        _open_data_store, index_store.location, data_location, storage_options
+    )
     try:
         root = read_root(index_store)
         data_store = open_data_store(root)
@@ -50,6 +45,31 @@ def open_index(
         index_store.close()
         raise
     return Index(root, index_store, data_store, read_options or ReadOptions(), open_data_store)
+
+
+def _open_data_store(
+    index_location: str,
+    data_location: Location | None,
+    options: StorageOptions | None,
+    root: layout.Root,
+) -> Store:
+    if data_location is None:
+        data_location = _locate_data(root, index_location, options)
+    return open_store(data_location, options)
+
+
+class IndexSnapshot(NamedTuple):
+    """A picklable form of an open index, from which another process opens it without a read."""
+
+    root: layout.Root
+    location: str
+    data_location: str
+    read_options: ReadOptions
+
+    def open_index(self, options: StorageOptions | None) -> Index:
+        open_data_store = partial(_open_data_store, self.location, self.data_location, options)
+        stores = open_store(self.location, options), open_data_store(self.root)
+        return Index(self.root, *stores, self.read_options, open_data_store)
 
 
 def read_root(store: Store) -> layout.Root:
@@ -159,6 +179,9 @@ class Index:
         """Close the stores, which interrupts reads that are being retried."""
         for store in self.stores:
             store.close()
+
+    def create_snapshot(self) -> IndexSnapshot:
+        return IndexSnapshot(self._root, self.location, self.data_location, self._read_options)
 
     def find_build(self, fingerprint: str) -> Index | None:
         """Return the index with `fingerprint` that was built in this location, or None.

@@ -1,7 +1,7 @@
 """Runs transform tasks in the calling thread, in a thread pool or in child processes."""
 
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from functools import partial
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -15,11 +15,20 @@ if TYPE_CHECKING:
     from exactstream.pipeline.transform_process import TransformProcess
 
 
+class RowKeys(NamedTuple):
+    """Identifies a task's rows to another process, which names the row of a crash or a hang."""
+
+    source_names: Sequence[str]
+    source_indices: Any  # A list or an array, with an index into `source_names` for each row.
+    row_ids: Any
+
+
 class TransformTask(NamedTuple):
     rows: list[Any]
     contexts: list[RowContext] | None
     describe_row: Callable[[int], str]
     is_unbatched: bool = False  # Whether a batched transform gets one row per call.
+    row_keys: RowKeys | None = None
 
 
 class _Executor:

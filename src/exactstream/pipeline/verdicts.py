@@ -19,7 +19,7 @@ from exactstream.order.state import JobSettings, RowOutcome
 from exactstream.pipeline.failures import Failure, FailureKind, reclassify_quotation
 from exactstream.pipeline.source_rows import SourceRow, read_rows
 from exactstream.pipeline.transform import RowContext, TransformResult
-from exactstream.pipeline.transform_pool import TransformPool, TransformTask
+from exactstream.pipeline.transform_pool import RowKeys, TransformPool, TransformTask
 
 _FIRST_RETRY_SECONDS = 0.1
 _MAX_RETRY_SECONDS = 30.0
@@ -80,7 +80,8 @@ class VerdictResolver:
             seed, name = self._settings.seed, self._source_name
             contexts = [create_row_context(seed, name, row.epoch, row.row_id) for row in rows]
         copies = [row.copy_row() for row in rows]
-        task = TransformTask(copies, contexts, lambda i: rows[i].describe_location(), True)
+        keys = RowKeys([self._source_name], [0] * len(rows), [row.row_id for row in rows])
+        task = TransformTask(copies, contexts, lambda i: rows[i].describe_location(), True, keys)
         values, failures = self._pool.run_task(task)
         return values, {i: _check_quotation(failure, rows[i]) for i, failure in failures.items()}
 
