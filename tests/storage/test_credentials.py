@@ -64,6 +64,29 @@ def test_any_failed_refresh_is_retried(credential_server, open_with_source, sour
     assert credential_server.counts["expired_request"] >= 1
 
 
+@pytest.mark.parametrize(
+    ("method", "arguments", "expected_names"),
+    [
+        ("write_object", ("b", b"y"), ["a", "b"]),
+        ("create_object", ("b", b"y"), ["a", "b"]),
+        ("upload_file", ("b", __file__), ["a", "b"]),
+        ("delete_objects", (["a"],), []),
+        ("read_range", ("a", 0, 1), ["a"]),
+        ("get_object_size", ("a",), ["a"]),
+    ],
+)
+def test_each_operation_retries_with_renewed_credentials(
+    credential_server, open_with_source, method, arguments, expected_names
+):
+    store = open_with_source("container", retry_timeout_seconds=30)
+    store.write_object("a", b"x")
+    store.list_objects()  # Listings cache credentials of their own.
+    credential_server.expire_credentials()
+    getattr(store, method)(*arguments)
+    assert [info.name for info in store.list_objects()] == expected_names
+    assert credential_server.counts["expired_request"] >= 2
+
+
 @pytest.mark.parametrize("source", ["container", "instance", "web_identity", "role_profile"])
 def test_denied_first_fetch_raises_at_once(credential_server, open_with_source, source):
     credential_server.failures = itertools.repeat((403, "AccessDenied"))

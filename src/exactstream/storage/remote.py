@@ -175,9 +175,10 @@ class RemoteStore(RetryingStore):
     def _upload_object(self, name: str, source: "bytes | Path", size: int) -> None:
         key = self._get_key(name)
         part_size = max(_MIN_UPLOAD_PART_BYTES, size // _MAX_UPLOAD_PART_COUNT + 1)
-        backend = self._client.multi_request_backend if size > part_size else self._backend
 
         def request_upload() -> None:
+            # Renewing the credentials replaces the backends between two attempts.
+            backend = self._client.multi_request_backend if size > part_size else self._backend
             backend.put(key, source, chunk_size=part_size, max_concurrency=_UPLOAD_CONCURRENCY)
 
         self._check_writable(name)
