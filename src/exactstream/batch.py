@@ -6,7 +6,6 @@ from dataclasses import KW_ONLY, dataclass
 from typing import Any, NamedTuple
 
 from exactstream.errors import ConfigurationError
-from exactstream.order.state import SourcePhase
 from exactstream.order.steps import Step, StepBoundary
 from exactstream.validation import check_integer
 
@@ -83,7 +82,7 @@ class Batch:
         self.is_last_in_epoch = step.is_last_in_epoch
         self.dropped_row_ids = step.dropped_row_ids
         self.collated = collated
-        self._source_indices = step.source_indices
+        self._step = step
         self._boundary = step.boundary
         self._owner = owner
 
@@ -93,12 +92,12 @@ class Batch:
     @property
     def source_names(self) -> list[str]:
         """The source of each row."""
-        return [source.settings.name for source in self._list_sources()]
+        return self._step.source_names
 
     @property
     def source_epochs(self) -> list[int]:
         """For each row, how many times its source had been delivered in full before."""
-        return [source.epoch for source in self._list_sources()]
+        return self._step.source_epochs
 
     def iterate_microbatches(self, microbatch_size: int | None = None) -> Iterator[Microbatch]:
         """Yield the same number of microbatches on every rank, and at least one.
@@ -119,9 +118,6 @@ class Batch:
             rows, is_last = self.rows[row_slice], index == len(slices) - 1
             collated = values[index] if values else None
             yield Microbatch(rows, self.row_ids[row_slice], size - len(rows), is_last, collated)
-
-    def _list_sources(self) -> list[SourcePhase]:
-        return [phase.sources[i] for phase, indices in self._source_indices for i in indices]
 
 
 def find_boundary(batch: object, owner: object) -> StepBoundary | None:

@@ -55,7 +55,8 @@ class Loader:
         split_count: Fixed by the first run. The default follows from `global_batch_size`.
         epoch_count: None never ends. With a fraction, the last epoch is partial.
         drop_last: Whether to drop an epoch's short last step.
-        prefetch_rows: The limit for this worker's evaluated, undelivered rows.
+        prefetch_rows: How many undelivered rows this worker keeps in memory. By default, those of
+            ten minutes from a remote store, and those of a few seconds from a local one.
         max_bad_row_fraction: The share of an epoch's rows that may be bad.
         read_only: Start from the latest checkpoint without disturbing a live run.
         supersede: End a live run on `checkpoint_location` at once. By default this loader waits
@@ -81,7 +82,7 @@ class Loader:
         split_count: int | None = None,
         epoch_count: float | None = 1,
         drop_last: bool = False,
-        prefetch_rows: int = 20_000,
+        prefetch_rows: int | None = None,
         max_bad_row_fraction: float = 0.25,
         read_only: bool = False,
         supersede: bool = False,
@@ -129,7 +130,7 @@ class Loader:
             self.rank,
             self.world_size,
             indexes,
-            check_integer("prefetch_rows", prefetch_rows, 0),
+            None if prefetch_rows is None else check_integer("prefetch_rows", prefetch_rows, 0),
             options.prefetch,
             configuration.create_transform_pool(transform, packing, options.transform),
             partial(collate_step, collate) if collate else None,

@@ -70,16 +70,16 @@ class PrefetchOptions:
     """Limits of one worker's prefetch, besides `prefetch_rows`.
 
     Attributes:
-        max_bytes: The limit for prefetched rows, by their decoded size before the transform. The
-            default holds 20,000 rows of 26 KB.
-        ramp_bytes_per_second: How fast the queues of all workers together may deepen after the
-            first batch, on top of four steps per step consumed. Filling them at once would delay
-            the reads of the next step.
+        max_bytes: The memory budget for open blocks, queued blocks and transformed rows. If the
+            open blocks do not fit, they are read more than once. It never changes the order.
+        ramp_bytes_per_second: How fast the queues of all workers together fill up to an explicit
+            `prefetch_rows`, on top of three times the consumed bandwidth. Filling them at once
+            would delay the next step and checkpoints.
         request_count: Concurrent reads from an object store.
     """
 
-    max_bytes: int = 512 << 20
-    ramp_bytes_per_second: float = 256 << 20
+    max_bytes: int = 640 << 20
+    ramp_bytes_per_second: float = 64 << 20
     request_count: int = 16
 
     def __post_init__(self) -> None:

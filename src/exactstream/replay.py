@@ -5,11 +5,13 @@ rows, so no data file is read. The result is accepted only if continuing to the 
 reproduces that checkpoint's manifest.
 """
 
+import time
+from abc import ABC, abstractmethod
 from bisect import bisect_right
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from functools import partial
+from operator import call
 from typing import NamedTuple
 
 import msgspec
@@ -22,27 +24,28 @@ from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.errors import CheckpointError, ConfigurationError, TransformError
 from exactstream.index import Index
-from exactstream.options import PackingOptions
-from exactstream.order.buffers import SplitBuffer
-from exactstream.order.events import PlannerEvent
+from exactstream.options import PackingOptions, PrefetchOptions
+from exactstream.order.buffers import RowResults
+from exactstream.order.events import PlannerEvent, SequencerEvent
 from exactstream.order.layout import LayoutCache
 from exactstream.order.layout_base import Layout
 from exactstream.order.packing import PackedSequence
 from exactstream.order.planner import Planner
 from exactstream.order.resume import create_initial_state, create_resumed_state
 from exactstream.order.sequencer import Sequencer
-from exactstream.order.splits import list_positions, slice_ranges
-from exactstream.order.state import BadRow, JobSettings, JobState, SourcePhase
+from exactstream.order.shuffle import IntArray
+from exactstream.order.state import BadRow, JobSettings, JobState
 from exactstream.order.steps import Step, StepBoundary
 from exactstream.order.transitions import PhaseTables
-from exactstream.pipeline.evaluator import Evaluator
-from exactstream.pipeline.reader import SplitReader
+from exactstream.pipeline.bad_rows import BadRowRecorder
+from exactstream.pipeline.row_batch import ObjectRows
+from exactstream.pipeline.row_processor import RowProcessor
+from exactstream.pipeline.scheduler import Scheduler, SchedulerSettings
 from exactstream.pipeline.transform_pool import TransformPool
 from exactstream.storage import Store
 from exactstream.threads import map_requests
 
-_LISTED_WINDOW_ITEM_COUNT = 1 << 19
-_DECODED_WINDOW_ITEM_COUNT = 1 << 13
+_MAX_LISTED_ITEM_COUNT = 1 << 19  # Per call of `Sequencer.get_demands`.
 _LISTED_BAD_ROW = BadRow("", 0, 0, 0, "", "", "")  # A buffer needs a value, and replay no details.
 
 
@@ -74,15 +77,6 @@ class _Interval(NamedTuple):
     settings: JobSettings
     start: JobState
     stop: JobState | None
-
-
-class _SourceDemands(NamedTuple):
-    """How many positions to add to each of some splits of one source."""
-
-    demands: list[tuple[SplitBuffer, int]]
-    source: SourcePhase
-    corpus_index: Index
-    layout: Layout
 
 
 class StepReplayer:
@@ -179,26 +173,13 @@ class _IntervalReplay:
     steps: range
 
     def replay_from_list(self, bad_row_ids: dict[tuple[str, int], set[int]]) -> list[Step] | None:
-        add_rows = partial(_add_listed_rows, bad_row_ids)
         try:
-            return self._replay_interval(add_rows, _LISTED_WINDOW_ITEM_COUNT)
+            return self._replay_interval(_ListedJob(self.interval, self.indexes, bad_row_ids))
         except TransformError:
             return None  # The interval starts in a tail that has a bad row outside the list.
 
     def replay_from_data(self, transform_pool: TransformPool | None) -> list[Step]:
-        settings, start, _ = self.interval
-        evaluator = Evaluator(transform_pool, settings, start, self.indexes)
-        readers: dict[SplitBuffer, SplitReader] = {}
-
-        def evaluate_demands(request: _SourceDemands) -> None:
-            for buffer, count in request.demands:
-                if buffer not in readers:
-                    readers[buffer] = SplitReader(
-                        buffer, request.corpus_index, request.layout, None
-                    )
-                evaluator.evaluate_scans(readers[buffer].read_rows(count, 1 << 62), count)
-
-        found = self._replay_interval(evaluate_demands, _DECODED_WINDOW_ITEM_COUNT)
+        found = self._replay_interval(_DecodedJob(self.interval, self.indexes, transform_pool))
         if found is None:
             raise ConfigurationError(
                 f"replaying step {self.steps.start} does not reproduce the next checkpoint: the "
@@ -206,55 +187,52 @@ class _IntervalReplay:
             )
         return found
 
-    def _replay_interval(
-        self, evaluate_demands: Callable[[_SourceDemands], None], window_item_count: int
-    ) -> list[Step] | None:
+    def _replay_interval(self, job: "_SingleRankJob") -> list[Step] | None:
         """Return the requested steps of the interval, or None if it ends in another state."""
         stop = self.interval.stop
-        job = _SingleRankJob(self.interval, self.indexes, evaluate_demands)
         found, boundary = [], job.sequencer.start
-        for step in job.iterate_steps(stop.step if stop else self.steps.stop, window_item_count):
+        for step in job.iterate_steps(stop.step if stop else self.steps.stop):
             boundary = step.boundary
             if step.step in self.steps:
                 found.append(step)
         return found if stop is None or job.matches_state(boundary, stop) else None
 
 
-class _SingleRankJob:
-    def __init__(
-        self,
-        interval: _Interval,
-        indexes: Mapping[str, Index],
-        evaluate_demands: Callable[[_SourceDemands], None],
-    ) -> None:
+class _SingleRankJob(ABC):
+    """A planner and one rank that owns all splits."""
+
+    sequencer: Sequencer
+
+    def __init__(self, interval: _Interval, indexes: Mapping[str, Index]) -> None:
         self._settings, self._start, _ = interval
         self._indexes = indexes
-        self._evaluate_source_demands = evaluate_demands
+        for source in self._start.phase.sources:
+            name, fingerprint = source.settings.name, source.settings.fingerprint
+            is_enabled = any(
+                s.name == name and (s.weight or s.weight_changes) for s in self._settings.sources
+            )
+            found = indexes[name].fingerprint if name in indexes else "no index"
+            if is_enabled and not source.is_finished and found != fingerprint:
+                raise ConfigurationError(
+                    f"source {name!r} needs the index with fingerprint {fingerprint}, got {found}"
+                )
         self._events: deque[PlannerEvent] = deque()
-        self._layouts = LayoutCache(self._settings)
         self._planner = Planner(self._settings, self._start, 1, lambda _, e: self._events.append(e))
-        self.sequencer = Sequencer(
-            self._settings, self._start, 0, 1, lambda event: self._planner.handle_event(0, event)
-        )
 
-    def iterate_steps(self, stop_step: int, window_item_count: int) -> Iterator[Step]:
+    def iterate_steps(self, stop_step: int) -> Iterator[Step]:
         sequencer, next_step = self.sequencer, self._start.step
         while next_step < stop_step:
-            if sequencer.cutter.steps:
-                step = sequencer.cutter.steps.popleft()
+            if sequencer.builder.steps:
+                step = sequencer.builder.steps.popleft()
                 next_step = step.boundary.step
                 if step.global_item_count:
                     yield step
             elif self._events:
-                sequencer.handle_event(self._events.popleft())
+                self._handle_event(self._events.popleft())
             elif sequencer.is_finished:
                 return
             else:
-                item_count = (stop_step - next_step - 1) * min(self._settings.batch_sizes)
-                round_count = min(item_count, window_item_count) // sequencer.split_count
-                stop_round = sequencer.get_required_round() + round_count
-                self._evaluate_demands(sequencer.get_demands(stop_round))
-                sequencer.advance_rounds(stop_round)
+                self._advance_rounds(stop_step - next_step)
 
     def matches_state(self, boundary: StepBoundary, state: JobState) -> bool:
         phase_index = boundary.phase_index
@@ -263,28 +241,91 @@ class _SingleRankJob:
         if phase_index is None or (boundary.step, boundary.slot) != (state.step, state.slot):
             return False
         # Checkpoints of format 1 have no token checksums.
-        pairs = zip(boundary.cursor_table.get_cursors(boundary.slot), state.cursors, strict=True)
+        pairs = zip(boundary.cursors.list_cursors(), state.cursors, strict=True)
         tables = PhaseTables(state.phase, state.split_tables, state.token_ranges)
         return self._planner.release_phases(phase_index) == tables and all(
             (found.cursors, found.token_offsets) == (saved.cursors, saved.token_offsets)
             for found, saved in pairs
         )
 
-    def _evaluate_demands(self, demands: list[tuple[SplitBuffer, int]]) -> None:
-        grouped: defaultdict[int, list[tuple[SplitBuffer, int]]] = defaultdict(list)
-        for demand in demands:
-            grouped[demand[0].source_index].append(demand)
-        phase = self.sequencer.schedule.phase
-        for source_index, source_demands in grouped.items():
-            source, settings = phase.sources[source_index], phase.sources[source_index].settings
-            index = self._indexes.get(settings.name)
-            if index is None or index.fingerprint != settings.fingerprint:
-                raise ConfigurationError(
-                    f"source {settings.name!r} needs the index with fingerprint "
-                    f"{settings.fingerprint}, got {index.fingerprint if index else 'no index'}"
-                )
-            layout = self._layouts.get_layout(phase, source_index, index)
-            self._evaluate_source_demands(_SourceDemands(source_demands, source, index, layout))
+    def _send_event(self, event: SequencerEvent) -> None:
+        self._planner.handle_event(0, event)
+
+    @abstractmethod
+    def _handle_event(self, event: PlannerEvent) -> None: ...
+
+    @abstractmethod
+    def _advance_rounds(self, step_count: int) -> None:
+        """Do some of the work for the next `step_count` steps."""
+
+
+class _DecodedJob(_SingleRankJob):
+    """Reads, decodes and transforms the rows, as a worker does."""
+
+    def __init__(
+        self, interval: _Interval, indexes: Mapping[str, Index], pool: TransformPool | None
+    ) -> None:
+        super().__init__(interval, indexes)
+        job, start, indexes = self._settings, self._start, self._indexes
+        settings = SchedulerSettings(job, 0, 1, indexes, 0, PrefetchOptions(), pool is not None)
+        self._scheduler = Scheduler(settings, start, self._send_event)
+        recorder = BadRowRecorder(job, lambda _: None, False)
+        self._processor = RowProcessor(self._scheduler, pool, job, start, indexes, recorder)
+        self.sequencer = self._scheduler.sequencer
+
+    def _handle_event(self, event: PlannerEvent) -> None:
+        self._processor.handle_event(event)
+
+    def _advance_rounds(self, step_count: int) -> None:
+        scheduler, processor, builder = self._scheduler, self._processor, self.sequencer.builder
+        item_count = builder.assembled_item_count - builder.pending_item_count
+        scheduler.advance_rounds(builder.step_count, item_count, time.monotonic())
+        if builder.steps or self._events:
+            return
+        if task := scheduler.take_task():
+            processor.start_task(task)
+            processor.finish_tasks(should_wait=True)
+        requests = list(scheduler.take_reads(time.monotonic()))
+        reads = list(map(processor.reader.prepare_read, requests))
+        is_remote = any(index.has_high_latency for index in self._indexes.values())
+        results = map_requests(call, reads, is_concurrent=is_remote)
+        for request, result in zip(requests, results, strict=True):
+            scheduler.finish_read(request, result)
+
+
+class _ListedJob(_SingleRankJob):
+    """Maps positions to row IDs, and takes a row to be good unless it is listed."""
+
+    def __init__(
+        self,
+        interval: _Interval,
+        indexes: Mapping[str, Index],
+        bad_row_ids: dict[tuple[str, int], set[int]],
+    ) -> None:
+        super().__init__(interval, indexes)
+        self._bad_row_ids = bad_row_ids
+        self._layouts = LayoutCache(self._settings)
+        self.sequencer = Sequencer(self._settings, self._start, 0, 1, self._send_event)
+
+    def _handle_event(self, event: PlannerEvent) -> None:
+        self.sequencer.handle_event(event)
+
+    def _advance_rounds(self, step_count: int) -> None:
+        sequencer, queue_sources = self.sequencer, self.sequencer.queues.source_indices
+        item_count = (step_count - 1) * min(self._settings.batch_sizes)
+        stop_slot = sequencer.get_required_slot() + min(item_count, _MAX_LISTED_ITEM_COUNT)
+        demands = sequencer.get_demands(stop_slot)
+        for source in np.unique(queue_sources[demands > 0]).tolist():
+            name, epoch = sequencer.source_names[source], sequencer.source_epochs.item(source)
+            source_demands, index = demands * (queue_sources == source), self._indexes[name]
+            queue_ids, counts, positions = sequencer.list_next_positions(source_demands)
+            layout = self._layouts.get_layout(sequencer.schedule.phase, source, index)
+            row_ids = _locate_row_ids(index, layout, positions)
+            is_bad = np.isin(row_ids, list(self._bad_row_ids.get((name, epoch), ())))
+            bad_rows = dict.fromkeys(is_bad.nonzero()[0].tolist(), _LISTED_BAD_ROW)
+            values = ObjectRows(np.empty(len(row_ids), object))
+            sequencer.buffer.add_rows(RowResults(queue_ids, counts, row_ids, values, bad_rows))
+        sequencer.advance_rounds(stop_slot)
 
 
 def _select_builds(indexes: Mapping[str, Index], state: JobState) -> dict[str, Index]:
@@ -296,11 +337,8 @@ def _select_builds(indexes: Mapping[str, Index], state: JobState) -> dict[str, I
     }
 
 
-def _add_listed_rows(bad_row_ids: dict[tuple[str, int], set[int]], request: _SourceDemands) -> None:
-    """Map the positions to row IDs, and take a row to be good unless it is listed."""
-    demands, source, index, layout = request
-    ranges = [r for b, n in demands for r in slice_ranges(b.ranges, b.scan_index, b.scan_index + n)]
-    segment_ids, offsets = layout.locate_positions(list_positions(ranges))
+def _locate_row_ids(index: Index, layout: Layout, positions: IntArray) -> IntArray:
+    segment_ids, offsets = layout.locate_positions(positions)
     distinct_ids = np.unique(segment_ids).tolist()
     tables = map_requests(
         lambda i: index.read_segment(i).block_row_counts,
@@ -308,25 +346,14 @@ def _add_listed_rows(bad_row_ids: dict[tuple[str, int], set[int]], request: _Sou
         is_concurrent=index.has_high_latency,
     )
     row_counts = dict(zip(distinct_ids, tables, strict=True))
-    row_ids = layout.locate_rows(segment_ids, offsets, row_counts.__getitem__).row_ids
-    is_bad = np.isin(row_ids, list(bad_row_ids.get((source.settings.name, source.epoch), ())))
-    start = 0
-    for buffer, count in demands:
-        bad = dict.fromkeys(np.flatnonzero(is_bad[start : start + count]).tolist(), _LISTED_BAD_ROW)
-        buffer.add_rows([None] * count, row_ids[start : start + count], bad)
-        start += count
+    return layout.locate_rows(segment_ids, offsets, row_counts.__getitem__).row_ids
 
 
 def _list_items(step: Step, indexes: Mapping[str, Index]) -> list[StepItem]:
-    sources = [phase.sources[index] for phase, indices in step.source_indices for index in indices]
-    items = []
-    for source, split_id, row_id, value in zip(
-        sources, step.split_ids, step.row_ids, step.items, strict=True
-    ):
-        item = StepItem(source.settings.name, source.epoch, split_id, row_id)
+    items = list(map(StepItem, step.source_names, step.source_epochs, step.split_ids, step.row_ids))
+    for item, value in zip(items, step.items, strict=True):
         if isinstance(value, PackedSequence):
             item.packed_row_ids, item.first_token_offset = value.row_ids, value.first_token_offset
-        items.append(item)
     for name, index in indexes.items():
         source_items = [item for item in items if item.source == name]
         paths, row_indices = index.locate_rows([item.row_id for item in source_items])

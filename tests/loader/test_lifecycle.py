@@ -81,22 +81,24 @@ def test_loaders_without_checkpoints_can_repeat(arguments, tmp_path):
         assert sorted(row_ids) == [row_id for row_id in range(600) if row_id % 50]
 
 
-@pytest.mark.parametrize(("prefetch_rows", "max_bytes"), [(1000, 2**30), (20_000, 1_024_000)])
-def test_prefetch_fills_up_to_its_limits(tmp_path, prefetch_rows, max_bytes):
-    transformed_rows, delivered_count = [], 0
+@pytest.mark.parametrize(
+    ("prefetch_rows", "max_bytes", "row_counts"),
+    [(1000, 2**30, range(990, 1009)), (20_000, 10_080_000, range(700, 1009))],
+)
+def test_prefetch_fills_up_to_its_limits(tmp_path, prefetch_rows, max_bytes, row_counts):
     with Loader(
-        create_corpus(tmp_path, 5000, create_row=lambda _: {"text": "x" * 1000}),
+        create_corpus(
+            tmp_path, 5000, create_row=lambda _: {"text": "x" * 10_000}, block_bytes=10_000
+        ),
         global_batch_size=8,
         split_count=8,
-        transform=transformed_rows.append,
         prefetch_rows=prefetch_rows,
         options=LoaderOptions(prefetch=PrefetchOptions(max_bytes=max_bytes)),
     ) as loader:
         for batch in loader:
-            delivered_count += len(batch.rows)
             if batch.step == 0:
-                wait_until(lambda: loader.get_metrics().prefetched_row_count >= 990)
-            assert len(transformed_rows) <= delivered_count + 1008
+                wait_until(lambda: loader.get_metrics().prefetched_row_count >= row_counts.start)
+            assert loader.get_metrics().prefetched_row_count < row_counts.stop
         metrics = loader.get_metrics()
     assert (metrics.step, metrics.row_count, metrics.prefetched_byte_count) == (625, 5000, 0)
 

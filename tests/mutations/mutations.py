@@ -45,7 +45,8 @@ MUTATIONS = [
         "record_fetched_instead_of_consumed",
         "pipeline/prefetcher.py",
         "self.boundary = entry.step.boundary",
-        "self.boundary = self._sequencer.cutter._boundary",
+        "active = entry.step.step == 0 and getattr(self, '_scheduler', None)\n"
+        "        self.boundary = (active.sequencer.builder if active else entry.step).boundary",
         f"{_LOADER_TESTS}::test_checkpoint_excludes_prefetched_rows",
         "rows were lost or repeated",
     ),
@@ -61,7 +62,7 @@ MUTATIONS = [
         "                reports[worker] = old\n"
         "            if len(reports) < self._settings.worker_count:\n",
         _SIMULATION_TEST,
-        "the reporting workers|unconsumed positions|did not call save_checkpoint",
+        "the reporting workers|unconsumed positions|did not call save_checkpoint|listed bad rows",
     ),
     Mutation(
         "drop_fencing",
@@ -101,16 +102,13 @@ MUTATIONS = [
     Mutation(
         "treat_read_error_as_bad_row",
         "pipeline/reader.py",
-        "            block.payload = request.result() if request else ",
+        "            if cache.states[entry_id] == ABSENT:\n",
         "            try:\n"
-        "                payload = self._index.fetch_block(block.block)\n"
-        "            except OSError as error:\n"
-        "                class UnreadableRows:\n"
-        "                    def decode_rows(self, start, stop, error=error):\n"
-        "                        errors = dict.fromkeys(range(stop - start), error)\n"
-        "                        return [None] * len(errors), errors\n"
-        "                return UnreadableRows()\n"
-        "            block.payload = payload or ",
+        "                self._indexes[0].fetch_block(cache.blocks[entry_id])\n"
+        "            except OSError:\n"
+        "                cache.contents[entry_id] = [b'unreadable']\n"
+        "                continue\n"
+        "            if cache.states[entry_id] == ABSENT:\n",
         f"{_LOADER_TESTS}::test_read_error_makes_no_row_bad",
         "rows were lost or repeated",
     ),

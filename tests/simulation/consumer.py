@@ -1,80 +1,12 @@
-"""A worker's prefetch thread and training loop, as events around the real `Sequencer`."""
+"""A worker's training loop, as events."""
 
 from functools import partial
 
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.coordination.messages import CursorReport, Heartbeat
 from exactstream.order.events import Confirmation, ProbeRequest, SummaryRequest
-from exactstream.order.sequencer import Sequencer
 from tests.simulation.monitor import check_condition
-from tests.support.memory_job import create_probe_report, evaluate_positions
-
-_REQUIRED_STEP_COUNT = 2
-
-
-class SimulatedPrefetcher:
-    def __init__(self, process, state, generation):
-        settings = process.launch.settings
-        self._send_event = partial(process.session.send_event, generation)
-        self.sequencer = Sequencer(
-            settings.job,
-            state,
-            process.worker % settings.world_size,
-            settings.world_size,
-            self._send_event,
-        )
-        self.boundary = self.sequencer.start
-        self._process = process
-        self._random = process.simulation.random
-        self._source_names = [source.settings.name for source in state.phase.sources]
-        self._depth_rounds = self._random.choice([0, 3, 12, 100, 100])
-        self._is_scheduled = False
-        self.schedule_advance()
-
-    @property
-    def is_waiting_for_peers(self):
-        return not self._is_scheduled and self.sequencer.is_waiting_for_planner
-
-    def get_required_round(self):
-        sequencer = self.sequencer
-        stop_slot = self.boundary.slot + sequencer.cutter.get_min_item_count(self.boundary.step)
-        return min(-(-stop_slot // sequencer.split_count), sequencer.assembled_round)
-
-    def answer_probe(self, request):
-        lengths = self._process.simulation.workload.lengths[request.source][request.epoch]
-        self._send_event(create_probe_report(request, lengths))
-
-    def schedule_advance(self):
-        if not (self._is_scheduled or self.sequencer.is_finished):
-            self._is_scheduled, process = True, self._process
-            seconds = max(0, process.reads_blocked_until - process.scheduler.time)
-            process.call_later(seconds + process.simulation.draw_latency(), self._advance_rounds)
-
-    def _get_stop_round(self):
-        sequencer = self.sequencer
-        stop_round = self.boundary.slot // sequencer.split_count + self._depth_rounds
-        if len(sequencer.cutter.steps) < _REQUIRED_STEP_COUNT:
-            return max(stop_round, sequencer.get_required_round())
-        return stop_round
-
-    def _advance_rounds(self):
-        self._is_scheduled, is_complete = False, True
-        sequencer, stop_round = self.sequencer, self._get_stop_round()
-        lengths = self._process.simulation.workload.lengths
-        while is_complete and (demands := sequencer.get_demands(stop_round)):
-            if self._random.random() < 0.1:
-                is_complete, demands = False, self._random.sample(demands, len(demands) // 2)
-            for buffer, position_count in demands:
-                name = self._source_names[buffer.source_index]
-                evaluate_positions(buffer, position_count, name, lengths[name][buffer.epoch])
-        sequencer.advance_rounds(stop_round)
-        if (
-            not is_complete
-            or self._get_stop_round() > stop_round
-            or sequencer.get_demands(stop_round)
-        ):
-            self.schedule_advance()
-        self._process.consumer.poll_steps()
+from tests.simulation.pipeline import SimulatedPipeline
 
 
 class SimulatedConsumer:
@@ -86,7 +18,7 @@ class SimulatedConsumer:
         self._process = process
         self._launch = process.launch
         self._simulation = process.simulation
-        self._prefetcher = None
+        self._pipeline = None
         self._step_count = 0
         self._bad_rows = []
         self._last_key = (-1, 0)
@@ -98,9 +30,9 @@ class SimulatedConsumer:
 
     def poll_steps(self):
         """Take the next step if the consumer waits for one and it is ready."""
-        prefetcher = self._prefetcher
-        steps = prefetcher.sequencer.cutter.steps
-        if self._wait_start_time is None or not (steps or prefetcher.sequencer.is_finished):
+        pipeline = self._pipeline
+        steps = pipeline.sequencer.builder.steps
+        if self._wait_start_time is None or not (steps or pipeline.sequencer.is_finished):
             return
         self._wait_start_time = None
         step = steps.popleft() if steps else None
@@ -110,9 +42,8 @@ class SimulatedConsumer:
             return
         self._step_count += 1
         self._bad_rows += step.bad_rows
-        prefetcher.boundary = step.boundary
-        prefetcher.schedule_advance()
-        confirmed_slot = prefetcher.sequencer.confirmed_round * prefetcher.sequencer.split_count
+        pipeline.record_step(step)
+        confirmed_slot = pipeline.sequencer.confirmed_round * pipeline.sequencer.split_count
         kind = "unconfirmed" if step.boundary.slot > confirmed_slot else "confirmed"
         self._enter_state(f"take {'last' if step.is_last_in_epoch else kind} step")
         seconds = self._launch.step_seconds * self._simulation.random.uniform(0.2, 1.8)
@@ -177,17 +108,17 @@ class SimulatedConsumer:
 
     def _leave_run(self, error):
         self._enter_state("leave")
-        self._process.leave_run(self._prefetcher.get_required_round() if self.run else 0, error)
+        self._process.leave_run(self._pipeline.get_required_round() if self.run else 0, error)
 
     def _save_checkpoint(self):
         if not self._launch.settings.saves_checkpoints:
             return
         if (fault := self._enter_state("save checkpoint", "save")) == "skipped_save":
             return
-        step, _, slot, table, phase_index = self._prefetcher.boundary
+        step, _, slot, snapshot, phase_index = self._pipeline.boundary
         key = self._last_key = (step, self._last_key[1] + 1 if step == self._last_key[0] else 0)
         refusal = f"injected {fault}" if fault == "failed_commit_after" else None
-        cursors, chunks = table.get_cursors(slot), encode_bad_rows(self._bad_rows)
+        cursors, chunks = snapshot.list_cursors(), encode_bad_rows(self._bad_rows)
         report = CursorReport(key, slot, phase_index, cursors, chunks, str(key[1]), refusal)
         self._bad_rows = []
         self.unresolved_keys.append(key)
@@ -206,8 +137,8 @@ class SimulatedConsumer:
     # The methods of `WorkerListener`.
 
     def start_prefetch(self, state, generation):
-        self._enter_state("restart prefetch" if self._prefetcher else "start prefetch")
-        self._prefetcher = SimulatedPrefetcher(self._process, state, generation)
+        self._enter_state("restart prefetch" if self._pipeline else "start prefetch")
+        self._pipeline = SimulatedPipeline(self._process, state, generation)
 
     def start_run(self, checkpoint, run_number):
         check_condition(self.run is None, "a worker started two runs")
@@ -218,7 +149,7 @@ class SimulatedConsumer:
 
     def handle_event(self, event):
         if isinstance(event, ProbeRequest):
-            self._prefetcher.answer_probe(event)
+            self._pipeline.answer_probe(event)
             return
         if isinstance(event, Confirmation | SummaryRequest):
             self._enter_state(f"receive {type(event).__name__}")
@@ -229,8 +160,7 @@ class SimulatedConsumer:
         else:
             is_rebalance = event.ranges and not event.token_ranges
             self._enter_state("apply rebalance" if is_rebalance else "start tail")
-        self._prefetcher.sequencer.handle_event(event)
-        self._prefetcher.schedule_advance()
+        self._pipeline.handle_event(event)
         self.poll_steps()
 
     def finish_checkpoint(self, key, result):
@@ -260,8 +190,8 @@ class SimulatedConsumer:
     def get_heartbeat(self):
         if self.run is None:
             return Heartbeat()
-        prefetcher = self._prefetcher
+        pipeline = self._pipeline
         if self._wait_start_time is None:
-            return Heartbeat(prefetcher.boundary.step)
+            return Heartbeat(pipeline.boundary.step)
         wait_seconds = self._simulation.scheduler.time - self._wait_start_time
-        return Heartbeat(prefetcher.boundary.step, wait_seconds, prefetcher.is_waiting_for_peers)
+        return Heartbeat(pipeline.boundary.step, wait_seconds, pipeline.is_waiting_for_peers)

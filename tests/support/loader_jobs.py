@@ -13,7 +13,9 @@ from exactstream.order.layout_v2 import LayoutV2
 from exactstream.order.shuffle import derive_key
 
 
-def create_corpus(directory, row_count, bad_ids=(), file_count=3, create_row=lambda row_id: {}):
+def create_corpus(
+    directory, row_count, bad_ids=(), file_count=3, create_row=lambda row_id: {}, **index_options
+):
     """Write and index rows whose "id" is their row ID. Return the index location."""
     (directory / "data").mkdir(parents=True)
     for file_index in range(file_count):
@@ -24,7 +26,7 @@ def create_corpus(directory, row_count, bad_ids=(), file_count=3, create_row=lam
         ]
         path = directory / "data" / f"shard-{file_index:03d}.jsonl"
         path.write_text("".join(f"{line}\n" for line in lines))
-    build_index(directory / "data", directory / "index", pattern="*.jsonl")
+    build_index(directory / "data", directory / "index", pattern="*.jsonl", **index_options)
     return directory / "index"
 
 

@@ -11,28 +11,31 @@ import numpy as np
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.coordination.collector import CheckpointCollector
 from exactstream.coordination.messages import CursorReport, RunSettings
+from exactstream.order.buffers import RowResults
 from exactstream.order.events import ProbeReport, ProbeRequest
 from exactstream.order.invariants import check_state
 from exactstream.order.planner import Planner
 from exactstream.order.sequencer import Sequencer
-from exactstream.order.splits import slice_ranges
 from exactstream.order.state import BadRow, JobState, RowOutcome
+from exactstream.pipeline.row_batch import ObjectRows, TokenRows
 from tests.support.sequential_model import Item
 
 TOKEN_STRIDE = 1000
 
 
-def evaluate_positions(buffer, position_count, source_name, lengths):
-    """Do the pipeline's work for one demand of a sequencer."""
-    ranges = slice_ranges(buffer.ranges, buffer.scan_index, buffer.scan_index + position_count)
-    positions = [position for bounds in ranges for position in range(*bounds)]
-    values = [np.arange(lengths[p] or 0, dtype=np.int32) + p * TOKEN_STRIDE for p in positions]
-    bad_rows = {
-        offset: BadRow("data", p, p, buffer.epoch, "transform", "ValueError", "", source_name)
-        for offset, p in enumerate(positions)
-        if lengths[p] is None
-    }
-    buffer.add_rows(values, np.array(positions, np.int64), bad_rows)
+def create_results(sequencer, is_packed, queue_ids, counts, row_ids, get_lengths):
+    """Decode and transform the next `counts` rows of some queues, as the pipeline would."""
+    values, bad_rows = [], {}
+    sources = sequencer.queues.source_indices[queue_ids].repeat(counts).tolist()
+    for offset, (source, row_id) in enumerate(zip(sources, row_ids.tolist(), strict=True)):
+        name, epoch = sequencer.source_names[source], sequencer.source_epochs.item(source)
+        length, first_token = get_lengths(name, epoch)[row_id], row_id * TOKEN_STRIDE
+        values.append(np.arange(first_token, first_token + (length or 0), dtype=np.int32))
+        if length is None:
+            fields = (row_id, row_id, epoch, "transform", "ValueError", "", name)
+            bad_rows[offset] = BadRow("data", *fields)
+    batch = (TokenRows if is_packed else ObjectRows).from_list(values)
+    return RowResults(queue_ids, counts, row_ids, batch, bad_rows)
 
 
 def create_probe_report(request, lengths):
@@ -45,7 +48,7 @@ def create_probe_report(request, lengths):
 
 def list_items(step):
     """Return a rank's step as the sequential model's items."""
-    sources = [phase.sources[i] for phase, indices in step.source_indices for i in indices]
+    sources = zip(step.source_names, step.source_epochs, strict=True)
     items = []
     for source, split_id, value in zip(sources, step.split_ids, step.items, strict=True):
         if not isinstance(value, np.ndarray):
@@ -54,7 +57,7 @@ def list_items(step):
             assert [divmod(token_id, TOKEN_STRIDE) for token_id in first_tokens] == starts
             value = value.token_ids[: len(value.token_ids) - value.padding_token_count]
         tokens = tuple(divmod(token_id, TOKEN_STRIDE) for token_id in value.tolist())
-        items.append(Item(source.settings.name, source.epoch, split_id, tokens))
+        items.append(Item(*source, split_id, tokens))
     return items
 
 
@@ -63,7 +66,7 @@ class MemoryJob:
         """`get_lengths(source_name, epoch)` returns the sequential model's list of lengths."""
         self.get_lengths = get_lengths
         self.generator = generator
-        self.source_names = [source.settings.name for source in state.phase.sources]
+        self.is_packed = settings.packing is not None
         self.inboxes = [deque() for _ in range(world_size)]
         self.outboxes = [deque() for _ in range(world_size)]
         self.planner = Planner(settings, state, world_size, lambda r, e: self.inboxes[r].append(e))
@@ -81,10 +84,10 @@ class MemoryJob:
 
     def take_step(self):
         """Return every rank's next step, or None at the end of the job."""
-        self.run_until(lambda: all(s.cutter.steps or s.is_finished for s in self.sequencers))
-        if not any(sequencer.cutter.steps for sequencer in self.sequencers):
+        self.run_until(lambda: all(s.builder.steps or s.is_finished for s in self.sequencers))
+        if not any(sequencer.builder.steps for sequencer in self.sequencers):
             return None
-        steps = [sequencer.cutter.steps.popleft() for sequencer in self.sequencers]
+        steps = [sequencer.builder.steps.popleft() for sequencer in self.sequencers]
         for rank, step in enumerate(steps):
             self.boundaries[rank] = step.boundary
             self.bad_rows[rank] += step.bad_rows
@@ -92,9 +95,9 @@ class MemoryJob:
 
     def save_state(self):
         """Return the merged state after the last step taken, as a manifest would restore it."""
-        for rank, (step, _, slot, table, phase_index) in enumerate(self.boundaries):
+        for rank, (step, _, slot, cursors, phase_index) in enumerate(self.boundaries):
             chunks = encode_bad_rows(self.bad_rows[rank])
-            report = CursorReport((step, 0), slot, phase_index, table.get_cursors(slot), chunks)
+            report = CursorReport((step, 0), slot, phase_index, cursors.list_cursors(), chunks)
             self.collector.add_report(rank, report, 0)
         (merged,) = self.run_until(lambda: list(self.collector.take_merged()))
         check_state(merged.state)
@@ -115,14 +118,18 @@ class MemoryJob:
                 self.outboxes[rank].append(create_probe_report(event, lengths))
             else:
                 sequencer.handle_event(event)
-        stop_round = sequencer.get_required_round() if len(sequencer.cutter.steps) < 2 else 0
+        stop_slot = sequencer.get_required_slot() if len(sequencer.builder.steps) < 2 else 0
         if generator.random() < 0.2:
-            stop_round = sequencer.ready_round + generator.choice([1, 3, 50])
-        for buffer, count in sequencer.get_demands(stop_round):
-            if generator.random() < 0.9:
-                name = self.source_names[buffer.source_index]
-                count = generator.choice([count, generator.randint(1, count)])
-                evaluate_positions(buffer, count, name, self.get_lengths(name, buffer.epoch))
-        sequencer.advance_rounds(stop_round)
+            stop_round = sequencer.ready_round + generator.choice([1, 1.5, 3, 50])
+            stop_slot = int(stop_round * sequencer.split_count)
+        demands = sequencer.get_demands(stop_slot)
+        for queue_id in demands.nonzero()[0]:
+            count = generator.choice([demands[queue_id], generator.randint(1, demands[queue_id])])
+            demands[queue_id] = count * (generator.random() < 0.9)
+        if demands.any():
+            rows = sequencer.list_next_positions(demands)
+            results = create_results(sequencer, self.is_packed, *rows, self.get_lengths)
+            sequencer.buffer.add_rows(results)
+        sequencer.advance_rounds(stop_slot)
         while self.outboxes[rank] and generator.random() < 0.8:
             self.planner.handle_event(rank, self.outboxes[rank].popleft())

@@ -9,33 +9,15 @@ import numpy as np
 from benchmarks.scale.full_epoch.corpus import SyntheticCorpus
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.coordination.messages import CursorReport
-from exactstream.order.buffers import SplitBuffer
+from exactstream.order.buffers import RowResults
 from exactstream.order.layout import create_layout, read_row_ids
-from exactstream.order.layout_base import Layout
 from exactstream.order.sequencer import Sequencer
-from exactstream.order.splits import list_positions, slice_ranges
 from exactstream.order.state import JobSettings, JobState
-from exactstream.order.steps import Step
+from exactstream.order.steps import ROW_ID, Step
+from exactstream.pipeline.row_batch import ObjectRows
 
 _PREFETCH_ROUNDS = (256, 512)  # Each rank draws its depth from this range for every window.
 _HASH_MULTIPLIER = np.uint64(0xD6E8FEB86659FD93)
-
-
-class RowIdReader:
-    """Replaces `SplitReader`: the same mapping from positions to row IDs, and no payloads."""
-
-    def __init__(self, buffer: SplitBuffer, corpus: SyntheticCorpus, layout: Layout) -> None:
-        self._buffer = buffer
-        self._corpus = corpus
-        self._layout = layout
-
-    def evaluate_positions(self, position_count: int) -> None:
-        buffer, corpus = self._buffer, self._corpus
-        ranges = slice_ranges(buffer.ranges, buffer.scan_index, buffer.scan_index + position_count)
-        row_ids = read_row_ids(self._layout, corpus, list_positions(ranges))
-        bad_offsets = np.flatnonzero(corpus.is_bad[row_ids]).tolist()
-        bad_rows = {offset: corpus.describe_bad_row(int(row_ids[offset])) for offset in bad_offsets}
-        buffer.add_rows([None] * position_count, row_ids, bad_rows)
 
 
 class Rank:
@@ -43,29 +25,38 @@ class Rank:
         self._events = []
         owned_state = state.select_rank(rank, world_size)
         self._sequencer = Sequencer(settings, owned_state, rank, world_size, self._events.append)
-        self._readers = {
-            b: RowIdReader(b, corpus, layout) for b in self._sequencer.buffers[0].values()
-        }
+        self._corpus = corpus
+        self._layout = layout
         self._bad_rows = []
         self.boundary = self._sequencer.start
 
     def advance_rounds(self, planner_events: list, depth: int) -> list:
-        """Evaluate one window, and return the events for the planner."""
+        """Add the rows of `depth` rounds, and return the events for the planner."""
         sequencer = self._sequencer
         for event in planner_events:
             sequencer.handle_event(event)
         consumed_round = self.boundary.slot // sequencer.split_count
         stop_round = min(sequencer.confirmed_round, consumed_round + depth) + depth
-        while demands := sequencer.get_demands(stop_round):
-            for buffer, position_count in demands:
-                self._readers[buffer].evaluate_positions(position_count)
-        sequencer.advance_rounds(stop_round)
+        stop_slot = stop_round * sequencer.split_count
+        while (demands := sequencer.get_demands(stop_slot)).any():
+            self._add_row_ids(demands)
+        sequencer.advance_rounds(stop_slot)
         events = self._events.copy()
         self._events.clear()
         return events
 
+    def _add_row_ids(self, demands: np.ndarray) -> None:
+        """Replace the pipeline: the same mapping from positions to row IDs, and no payloads."""
+        corpus = self._corpus
+        queue_ids, counts, positions = self._sequencer.list_next_positions(demands)
+        row_ids = read_row_ids(self._layout, corpus, positions)
+        bad_offsets = np.flatnonzero(corpus.is_bad[row_ids]).tolist()
+        bad_rows = {offset: corpus.describe_bad_row(int(row_ids[offset])) for offset in bad_offsets}
+        values = ObjectRows(np.empty(len(row_ids), object))
+        self._sequencer.buffer.add_rows(RowResults(queue_ids, counts, row_ids, values, bad_rows))
+
     def consume_steps(self, stop_step: int) -> list[Step]:
-        queue = self._sequencer.cutter.steps
+        queue = self._sequencer.builder.steps
         steps = [queue.popleft() for _ in range(min(len(queue), stop_step - self.boundary.step))]
         if steps:
             self.boundary = steps[-1].boundary
@@ -73,9 +64,9 @@ class Rank:
         return steps
 
     def create_report(self) -> CursorReport:
-        step, _, slot, table, phase_index = self.boundary
+        step, _, slot, cursors, phase_index = self.boundary
         chunks, self._bad_rows = encode_bad_rows(self._bad_rows), []
-        return CursorReport((step, 0), slot, phase_index, table.get_cursors(slot), chunks)
+        return CursorReport((step, 0), slot, phase_index, cursors.list_cursors(), chunks)
 
 
 class RankHost:
@@ -127,9 +118,9 @@ class RankHost:
         return totals
 
     def _record_steps(self, steps: list[Step], is_lost: bool) -> None:
-        step_row_ids = [step.row_ids for step in steps]
+        step_row_ids = [step.ids[ROW_ID] for step in steps]
         row_counts = np.fromiter(map(len, step_row_ids), np.int64, len(steps))
-        row_ids = np.fromiter(chain.from_iterable(step_row_ids), np.int64)
+        row_ids = np.concatenate(step_row_ids)
         if not is_lost:
             self._is_delivered[row_ids] = True
         hashes = row_ids.view(np.uint64) * _HASH_MULTIPLIER

@@ -45,7 +45,7 @@ def add_loader_arguments(parser: argparse.ArgumentParser) -> None:
     add("--supersede", action="store_true", help="end a live run instead of waiting for it")
     add("--max-bad-row-fraction", type=parse_number, default=0.25, metavar="FRACTION")
     add("--retained-checkpoint-count", type=parse_count, metavar="COUNT")
-    add("--prefetch-rows", type=parse_index, default=20_000, metavar="COUNT")
+    add("--prefetch-rows", type=parse_index, metavar="COUNT")
     for field in fields(PrefetchOptions):
         option = f"--prefetch-{field.name.replace('_', '-')}"
         add(option, type=parse_index, default=field.default, metavar="COUNT")

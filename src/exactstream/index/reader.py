@@ -151,6 +151,8 @@ class Index:
         self.decoded_byte_count = root.decoded_byte_count
         self.segment_row_counts = layout.unpack_integers(root.segment_row_counts)
         self.segment_row_offsets = _compute_offsets(self.segment_row_counts)
+        self.blocks_per_segment = root.blocks_per_segment
+        self.segments_per_page = root.segments_per_page
         self._root = root
         self._index_store = index_store
         self._data_store = data_store
@@ -211,11 +213,15 @@ class Index:
                 data_store = recorded_store
         return Index(root, self._index_store, data_store, self._read_options, self._open_data_store)
 
+    def read_page(self, page_number: int) -> LoadedPage:
+        """Return the block records of `segments_per_page` segments, with at most one read."""
+        return self._pages.get(page_number) or self._read_page(page_number)
+
     def read_segment(self, segment_id: int) -> Segment:
         """Return a segment's block table, with at most one ranged read."""
         root = self._root
         page_number, segment_index = divmod(segment_id, root.segments_per_page)
-        page = self._pages.get(page_number) or self._read_page(int(page_number))
+        page = self.read_page(int(page_number))
         start = segment_index * root.blocks_per_segment
         return Segment(page.row_counts[start : start + root.blocks_per_segment], page, start)
 

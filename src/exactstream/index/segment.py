@@ -25,6 +25,11 @@ class LoadedPage:
         self._record_offsets = array("q", accumulate(page.record_sizes, initial=0))
         self.row_counts = page.row_counts
 
+    @property
+    def byte_count(self) -> int:
+        """The approximate memory of the page."""
+        return len(self._page.records) + 32 * len(self.row_counts)
+
     def get_block(self, index: int) -> Block:
         page, offsets, first_row_id = self._page, self._record_offsets, self._first_row_ids[index]
         record = _decode_record(page.records[offsets[index] : offsets[index + 1]])

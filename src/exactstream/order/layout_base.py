@@ -24,6 +24,7 @@ class Layout:
     """
 
     lane_count = 1  # How many blocks consecutive positions alternate among.
+    permutes_blocks = False  # Whether `get_block_order` differs from the identity.
 
     def __init__(self, segment_row_counts: IntArray, segment_order: IntArray | None = None) -> None:
         if segment_order is None:

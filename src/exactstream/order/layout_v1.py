@@ -9,6 +9,8 @@ from exactstream.order.shuffle import IntArray, create_permutation, derive_key, 
 class LayoutV1(Layout):
     """Permutes the segments, the blocks in each segment and the rows in each block."""
 
+    permutes_blocks = True
+
     def __init__(self, segment_row_counts: IntArray, seed: int, epoch: int) -> None:
         self._key = derive_key(0, seed, epoch)
         super().__init__(segment_row_counts, create_permutation(len(segment_row_counts), self._key))

@@ -1,14 +1,13 @@
-"""One rank's side of the order: which positions to evaluate, and when a round is final."""
+"""One rank's side of the order: which positions need results, and when a round is final."""
 
+import sys
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import numpy as np
-from msgspec.structs import replace
 
 from exactstream.errors import TransformError
-from exactstream.order.buffers import RowBuffer, SplitBuffer
-from exactstream.order.divided_rows import DividedRows
+from exactstream.order.buffers import ResultBuffer
 from exactstream.order.events import (
     Confirmation,
     PhaseChange,
@@ -20,9 +19,11 @@ from exactstream.order.events import (
     SummaryRequest,
 )
 from exactstream.order.ownership import get_owned_splits
-from exactstream.order.packing import TokenBuffer
-from exactstream.order.schedule import EMPTY_SLOT, create_schedule
+from exactstream.order.queues import BAD_ROW_COUNT, CURSOR, TOKEN_OFFSET, QueueTable
+from exactstream.order.ragged import EMPTY_INTEGERS
+from exactstream.order.schedule import create_schedule
 from exactstream.order.shuffle import IntArray
+from exactstream.order.slots import SlotTable
 from exactstream.order.splits import Ranges
 from exactstream.order.state import (
     NONDETERMINISM_MESSAGE,
@@ -31,16 +32,21 @@ from exactstream.order.state import (
     TokenRanges,
     get_job_epoch,
 )
-from exactstream.order.steps import StepBoundary, StepCutter
-from exactstream.order.windows import CursorTable, assemble_window
+from exactstream.order.steps import AssembledRounds, CursorChanges, StepBoundary, StepBuilder
 
 
 class Sequencer:
-    """Turns evaluated rows into one rank's steps.
+    """Turns row results into one rank's steps. It has no threads and does no I/O.
 
-    The caller repeats: evaluate what `get_demands` returns and pass it to `SplitBuffer.add_rows`,
-    call `advance_rounds`, and take `cutter.steps`. It relays events to and from the `Planner` in
-    order. The steps do not depend on the timing or on the `stop_round` of those calls.
+    The caller repeats: pass the results for `get_demands` to `buffer.add_rows`, call
+    `advance_rounds`, and take `builder.steps`. It relays events to and from the `Planner` in
+    order. The steps do not depend on the timing or on the `stop_slot` of those calls.
+
+    Attributes:
+        ready_round: This rank has an item for each of its slots before this round.
+        confirmed_round: All ranks have, according to the planner.
+        assembled_round: The items before this round have left `buffer` for `builder`.
+        source_epochs: The current epoch of each source.
     """
 
     def __init__(
@@ -52,236 +58,288 @@ class Sequencer:
         send_event: Callable[[SequencerEvent], None],
     ) -> None:
         """`state` holds the splits of `rank` only."""
+        sources = state.phase.sources
         self.split_count = state.split_count
         self.split_ids = get_owned_splits(state.split_count, rank, world_size)
+        self.source_names = tuple(source.settings.name for source in sources)
+        self.source_epochs = np.array([source.epoch for source in sources], np.int64)
         self.schedule = create_schedule(state.phase, state.split_count)
-        self.ready_round = self.confirmed_round = state.slot // state.split_count
+        self.ready_round = state.slot // state.split_count
+        self.confirmed_round = self.assembled_round = self.ready_round
+        self.queues = QueueTable(len(sources), len(self.split_ids))
+        self.buffer = ResultBuffer(self.queues, len(sources), settings.packing)
         self._settings = settings
         self._send_event = send_event
         self._start_slot = state.slot
         self._phase_index = 0
         self._progress: Progress | None = None
-        self._unchecked_tails = set(self.schedule.tail_counts)
         self._summary_request: SummaryRequest | None = None
-        fields = [(c.cursors, c.token_offsets, c.list_token_checksums()) for c in state.cursors]
-        values = np.array([fields], np.int64)[:, :, : 3 if settings.packing else 2]
-        self._cursors = CursorTable(self.ready_round, self.split_count, self.split_ids, values)
-        self._unconfirmed_cursors: deque[CursorTable] = deque()
-        # By source index and column of `split_ids`, for the splits with positions or slots.
-        self.buffers: dict[int, dict[int, SplitBuffer]] = {}
-        self._divided_rows: dict[int, DividedRows] = {}
-        for index, table in enumerate(state.split_tables):
-            self._add_buffers(index, table, state.token_ranges.get(index, {}))
-            self._divided_rows[index] = DividedRows(self.buffers[index].values())
-        epoch = get_job_epoch(settings, state.phase)
-        self.start = StepBoundary(state.step, epoch, state.slot, self._cursors, 0)
-        self.cutter = StepCutter(settings, world_size, self.start)
+        self._summarized_ids = EMPTY_INTEGERS  # The queues of that request's sources.
+        self._unconfirmed_changes: deque[tuple[int, CursorChanges]] = deque()  # With stop rounds.
+        self._columns = np.full(state.split_count, -1)  # By split ID.
+        self._columns[self.split_ids] = np.arange(len(self.split_ids))
+        for index, (table, saved) in enumerate(zip(state.split_tables, state.cursors, strict=True)):
+            queue_ids, columns = self._set_table(index, table)
+            self._set_token_ranges(index, state.token_ranges.get(index, {}))
+            fields = (saved.cursors, saved.token_offsets, saved.token_checksums)
+            for field, values in enumerate(filter(None, fields)):
+                self.queues.cursors[queue_ids, field] = [values[column] for column in columns]
+        self._start_phase(self.schedule.tail_counts)
+        epoch, cursors = get_job_epoch(settings, state.phase), self.queues.create_snapshot()
+        self.start = StepBoundary(state.step, epoch, state.slot, cursors, 0)
+        self.builder = StepBuilder(
+            settings, self.source_names, state.split_count, world_size, self.start
+        )
 
     @property
     def is_finished(self) -> bool:
         return not self.schedule.shares
 
     @property
-    def assembled_round(self) -> int:
-        return self._cursors.stop_round
+    def assembled_slot(self) -> int:
+        return max(self._start_slot, self.assembled_round * self.split_count)
 
     @property
     def is_waiting_for_planner(self) -> bool:
         return self._progress is not None and (
-            self.assembled_round < self.ready_round
-            or self._progress.exhausted_sources != ()
-            or self.ready_round == self.schedule.stop_round
+            self.assembled_round < self.ready_round or self.is_phase_complete
         )
 
-    def get_required_round(self) -> int:
-        """Return the `stop_round` that cutting one more step needs at least."""
-        item_count = self.cutter.batch_size + self.cutter.lookahead_count
-        missing_count = item_count - self.cutter.pending_item_count
-        return self.assembled_round + max(0, -(-missing_count // self.split_count))
+    @property
+    def is_phase_complete(self) -> bool:
+        """Whether `ready_round` cannot advance before the next phase."""
+        return self._progress is not None and (
+            self._progress.exhausted_sources != () or self.ready_round == self.schedule.stop_round
+        )
 
-    def get_demands(self, stop_round: int) -> list[tuple[SplitBuffer, int]]:
-        """Return how many more positions each split should evaluate to reach `stop_round`."""
+    def get_required_slot(self) -> int:
+        """Return the `stop_slot` that building one more step needs at least."""
+        missing_count = self.builder.count_missing_items(self._count_assured_items())
+        stop_slot = self.assembled_slot + max(0, missing_count)
+        return stop_slot + -stop_slot % self.split_count
+
+    def get_demands(self, stop_slot: int) -> IntArray:
+        """Return how many more results each queue needs to fill its slots before `stop_slot`.
+
+        The counts are estimates, since rows can be bad and have any number of tokens. They also
+        cover what tails and the planner's summary request need.
+        """
         if self.is_finished:
-            return []
-        sources = self._get_sources(stop_round)
-        demands, request = [], self._summary_request
-        for index in self.schedule.shares:
-            buffers, divided_rows = self.buffers[index], self._divided_rows[index]
-            item_counts = (sources[:, list(buffers)] == index).sum(axis=0)
-            needs_all_rows = index in self.schedule.tail_counts
-            if request and index in request.source_indices:
-                item_counts, needs_all_rows = np.maximum(item_counts, 1), request.needs_lengths
-            for buffer, item_count in zip(buffers.values(), item_counts.tolist(), strict=True):
-                if needs_all_rows or buffer.item_count < item_count:
-                    count = divided_rows.get_scan_limit(buffer) - buffer.scan_index
-                    if not needs_all_rows:
-                        estimate = buffer.estimate_row_count(item_count)
-                        count = min(count, estimate + min(buffer.consecutive_bad_count, 256))
-                    if count:
-                        demands.append((buffer, count))
+            return np.zeros(len(self.queues), np.int64)
+        item_counts = self._slots.count_items(self._slots.get_assignments(stop_slot).queue_ids)
+        if request := self._summary_request:
+            item_counts[self._summarized_ids] = np.maximum(item_counts[self._summarized_ids], 1)
+        remaining_counts = self._count_remaining_positions()
+        demands = np.minimum(self.buffer.estimate_missing_rows(item_counts), remaining_counts)
+        if len(self._unchecked_ids):
+            demands[self._unchecked_ids] = remaining_counts[self._unchecked_ids]
+        if request and request.needs_lengths:
+            demands[self._summarized_ids] = remaining_counts[self._summarized_ids]
         return demands
 
-    def advance_rounds(self, stop_round: int) -> None:
-        """Report how far the buffers reach, up to `stop_round`, and cut the final steps."""
-        for divided_rows in self._divided_rows.values():
-            divided_rows.copy_rows()
+    def list_next_positions(self, demands: IntArray) -> tuple[IntArray, IntArray, IntArray]:
+        """Return the queues with a demand, those demands, and the positions that they refer to."""
+        queue_ids = demands.nonzero()[0]
+        counts, indices = demands[queue_ids], self.buffer.get_stop_indices()[queue_ids]
+        return queue_ids, counts, self.queues.list_positions(queue_ids, indices, counts)
+
+    def advance_rounds(self, stop_slot: int) -> None:
+        """Report how far the results reach, up to `stop_slot`, and build the final steps.
+
+        Raises:
+            TransformError: A tail has another number of items than the planner expects.
+        """
         if self.is_finished or not self._check_tails():
             return
-        self._report_progress(max(stop_round, self.ready_round))
-        self._assemble_rounds(
-            min(self.ready_round, max(self.confirmed_round, self._get_independent_round()))
-        )
+        self._report_progress(max(stop_slot // self.split_count, self.ready_round))
+        if self.ready_round > self.assembled_round:
+            stop_round = self.confirmed_round
+            if stop_round < self.ready_round:
+                stop_round = max(stop_round, self._get_independent_round())
+            self._assemble_rounds(min(self.ready_round, stop_round))
         self._answer_summary_request()
 
-    def handle_event(self, event: PlannerEvent) -> None:
+    def handle_event(self, event: PlannerEvent) -> IntArray:
+        """Apply an event. Return the queues whose positions from the cursor on it replaced."""
         if isinstance(event, Confirmation):
             self._confirm_rounds(event.confirmed_round)
         elif isinstance(event, SummaryRequest):
             self._confirm_rounds(event.round_index)
             self._summary_request = event
+            self._summarized_ids = self._list_queue_ids(event.source_indices)
         elif isinstance(event, PhaseChange):
             self._confirm_rounds(event.phase.first_round)
-            self._change_phase(event)
+            return self._change_phase(event)
+        return EMPTY_INTEGERS
 
-    def _add_buffers(self, index: int, table: list[Ranges], token_ranges: TokenRanges) -> None:
-        """Give source `index` a buffer for each split that has ranges in `table`, or slots."""
-        buffers, columns = self.buffers.get(index, {}), {c for c, r in enumerate(table) if r}
+    def _count_remaining_positions(self) -> IntArray:
+        return self.queues.lengths - self.buffer.get_stop_indices()
+
+    def _list_queue_ids(self, source_indices: Iterable[int]) -> IntArray:
+        parts = [self.queues.list_queues(index)[0] for index in source_indices]
+        return np.concatenate([EMPTY_INTEGERS, *parts])
+
+    def _add_slot_queues(self, index: int) -> None:
+        """Give a source a queue in each owned split in which it can have slots."""
         if index in self.schedule.shares:
-            has_slots = np.isin(self.split_ids, self.schedule.get_split_ids(index))
-            columns.update(np.flatnonzero(has_slots).tolist())
-        epoch, packing = self.schedule.phase.sources[index].epoch, self._settings.packing
-        for column in columns - buffers.keys():
-            ranges = table[column] if table else ()
-            fields = self._cursors.values[-1, index, :, column].tolist()
-            if packing:
-                cursor, token_offset, checksum = fields
-                bounds = token_ranges.get(self.split_ids.item(column), ())
-                buffers[column] = TokenBuffer(
-                    index, epoch, ranges, cursor, token_offset, checksum, packing, bounds
-                )
-            else:
-                buffers[column] = RowBuffer(index, epoch, ranges, fields[0])
-        self.buffers[index] = dict(sorted(buffers.items()))
+            columns = self._columns[self.schedule.get_split_ids(index)]
+            self.queues.add_queues(index, columns[columns >= 0])
+        self.buffer.add_queues()
 
-    def _get_sources(self, stop_round: int) -> IntArray:
-        """Return the schedule of the rank's slots from `assembled_round` on."""
-        start_round = self.assembled_round
-        if self.schedule.stop_round is not None:
-            stop_round = min(stop_round, self.schedule.stop_round)
-        stop_round = max(start_round, stop_round)
-        sources = self.schedule.get_sources(start_round, stop_round, self.split_ids)
-        if (consumed_count := self._start_slot - start_round * self.split_count) > 0:
-            sources[:1, self.split_ids < consumed_count] = EMPTY_SLOT
-        return sources
+    def _set_table(self, index: int, table: list[Ranges]) -> tuple[IntArray, list[int]]:
+        """Give a source's queues the ranges in `table`, and return their IDs and columns."""
+        self.queues.add_queues(index, np.fromiter(map(len, table), np.int64).nonzero()[0])
+        self._add_slot_queues(index)
+        queue_ids, columns = self.queues.list_queues(index)
+        self.queues.set_ranges(queue_ids, [table[column] for column in columns.tolist()])
+        return queue_ids, columns.tolist()
+
+    def _set_token_ranges(self, index: int, token_ranges: TokenRanges) -> None:
+        queue_ids = self.queues.find_queue_ids(index, self._columns[list(token_ranges)]).tolist()
+        ranges = dict(zip(queue_ids, token_ranges.values(), strict=True))
+        self.buffer.token_ranges.set_ranges(index, ranges)
+
+    def _start_phase(self, new_tails: Iterable[int]) -> None:
+        schedule, start_slot = self.schedule, self.assembled_slot
+        self._slots = SlotTable(schedule, self.queues, self.split_ids, self.split_count, start_slot)
+        self._unchecked_tails = [index for index in new_tails if index in schedule.tail_counts]
+        self._unchecked_ids = self._list_queue_ids(self._unchecked_tails)
+        # A tail's last sequence counts as an item although it is incomplete.
+        padding_counts = np.zeros(len(self.source_names), np.int64)
+        padding_counts[list(schedule.tail_counts)] = self.buffer.item_length - 1
+        self._padding_counts = padding_counts[self.queues.source_indices]
+        sources = [schedule.phase.sources[index] for index in schedule.shares]
+        self._has_later_pass = (
+            self._settings.is_mixture
+            and schedule.phase.stop_item is None
+            and any((s.settings.epoch_count or s.epoch + 2) >= s.epoch + 2 for s in sources)
+            and not any(source.settings.ends_job for source in sources)
+        )
 
     def _check_tails(self) -> bool:
-        """Return whether every tail is evaluated, which comes before any progress."""
-        indices = self._unchecked_tails
-        if not all(b.is_scanned for index in indices for b in self.buffers[index].values()):
+        """Return whether every row of each tail has a result, which precedes any progress."""
+        if not self._unchecked_tails:
+            return True
+        if self._count_remaining_positions()[self._unchecked_ids].any():
             return False
-        tails = self.schedule.get_remaining_counts(self._start_slot) if indices else {}
-        for index in indices:
-            counts = tails[index][self.split_ids]
-            if any(b.get_summary().tail_count != counts[c] for c, b in self.buffers[index].items()):
+        expected_counts = self.schedule.get_remaining_counts(self._start_slot)
+        item_counts = self._count_items()
+        for index in self._unchecked_tails:
+            queue_ids, columns = self.queues.list_queues(index)
+            if (item_counts[queue_ids] != expected_counts[index][self.split_ids[columns]]).any():
                 raise TransformError(NONDETERMINISM_MESSAGE)
-        indices.clear()
+        self._unchecked_tails, self._unchecked_ids = [], EMPTY_INTEGERS
         return True
 
+    def _count_items(self) -> IntArray:
+        if self._settings.packing is None:
+            return self.buffer.count_units()
+        return (self.buffer.count_units() + self._padding_counts) // self.buffer.item_length
+
     def _report_progress(self, stop_round: int) -> None:
-        if self._progress and self._progress.exhausted_sources:
+        if self._progress and (self._progress.exhausted_sources or stop_round == self.ready_round):
             return
-        sources = self._get_sources(stop_round)
-        round_count = len(sources)
-        short_buffers: list[SplitBuffer] = []  # Without an item for the first incomplete round.
-        for index in self.schedule.shares:
-            if index not in self.schedule.tail_counts:
-                columns, buffers = list(self.buffers[index]), list(self.buffers[index].values())
-                item_counts = np.array([buffer.item_count for buffer in buffers], np.int64)
-                is_short = (sources[:, columns] == index).cumsum(axis=0) > item_counts
-                short_rounds = np.flatnonzero(is_short.any(axis=1))
-                if len(short_rounds) and short_rounds[0] <= round_count:
-                    if short_rounds[0] < round_count:
-                        round_count, short_buffers = int(short_rounds[0]), []
-                    short_buffers += [buffers[i] for i in np.flatnonzero(is_short[round_count])]
-        self.ready_round = self.assembled_round + round_count
-        is_exhausted = all(buffer.is_scanned for buffer in short_buffers)
-        exhausted = {buffer.source_index for buffer in short_buffers} if is_exhausted else ()
-        progress = Progress(self._phase_index, self.ready_round, tuple(sorted(exhausted)))
+        if self.schedule.stop_round is not None:
+            stop_round = max(self.assembled_round, min(stop_round, self.schedule.stop_round))
+        slots, queue_ids, item_numbers = self._slots.get_assignments(stop_round * self.split_count)
+        is_missing, exhausted_sources = item_numbers >= self._count_items()[queue_ids], ()
+        if is_missing.any():
+            stop_round = slots.item(is_missing.argmax()) // self.split_count
+            count = slots.searchsorted((stop_round + 1) * self.split_count)
+            short_ids = queue_ids[:count][is_missing[:count]]
+            if not self._count_remaining_positions()[short_ids].any():
+                exhausted_sources = tuple(np.unique(self.queues.source_indices[short_ids]).tolist())
+        self.ready_round = stop_round
+        progress = Progress(self._phase_index, stop_round, exhausted_sources)
         if progress != self._progress:
             self._progress = progress
             self._send_event(progress)
 
+    def _count_fixed_rounds(self) -> int:
+        """Count the rounds that the epoch has unless it exceeds its limit of bad rows."""
+        phase = self.schedule.phase
+        if self._settings.is_mixture or self._settings.packing or self.is_finished:
+            return 0
+        row_count = phase.sources[0].settings.row_count
+        if phase.sources[0].position_count < row_count:
+            return 0
+        return (row_count - self._settings.get_bad_row_limit(row_count)) // self.split_count
+
+    def _count_assured_items(self) -> int:
+        """Return how many items each rank may assume to follow the assembled ones in the epoch."""
+        if self._has_later_pass and not self._settings.drop_last:
+            return sys.maxsize  # No step of this phase can be the last.
+        stop_round = self.schedule.phase.sources[0].epoch_first_round + self._count_fixed_rounds()
+        return max(0, stop_round * self.split_count - self.assembled_slot)
+
     def _get_independent_round(self) -> int:
         """Return the round before which no rebalance can change this rank's rows."""
-        if self._settings.is_mixture or self._settings.packing:
-            return 0
-        phase = self.schedule.phase
-        source, row_count = phase.sources[0], phase.sources[0].settings.row_count
+        phase, round_count = self.schedule.phase, self._count_fixed_rounds()
+        stop_round = phase.sources[0].epoch_first_round + round_count
         starts_inside_round = phase.first_item % self.split_count > 0
-        if source.position_count < row_count or (
+        if self.assembled_round >= stop_round or (
             starts_inside_round and self.confirmed_round <= phase.first_round
         ):
             return 0
-        fixed_length = (row_count - self._settings.get_bad_row_limit(row_count)) // self.split_count
-        stop_round = source.epoch_first_round + fixed_length
-        if self.assembled_round >= stop_round:
-            return 0
-        good_counts = (buffer.count_good_rows(fixed_length) for buffer in self.buffers[0].values())
-        return min(stop_round, self.assembled_round + min(good_counts, default=fixed_length))
+        used_counts = self.buffer.get_stop_indices() - self.buffer.count_units()
+        return min(stop_round, self.assembled_round + round_count - int(used_counts.max(initial=0)))
 
     def _assemble_rounds(self, stop_round: int) -> None:
         if stop_round <= self.assembled_round:
             return
-        start_slot = max(self._start_slot, self.assembled_round * self.split_count)
-        window = assemble_window(self._cursors, self._get_sources(stop_round), self.buffers)
-        self._cursors = window.cursor_table
+        occupied_slots = self.schedule.get_occupied_slots(self.assembled_slot, stop_round)
+        slots, queue_ids, item_numbers = self._slots.take_assignments(stop_round * self.split_count)
+        start = self.queues.create_snapshot()
+        taken = self.buffer.take_items(queue_ids, item_numbers)
+        sources = self.queues.source_indices[queue_ids]
+        ids = [taken.row_ids, slots % self.split_count, sources, self.source_epochs[sources]]
+        changes = CursorChanges(start, slots, queue_ids, taken.cursors)
+        self.assembled_round = stop_round
         if stop_round > self.confirmed_round:
-            self._unconfirmed_cursors.append(window.cursor_table)
-        occupied_slots = self.schedule.get_occupied_slots(start_slot, stop_round)
-        self.cutter.add_window(window, self.schedule.phase, occupied_slots)
+            self._unconfirmed_changes.append((stop_round, changes))
+        self.builder.add_bad_rows((slots.item(index), row) for index, row in taken.bad_rows)
+        rounds = AssembledRounds(taken.items, np.array(ids), changes, occupied_slots)
+        self.builder.add_rounds(rounds)
+        self.builder.build_steps(self._count_assured_items())
 
     def _confirm_rounds(self, stop_round: int) -> None:
         self.confirmed_round = stop_round
-        while self._unconfirmed_cursors and self._unconfirmed_cursors[0].stop_round <= stop_round:
-            self._unconfirmed_cursors.popleft()
+        while self._unconfirmed_changes and self._unconfirmed_changes[0][0] <= stop_round:
+            self._unconfirmed_changes.popleft()
 
     def _answer_summary_request(self) -> None:
         if (request := self._summary_request) is None:
             return
-        buffers = {
-            index: {column: b for column, b in self.buffers[index].items() if b.ranges}
-            for index in request.source_indices
-        }
+        queue_ids = self._summarized_ids[self.queues.lengths[self._summarized_ids] > 0]
         if request.round_index < self.assembled_round:
-            summaries = {0: self._summarize_assembled_round(request.round_index, buffers[0])}
-        elif all(
-            buffer.is_scanned or (buffer.item_count and not request.needs_lengths)
-            for source_buffers in buffers.values()
-            for buffer in source_buffers.values()
-        ):
-            summaries = {
-                index: [
-                    _summarize_buffer(b, request.needs_lengths) for b in buffers[index].values()
-                ]
-                for index in buffers
-            }
+            summaries = self._summarize_assembled_round(request.round_index, queue_ids)
         else:
-            return
+            is_known = self._count_remaining_positions() == 0
+            if not request.needs_lengths:
+                is_known |= self.buffer.count_units() >= self.buffer.item_length
+            if not is_known[queue_ids].all():
+                return
+            summaries = self.buffer.summarize_queues(queue_ids, request.needs_lengths)
+        report = SummaryReport({index: [] for index in request.source_indices})
+        sources = self.queues.source_indices[queue_ids].tolist()
+        for index, summary in zip(sources, summaries, strict=True):
+            report.summaries[index].append(summary)
         self._summary_request = None
-        self._send_event(SummaryReport(summaries))
+        self._send_event(report)
 
     def _summarize_assembled_round(
-        self, round_index: int, buffers: dict[int, SplitBuffer]
+        self, round_index: int, queue_ids: IntArray
     ) -> list[SplitSummary]:
         """Describe the start of a round that needed no confirmation, from the cursors around it."""
-        table = self._unconfirmed_cursors[0]
-        before, after = table.values[round_index - table.first_round :][:2, 0, 0].tolist()
+        changes = self._unconfirmed_changes[0][1]
+        before = changes.compute_cursors(round_index * self.split_count)[queue_ids]
+        after = changes.compute_cursors((round_index + 1) * self.split_count)[queue_ids]
         return [
-            SplitSummary(after[c] - 1, buffer.count_bad_rows(after[c] - 1), 1, 0, before[c])
-            for c, buffer in buffers.items()
+            SplitSummary(fields[CURSOR] - 1, fields[BAD_ROW_COUNT], 1, 0, cursor)
+            for cursor, fields in zip(before[:, CURSOR].tolist(), after.tolist(), strict=True)
         ]
 
-    def _change_phase(self, change: PhaseChange) -> None:
+    def _change_phase(self, change: PhaseChange) -> IntArray:
         old_schedule, old_phase = self.schedule, self.schedule.phase
         phase = change.create_phase(old_phase)
         self._assemble_rounds(phase.first_round)
@@ -289,39 +347,37 @@ class Sequencer:
         self._phase_index += 1
         self._progress = None
         self.ready_round = self.assembled_round
-        self._unchecked_tails = set(change.token_ranges)
-        values = self._cursors.values[-1:].copy()
-        self._cursors = CursorTable(self.assembled_round, self.split_count, self.split_ids, values)
+        replaced_sources = []
         for index, table in change.ranges.items():
-            if phase.sources[index].pass_key != old_phase.sources[index].pass_key:
-                self._end_pass(index)
-            self._set_table(index, table, change.token_ranges.get(index))
+            ends_pass = phase.sources[index].pass_key != old_phase.sources[index].pass_key
+            if is_replaced := ends_pass or index in change.token_ranges:
+                self._discard_results(index, ends_pass)
+                replaced_sources.append(index)
+            queue_ids, _ = self._set_table(index, table)
+            self.buffer.truncate_queues(queue_ids, self.queues.lengths[queue_ids])
+            if is_replaced:
+                self._set_token_ranges(index, change.token_ranges.get(index, {}))
+            self.source_epochs[index] = phase.sources[index].epoch
+        new_tails = set(change.token_ranges)
         if self.schedule.shares != old_schedule.shares:
+            new_tails |= self.schedule.shares.keys() - old_schedule.shares
             for index in self.schedule.shares:
-                self._add_buffers(index, [], {})
+                self._add_slot_queues(index)
+        self._start_phase(sorted(new_tails))
         epoch = get_job_epoch(self._settings, phase)
         if self.is_finished or epoch != get_job_epoch(self._settings, old_phase):
-            self.cutter.end_epoch(epoch, self._cursors, self._phase_index)
+            slot = self.assembled_round * self.split_count
+            self.builder.end_epoch(epoch, slot, self.queues.create_snapshot(), self._phase_index)
+        else:
+            self.builder.build_steps(self._count_assured_items())
+        return self._list_queue_ids(replaced_sources)
 
-    def _end_pass(self, source_index: int) -> None:
-        slot = self.assembled_round * self.split_count
-        for buffer in self.buffers.pop(source_index).values():
-            self.cutter.add_bad_rows(slot, buffer.get_trailing_bad_rows())
-        self._cursors.values[0, source_index] = 0
-
-    def _set_table(self, index: int, table: list[Ranges], token_ranges: TokenRanges | None) -> None:
-        """Apply a rebalance or, with `token_ranges`, a tail."""
-        self._add_buffers(index, table, {})
-        if token_ranges is None:
-            for column, buffer in self.buffers[index].items():
-                buffer.set_ranges(table[column])
-            return
-        for column, buffer in self.buffers[index].items():
-            buffer.replace_tail(table[column], token_ranges.get(self.split_ids.item(column), ()))
-        self._cursors.values[0, index, 1:] = 0
-        self._divided_rows[index] = DividedRows(self.buffers[index].values())
-
-
-def _summarize_buffer(buffer: SplitBuffer, needs_lengths: bool) -> SplitSummary:
-    summary = buffer.get_summary()
-    return replace(summary, row_lengths=buffer.list_row_lengths()) if needs_lengths else summary
+    def _discard_results(self, index: int, ends_pass: bool) -> None:
+        """Empty a source's queues for a tail, or for a new pass, which lists their bad rows."""
+        queue_ids, cursors = self.queues.list_queues(index)[0], self.queues.cursors
+        bad_rows = self.buffer.truncate_queues(queue_ids, cursors[queue_ids, CURSOR])
+        cursors[queue_ids, TOKEN_OFFSET:BAD_ROW_COUNT] = 0
+        if ends_pass:
+            cursors[queue_ids] = 0
+            slot = self.assembled_round * self.split_count
+            self.builder.add_bad_rows((slot, bad_row) for bad_row in bad_rows)

@@ -1,17 +1,22 @@
-"""Cuts the stream of rounds into steps of `global_batch_size` items."""
+"""Divides the assembled rounds into steps of `global_batch_size` items."""
 
 from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import lru_cache
+from itertools import chain
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from exactstream.order.ownership import get_owner
+from exactstream.order.packing import PackedSequences, concatenate_sequences
+from exactstream.order.queues import CursorSnapshot
 from exactstream.order.shuffle import IntArray
-from exactstream.order.state import BadRow, JobSettings, Phase
-from exactstream.order.windows import CursorTable, Window
+from exactstream.order.state import BadRow, JobSettings
+
+ROW_ID, SPLIT_ID, SOURCE_INDEX, SOURCE_EPOCH = range(4)  # The rows of `Step.ids`.
+_NO_IDS: IntArray = np.empty((4, 0), np.int64)
 
 
 class StepBoundary(NamedTuple):
@@ -20,34 +25,95 @@ class StepBoundary(NamedTuple):
     step: int
     epoch: int
     slot: int
-    cursor_table: CursorTable
+    cursors: CursorSnapshot
     phase_index: int | None  # None: the phase that includes `slot - 1`.
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Step:
-    """One rank's share of a global step."""
+    """One rank's share of a global step. It refers to no state of the rank, so it pickles cheaply.
+
+    Attributes:
+        all_source_names: The job's sources, which `ids[SOURCE_INDEX]` refers to.
+        rows: The items, in slot order.
+        ids: A column per item.
+    """
 
     step: int
     epoch: int
     global_item_count: int
     boundary: StepBoundary
+    all_source_names: tuple[str, ...]
+    rows: list[Any] | PackedSequences
+    ids: IntArray
     max_rank_item_count: int = 0
     is_last_in_epoch: bool = False
-    items: list[Any] = field(default_factory=list)
-    row_ids: list[int] = field(default_factory=list)
-    split_ids: list[int] = field(default_factory=list)
-    source_indices: list[tuple[Phase, list[int]]] = field(default_factory=list)
     bad_rows: list[BadRow] = field(default_factory=list)
     dropped_row_ids: list[int] = field(default_factory=list)
+    _sequences: list[Any] | None = None
+
+    @property
+    def items(self) -> list[Any]:
+        """The rows, or a `PackedSequence` per sequence, which the first access creates."""
+        if isinstance(self.rows, list):
+            return self.rows
+        if self._sequences is None:
+            self._sequences = self.rows.list_sequences()
+        return self._sequences
+
+    @property
+    def row_ids(self) -> list[int]:
+        return self._list_ids(ROW_ID)
+
+    @property
+    def split_ids(self) -> list[int]:
+        return self._list_ids(SPLIT_ID)
+
+    @property
+    def source_names(self) -> list[str]:
+        return [self.all_source_names[index] for index in self._list_ids(SOURCE_INDEX)]
+
+    @property
+    def source_epochs(self) -> list[int]:
+        return self._list_ids(SOURCE_EPOCH)
+
+    def _list_ids(self, field_index: int) -> list[int]:
+        values: list[int] = self.ids[field_index].tolist()
+        return values
+
+
+class CursorChanges(NamedTuple):
+    """How a rank's items of some consecutive rounds advance its cursors, in slot order."""
+
+    start: CursorSnapshot
+    slots: IntArray
+    queue_ids: IntArray
+    values: IntArray  # The cursor matrix row of each item's queue after that item.
+
+    def compute_cursors(self, stop_slot: int) -> IntArray:
+        """Return the cursor matrix once every slot before `stop_slot` is consumed."""
+        count = self.slots.searchsorted(stop_slot)
+        return self.start.advance_cursors(self.queue_ids[:count], self.values[:count]).values
 
 
 @dataclass(slots=True)
-class _PendingWindow:
-    window: Window
-    phase: Phase
+class AssembledRounds:
+    """A rank's items of some consecutive rounds, in slot order."""
+
+    rows: list[Any] | PackedSequences  # Those that are not yet in a step.
+    ids: IntArray
+    changes: CursorChanges
     occupied_slots: range | IntArray  # Of all ranks, and not yet in a step.
-    item_offset: int = 0
+
+
+def _get_min_item_count(settings: JobSettings, step: int) -> int:
+    """Return the fewest items with which `step` is delivered."""
+    return settings.get_batch_size(step) if settings.drop_last else 1
+
+
+def compute_release_round(settings: JobSettings, split_count: int, boundary: StepBoundary) -> int:
+    """Return the most rounds that a rank needs confirmed to take the steps before `boundary`."""
+    return -(-(boundary.slot + _get_min_item_count(settings, boundary.step)) // split_count)
 
 
 def _count_max_rank_items(slots: IntArray, split_count: int, world_size: int) -> int:
@@ -61,87 +127,111 @@ def _count_max_rank_items_in_range(
     return _count_max_rank_items(np.arange(start, start + count), split_count, world_size)
 
 
-class StepCutter:
+class StepBuilder:
     """Appends a step to `steps` once it is known whether it is the last of its epoch.
 
     A step with `global_item_count == 0` is not delivered. It only moves the boundary to the end of
     an epoch in which a resumed run found no further step.
+
+    Attributes:
+        boundary: That of the last step built.
+        step_count: The steps built in this run.
+        assembled_item_count: The items of all ranks in the rounds that this run has assembled.
+        pending_item_count: Those of them that are not yet in a step.
     """
 
-    def __init__(self, settings: JobSettings, world_size: int, start: StepBoundary) -> None:
+    def __init__(
+        self,
+        settings: JobSettings,
+        source_names: tuple[str, ...],
+        split_count: int,
+        world_size: int,
+        start: StepBoundary,
+    ) -> None:
         self.steps: deque[Step] = deque()
-        self.pending_item_count = 0  # Of all ranks.
+        self.boundary = start
+        self.step_count = self.assembled_item_count = self.pending_item_count = 0
         self._settings = settings
-        self._is_packed = settings.packing is not None
+        self._source_names = source_names
+        self._split_count = split_count
         self._world_size = world_size
-        self._boundary = start
-        self._windows: deque[_PendingWindow] = deque()
+        self._cursors = start.cursors
+        self._rounds: deque[AssembledRounds] = deque()
         self._bad_rows: deque[tuple[int, BadRow]] = deque()
 
-    @property
-    def batch_size(self) -> int:
-        """The size of the next step to cut."""
-        return self._settings.get_batch_size(self._boundary.step)
+    def count_missing_items(self, assured_count: int) -> int:
+        """Count the items to assemble before the next step can be built.
 
-    @property
-    def lookahead_count(self) -> int:
-        """How many items must follow that step for it not to be the last of its epoch."""
-        return self.get_min_item_count(self._boundary.step + 1)
-
-    def get_min_item_count(self, step: int) -> int:
-        """Return the fewest items with which `step` is delivered."""
-        return self._settings.get_batch_size(step) if self._settings.drop_last else 1
-
-    def add_window(self, window: Window, phase: Phase, occupied_slots: range | IntArray) -> None:
-        if len(occupied_slots):
-            self._windows.append(_PendingWindow(window, phase, occupied_slots))
-        self._bad_rows += window.bad_rows
-        self.pending_item_count += len(occupied_slots)
-        while self.pending_item_count >= self.batch_size + self.lookahead_count:
-            self._append_step(self._cut_step(self.batch_size))
-
-    def add_bad_rows(self, slot: int, bad_rows: Iterable[BadRow]) -> None:
-        self._bad_rows.extend((slot, bad_row) for bad_row in bad_rows)
+        `assured_count` items of the epoch are known to follow the assembled ones.
+        """
+        step = self.boundary.step
+        missing_count = self._settings.get_batch_size(step) - self.pending_item_count
+        lookahead_count = missing_count + _get_min_item_count(self._settings, step + 1)
+        return missing_count if lookahead_count <= assured_count else lookahead_count
 
     def count_rank_items(self) -> int:
-        return sum(len(pending.window.items) for pending in self._windows)
+        """Count the rank's assembled items that are not yet in a step."""
+        return sum(len(rounds.rows) for rounds in self._rounds)
 
-    def end_epoch(self, next_epoch: int, cursor_table: CursorTable, phase_index: int) -> None:
-        """Emit the epoch's last step, whose boundary is the start of phase `phase_index`."""
-        has_step = self.pending_item_count >= self.get_min_item_count(self._boundary.step)
-        step = self._cut_step(min(self.batch_size, self.pending_item_count) if has_step else 0)
-        dropped = self._cut_step(self.pending_item_count)
+    def add_bad_rows(self, bad_rows: Iterable[tuple[int, BadRow]]) -> None:
+        """Add bad rows by ascending slot, each with the slot whose item passes it."""
+        self._bad_rows += bad_rows
+
+    def add_rounds(self, rounds: AssembledRounds) -> None:
+        if len(rounds.occupied_slots):
+            self._rounds.append(rounds)
+            self.assembled_item_count += len(rounds.occupied_slots)
+            self.pending_item_count += len(rounds.occupied_slots)
+
+    def build_steps(self, assured_count: int) -> None:
+        while self.count_missing_items(assured_count) <= 0:
+            self._append_step(self._build_step(self._settings.get_batch_size(self.boundary.step)))
+
+    def end_epoch(
+        self, next_epoch: int, slot: int, cursors: CursorSnapshot, phase_index: int
+    ) -> None:
+        """Build the epoch's last step, whose boundary is the start of phase `phase_index`."""
+        has_step = self.pending_item_count >= _get_min_item_count(
+            self._settings, self.boundary.step
+        )
+        batch_size = self._settings.get_batch_size(self.boundary.step)
+        step = self._build_step(min(batch_size, self.pending_item_count) if has_step else 0)
+        dropped = self._build_step(self.pending_item_count)
         step.is_last_in_epoch = True
         step.dropped_row_ids = dropped.row_ids
-        if self._is_packed:
-            row_ids = (row_id for sequence in dropped.items for row_id in sequence.row_ids)
-            step.dropped_row_ids = list(dict.fromkeys(row_ids))
+        if isinstance(dropped.rows, PackedSequences):
+            step.dropped_row_ids = list(dict.fromkeys(dropped.rows.fragments[:, 0].tolist()))
         step.bad_rows += dropped.bad_rows + [bad_row for _, bad_row in self._bad_rows]
         self._bad_rows.clear()
-        slot = cursor_table.first_round * cursor_table.split_count
-        step.boundary = StepBoundary(
-            step.step + has_step, next_epoch, slot, cursor_table, phase_index
-        )
+        step.boundary = StepBoundary(step.step + has_step, next_epoch, slot, cursors, phase_index)
         self._append_step(step)
 
     def _append_step(self, step: Step) -> None:
-        self._boundary = step.boundary
+        self.boundary = step.boundary
+        self.step_count += 1
         self.steps.append(step)
 
-    def _cut_step(self, item_count: int) -> Step:
-        step = Step(self._boundary.step, self._boundary.epoch, item_count, self._boundary)
+    def _build_step(self, item_count: int) -> Step:
+        start, split_count = self.boundary, self._split_count
+        step = Step(start.step, start.epoch, item_count, start, self._source_names, [], _NO_IDS)
         if not item_count:
             return step
         self.pending_item_count -= item_count
+        parts: list[tuple[Any, IntArray]] = []
         slot_parts, missing_count = [], item_count
         while missing_count:
-            cursor_table = self._windows[0].window.cursor_table
-            slot_parts.append(self._move_items(step, missing_count))
+            slot_parts.append(self._take_items(missing_count, parts))
             missing_count -= len(slot_parts[-1])
+        if len(parts) == 1:
+            step.rows, step.ids = parts[0]
+        elif parts:
+            rows, ids = zip(*parts, strict=True)
+            is_packed = self._settings.packing is not None
+            step.rows = concatenate_sequences(rows) if is_packed else list(chain(*rows))
+            step.ids = np.concatenate(ids, axis=1)
         start_slot, stop_slot = int(slot_parts[0][0]), int(slot_parts[-1][-1]) + 1
         while self._bad_rows and self._bad_rows[0][0] < stop_slot:
             step.bad_rows.append(self._bad_rows.popleft()[1])
-        split_count = cursor_table.split_count
         if stop_slot - start_slot == item_count:
             step.max_rank_item_count = _count_max_rank_items_in_range(
                 start_slot % split_count, item_count, split_count, self._world_size
@@ -150,21 +240,29 @@ class StepCutter:
             step.max_rank_item_count = _count_max_rank_items(
                 np.concatenate(slot_parts), split_count, self._world_size
             )
-        step.boundary = StepBoundary(step.step + 1, step.epoch, stop_slot, cursor_table, None)
+        step.boundary = StepBoundary(step.step + 1, step.epoch, stop_slot, self._cursors, None)
         return step
 
-    def _move_items(self, step: Step, max_slot_count: int) -> range | IntArray:
-        """Move the rank's items in the first window's next slots to `step`. Return the slots."""
-        pending = self._windows[0]
-        window, slots = pending.window, pending.occupied_slots[:max_slot_count]
-        pending.occupied_slots = pending.occupied_slots[max_slot_count:]
-        if not len(pending.occupied_slots):
-            self._windows.popleft()
-        start, stop = pending.item_offset, int(window.slots.searchsorted(slots[-1], "right"))
-        pending.item_offset = stop
-        step.items += window.items[: stop - start]
-        del window.items[: stop - start]  # A consumed row must not stay referenced.
-        step.row_ids += window.row_ids[start:stop].tolist()
-        step.split_ids += window.split_ids[start:stop].tolist()
-        step.source_indices.append((pending.phase, window.source_indices[start:stop].tolist()))
+    def _take_items(
+        self, max_slot_count: int, parts: list[tuple[Any, IntArray]]
+    ) -> range | IntArray:
+        """Return the next slots of the oldest rounds, and add their rows and IDs to `parts`."""
+        rounds = self._rounds[0]
+        changes, slots = rounds.changes, rounds.occupied_slots[:max_slot_count]
+        rounds.occupied_slots = rounds.occupied_slots[max_slot_count:]
+        if not len(rounds.occupied_slots):
+            self._rounds.popleft()
+        start = len(changes.slots) - len(rounds.rows)
+        stop = int(changes.slots.searchsorted(slots[-1], "right"))
+        if not start:
+            self._cursors = changes.start
+        if stop > start:
+            parts.append((rounds.rows[: stop - start], rounds.ids[:, start:stop]))
+            if isinstance(rounds.rows, list):
+                del rounds.rows[: stop - start]
+            else:
+                rounds.rows = rounds.rows[stop - start :]
+            self._cursors = self._cursors.advance_cursors(
+                changes.queue_ids[start:stop], changes.values[start:stop]
+            )
         return slots

@@ -1,91 +1,86 @@
-"""Decides how far ahead of the consumer to evaluate, and in what increments."""
+"""Decides how far ahead of the consumer to transform and to read, and how fast to read."""
 
 import math
-import time
 
-from exactstream.options import PrefetchOptions
-
-_INITIAL_DEPTH_STEPS = 8
-_RAMP_STEPS_PER_STEP = 4
-_IDLE_SECONDS = 8.0  # Longer than a training step.
-# A longer window spreads each split's fixed cost over more rows. A smaller one stays in the CPU
-# cache and reuses its memory without page faults. See journal/loader-speed.md.
-_WINDOW_ROUNDS = 64
-_MIN_WINDOW_BYTES = 8 << 20
-_MAX_WINDOW_BYTES_PER_SPLIT = 256 << 10
-_TARGET_WINDOW_SECONDS = 0.25  # A step is available only once its whole window is evaluated.
+_INITIAL_STEPS_PER_SECOND = 2.0
+_RATE_STEP_COUNT = 16
+_RATE_SECONDS = 1.0
+# Transformed steps outlast a slow row, and the first reads of a source's next epoch.
+_RESULT_SECONDS = 15.0
+_PLAIN_RESULT_SECONDS = 2.0  # With a local store and without a transform.
+_SLOW_TASK_FACTOR = 4
+_RESULT_STEP_COUNTS = (4, 1024)
+_RESULT_RAMP_STEPS = 8  # Per step consumed.
+_NEAR_SECONDS = 1.0
+_MIN_NEAR_STEP_COUNT = 2
+_QUEUE_SECONDS = 600.0
+_QUEUE_RAMP_STEPS = 8
+_FILL_RATE_FACTOR = 3.0  # All reads together take this multiple of the consumed bandwidth.
+_MAX_BURST_SECONDS = 0.05
+_MAX_DEBT_SECONDS = 5.0
 
 
 class DepthController:
-    """Works in rounds: each adds one item for every split of the rank."""
+    """Converts durations into numbers of steps, with the consumer's recent rate.
 
-    def __init__(
-        self,
-        options: PrefetchOptions,
-        max_round_count: int,
-        item_bytes: float,
-        split_count: int,
-        rounds_per_step: float,
-        world_size: int,
-    ) -> None:
-        round_bytes = item_bytes * split_count
-        window_rounds = min(_WINDOW_ROUNDS, _MAX_WINDOW_BYTES_PER_SPLIT / item_bytes)
-        self.is_ramping = False
-        self._max_window_rounds = math.ceil(max(window_rounds, _MIN_WINDOW_BYTES / round_bytes))
-        self._max_depth = min(max_round_count, int(options.max_bytes / round_bytes))
-        self._rounds_per_step = rounds_per_step
-        self._rounds_per_second = options.ramp_bytes_per_second / world_size / round_bytes
-        self._window_rounds = 2
-        self._window_seconds = 0.0
-        self._stop_round = self._lookahead_round = self._limit_round = 0
-        self._is_filling = False
-        self._last_step_count, self._last_step_time = 0, 0.0
-        self._ramp_start_time: float | None = None
+    Attributes:
+        step_count: The steps that the consumer has taken in this run.
+    """
 
-    def choose_stop_round(self, ready_round: int, consumed_round: int, step_count: int) -> int:
-        """Return the end of the current window, once this run has consumed `step_count` steps."""
-        if ready_round < self._stop_round or not step_count:
-            return self._stop_round
-        self._adapt_window()
-        depth = self._get_depth(step_count)
-        self._limit_round = consumed_round + depth
-        free_rounds = self._limit_round - ready_round
-        window_rounds = max(1, min(self._window_rounds, depth // 2))
-        # Waiting for room for a whole window spreads each split's fixed cost over many rows.
-        if self.is_ramping:
-            min_free_rounds = min(window_rounds, depth // 4)
-        else:
-            min_free_rounds = 0 if self._is_filling else window_rounds
-        if free_rounds >= min_free_rounds:
-            self._stop_round = ready_round + min(window_rounds, free_rounds)
-            self._is_filling = free_rounds > window_rounds or self.is_ramping
-        return self._stop_round
+    def __init__(self, has_transform: bool) -> None:
+        self.step_count = 0
+        self.steps_per_second = _INITIAL_STEPS_PER_SECOND
+        self._has_transform = has_transform
+        self._max_task_seconds = 0.0
+        self._samples: list[tuple[int, float]] = []  # Up to two step counts with their times.
 
-    def advance_lookahead(self) -> int:
-        """Return the end of the window after those that were returned so far, within the depth."""
-        start_round = max(self._stop_round, self._lookahead_round)
-        self._lookahead_round = min(start_round + self._window_rounds, self._limit_round)
-        return self._lookahead_round
+    def record_steps(self, step_count: int, now: float) -> None:
+        if step_count == self.step_count:
+            return
+        self.step_count = step_count
+        if not self._samples:
+            self._samples = [(step_count, now)]
+            return
+        (first_count, first_time), (last_count, last_time) = self._samples[0], self._samples[-1]
+        self.steps_per_second = (step_count - first_count) / max(now - first_time, 1e-6)
+        if step_count - last_count >= _RATE_STEP_COUNT and now - last_time >= _RATE_SECONDS:
+            self._samples = [self._samples[-1], (step_count, now)]
 
-    def record_duration(self, seconds: float) -> None:
-        """Add one evaluation to the window's duration. Bad rows and packing need several."""
-        self._window_seconds += seconds
+    def record_task(self, seconds: float) -> None:
+        self._max_task_seconds = max(self._max_task_seconds, seconds)
 
-    def _adapt_window(self) -> None:
-        if 0 < self._window_seconds < _TARGET_WINDOW_SECONDS:
-            self._window_rounds = min(2 * self._window_rounds, self._max_window_rounds)
-        elif self._window_seconds > 3 * _TARGET_WINDOW_SECONDS:
-            self._window_rounds = max(self._window_rounds // 2, 1)
-        self._window_seconds = 0.0
+    def count_result_steps(self, has_high_latency: bool) -> float:
+        """Count the steps to keep transformed, if memory allows."""
+        seconds = _PLAIN_RESULT_SECONDS
+        if self._has_transform or has_high_latency:
+            seconds = max(_RESULT_SECONDS, _SLOW_TASK_FACTOR * self._max_task_seconds)
+        lowest, highest = _RESULT_STEP_COUNTS
+        step_count = max(lowest, min(highest, seconds * self.steps_per_second))
+        return min(step_count, _RESULT_RAMP_STEPS * self.step_count)
 
-    def _get_depth(self, step_count: int) -> int:
-        now = time.monotonic()
-        if step_count != self._last_step_count:
-            self._last_step_count, self._last_step_time = step_count, now
-        elif now - self._last_step_time > _IDLE_SECONDS:
-            self._is_filling = True  # An idle consumer will not make room for a whole window.
-        self._ramp_start_time = self._ramp_start_time or now
-        depth = (_INITIAL_DEPTH_STEPS + _RAMP_STEPS_PER_STEP * step_count) * self._rounds_per_step
-        depth += (now - self._ramp_start_time) * self._rounds_per_second + 2
-        self.is_ramping = depth < self._max_depth
-        return min(int(depth), self._max_depth)
+    def count_near_steps(self) -> float:
+        """Count the steps after the slowest rank's whose reads start without delay."""
+        step_count = min(_NEAR_SECONDS * self.steps_per_second, self.step_count)
+        return max(_MIN_NEAR_STEP_COUNT, step_count)
+
+    def count_queue_steps(self) -> float:
+        """Count the steps to keep as stored blocks by default, if memory allows."""
+        return min(_QUEUE_SECONDS * self.steps_per_second, _QUEUE_RAMP_STEPS * self.step_count)
+
+
+class ReadPacer:
+    """Spaces the reads that fill the queue, so that they do not delay near steps or commits.
+
+    Attributes:
+        next_time: When the next such read may start.
+    """
+
+    def __init__(self, extra_bytes_per_second: float) -> None:
+        self.next_time = -math.inf
+        self._extra_bytes_per_second = extra_bytes_per_second
+
+    def record_read(self, byte_count: float, consumed_bytes_per_second: float, now: float) -> None:
+        """Charge a read of any urgency against the rate."""
+        rate = _FILL_RATE_FACTOR * consumed_bytes_per_second + self._extra_bytes_per_second
+        next_time = max(self.next_time, now - _MAX_BURST_SECONDS) + byte_count / max(rate, 1.0)
+        self.next_time = min(next_time, now + _MAX_DEBT_SECONDS)

@@ -271,7 +271,7 @@ class Run:
         self.saver.finish_checkpoint(key, result)
 
     def finish_session(self, error: Exception | None) -> None:
-        cause = self.split_count and self.prefetcher.evaluator.recorder.describe_main_cause()
+        cause = self.split_count and self.prefetcher.describe_main_cause()
         if isinstance(error, TooManyBadRowsError) and cause:
             error = TooManyBadRowsError(f"{error}. The most frequent cause on this rank: {cause}")
         if error:

@@ -171,7 +171,7 @@ class CheckpointSaver:
             request.key,
             boundary.slot,
             boundary.phase_index,
-            boundary.cursor_table.get_cursors(boundary.slot),
+            boundary.cursors.list_cursors(),
             encode_bad_rows(row for rows in request.bad_rows for row in rows),
             request.metadata_json,
             self._wait_for_dependency(request.commit_after) if request.commit_after else None,

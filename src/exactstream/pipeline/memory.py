@@ -1,0 +1,75 @@
+"""Divides a worker's memory budget, and predicts its use. All functions are pure."""
+
+import math
+import sys
+from itertools import islice
+from typing import Any, NamedTuple
+
+_BLOCK_SHARE = 0.75  # Of the budget, for open blocks and the rows extracted from closed ones.
+_RESULT_SHARE = 0.125
+_EXTRACTION_MARGIN = 1.15  # Extracted rows are planned in increments, and have overhead.
+_SAMPLE_LENGTH = 4
+_MAX_NESTING_DEPTH = 4
+
+
+class MemoryLimits(NamedTuple):
+    """One worker's division of `PrefetchOptions.max_bytes`. Stored blocks take what is left.
+
+    Attributes:
+        open_bytes: Above this, a block is closed after use, and its planned rows are extracted.
+        result_bytes: For decoded and transformed rows, except those of the next two steps.
+        extracted_bytes: How far to plan, in decoded bytes, if not all blocks can stay open.
+        read_amplification: The expected reads per block.
+    """
+
+    open_bytes: float
+    result_bytes: float
+    extracted_bytes: float = 0.0
+    read_amplification: float = 1.0
+
+
+def divide_budget(max_bytes: int, lane_bytes: float) -> MemoryLimits:
+    """Return the limits of a worker whose lanes need `lane_bytes` to keep a block open each.
+
+    If that is too much, as many blocks as possible stay open, and each of the others is read in
+    the fewest equal parts that fit.
+    """
+    block_bytes, result_bytes = max(1.0, _BLOCK_SHARE * max_bytes), _RESULT_SHARE * max_bytes
+    if lane_bytes <= block_bytes:
+        return MemoryLimits(block_bytes, result_bytes)
+    part_count = math.ceil(_EXTRACTION_MARGIN * lane_bytes / block_bytes)
+    part_bytes = _EXTRACTION_MARGIN * lane_bytes / part_count
+    open_share = (block_bytes - part_bytes) / (lane_bytes - part_bytes)
+    amplification = open_share + (1 - open_share) * part_count
+    return MemoryLimits(
+        open_share * lane_bytes, result_bytes, lane_bytes / part_count, amplification
+    )
+
+
+def estimate_object_bytes(value: Any, depth: int = _MAX_NESTING_DEPTH) -> float:
+    """Estimate the memory of a row of any type from a few elements of each container."""
+    if value is None or (type(value) in (int, bool) and -5 <= value <= 256):
+        return 0  # CPython shares these objects.
+    byte_count = sys.getsizeof(value, 0)
+    if not depth or isinstance(value, str | bytes | int | float):
+        return byte_count
+    if isinstance(value, dict):
+        sample = list(islice(value.values(), 8 * _SAMPLE_LENGTH))
+    elif isinstance(value, list | tuple):
+        sample = list(value[len(value) // 8 :: len(value) // _SAMPLE_LENGTH + 1])
+    elif isinstance(value, set | frozenset):
+        sample = list(islice(value, _SAMPLE_LENGTH))
+    else:
+        return max(byte_count, _estimate_instance_bytes(value, depth))
+    sample_bytes = sum(estimate_object_bytes(item, depth - 1) for item in sample)
+    return byte_count + sample_bytes * len(value) / max(1, len(sample))
+
+
+def _estimate_instance_bytes(value: Any, depth: int) -> float:
+    """Measure an array by its buffer, and another object by the state that pickle would save."""
+    try:
+        if isinstance(byte_count := getattr(value, "nbytes", None), int):
+            return byte_count
+        return estimate_object_bytes(value.__reduce_ex__(4)[1:3], depth)
+    except Exception:  # A user's class may refuse to be pickled in any way.
+        return estimate_object_bytes(getattr(value, "__dict__", None), depth - 1)

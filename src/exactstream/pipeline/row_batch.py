@@ -1,0 +1,99 @@
+"""The values of many rows, which can be selected and concatenated without a loop over them."""
+
+from collections import deque
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from operator import getitem
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from exactstream.order.packing import TokenArray
+from exactstream.order.shuffle import IntArray
+
+NO_TOKENS: TokenArray = np.empty(0, np.int32)
+
+
+def create_object_array(values: Sequence[Any]) -> NDArray[np.object_]:
+    """Return a one-dimensional array, also if the values are sequences."""
+    return np.fromiter(values, object, len(values))
+
+
+@dataclass(slots=True, eq=False)
+class ObjectRows:
+    """Rows of any type."""
+
+    values: NDArray[np.object_]
+
+    @classmethod
+    def from_list(cls, values: Sequence[Any]) -> "ObjectRows":
+        return cls(create_object_array(values))
+
+    def take_rows(self, indices: IntArray) -> "ObjectRows":
+        return ObjectRows(self.values.take(indices))
+
+    def concatenate_rows(self, others: Sequence["ObjectRows"]) -> "ObjectRows":
+        if len(others) == 1 and not len(self.values):
+            return others[0]
+        return ObjectRows(np.concatenate([batch.values for batch in (self, *others)]))
+
+    def list_rows(self, indices: IntArray) -> list[Any]:
+        rows: list[Any] = self.values.take(indices).tolist()
+        return rows
+
+
+@dataclass(slots=True, eq=False)
+class TokenRows:
+    """Ragged token IDs: row `i` is `buffers[i][starts[i] : starts[i] + lengths[i]]`.
+
+    A buffer is a contiguous array whose integers fit in 32 bits. Rows may share one, and nothing
+    may modify it. Only `copy_tokens` copies tokens.
+    """
+
+    buffers: NDArray[np.object_]
+    starts: IntArray
+    lengths: IntArray
+
+    @classmethod
+    def from_list(cls, rows: Sequence[NDArray[Any]]) -> "TokenRows":
+        lengths = np.fromiter(map(len, rows), np.int64, len(rows))
+        return cls(create_object_array(rows), np.zeros(len(rows), np.int64), lengths)
+
+    def take_rows(self, indices: IntArray) -> "TokenRows":
+        return TokenRows(self.buffers.take(indices), self.starts[indices], self.lengths[indices])
+
+    def concatenate_rows(self, others: Sequence["TokenRows"]) -> "TokenRows":
+        batches = (self, *others)
+        return TokenRows(
+            np.concatenate([batch.buffers for batch in batches]),
+            np.concatenate([batch.starts for batch in batches]),
+            np.concatenate([batch.lengths for batch in batches]),
+        )
+
+    def list_rows(self, indices: IntArray) -> list[TokenArray]:
+        """Return the rows as 32-bit arrays, which may be views."""
+        parts = self._iterate_parts(indices, self.starts[indices], self.lengths[indices])
+        return [part.astype(np.int32, copy=False) for part in parts]
+
+    def copy_tokens(
+        self,
+        indices: IntArray,
+        starts: IntArray,
+        counts: IntArray,
+        output: TokenArray,
+        output_offsets: IntArray,
+    ) -> None:
+        """Copy `counts[i]` tokens, from offset `starts[i]` of row `indices[i]`, into `output`."""
+        parts = self._iterate_parts(indices, self.starts[indices] + starts, counts)
+        deque(map(output.__setitem__, _iterate_slices(output_offsets, counts), parts), maxlen=0)
+
+    def _iterate_parts(
+        self, indices: IntArray, buffer_offsets: IntArray, counts: IntArray
+    ) -> Iterator[Any]:
+        buffers = self.buffers.take(indices).tolist()
+        return map(getitem, buffers, _iterate_slices(buffer_offsets, counts))
+
+
+def _iterate_slices(starts: IntArray, counts: IntArray) -> Iterator[slice]:
+    return map(slice, starts.tolist(), (starts + counts).tolist())

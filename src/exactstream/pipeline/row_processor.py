@@ -1,0 +1,247 @@
+"""Decodes and transforms the rows of the scheduler's tasks, and decides which are bad."""
+
+import time
+from collections import deque
+from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any
+
+import numpy as np
+
+from exactstream.index import Index
+from exactstream.order.events import PhaseChange, PlannerEvent
+from exactstream.order.shuffle import IntArray
+from exactstream.order.state import BadRow, JobSettings, JobState
+from exactstream.pipeline.bad_rows import BadRowRecorder, shorten_message
+from exactstream.pipeline.block_cache import OPEN
+from exactstream.pipeline.failures import Failure, describe_decode_error
+from exactstream.pipeline.memory import estimate_object_bytes
+from exactstream.pipeline.reader import BlockReader
+from exactstream.pipeline.row_batch import NO_TOKENS, ObjectRows, TokenRows, create_object_array
+from exactstream.pipeline.scheduler import RowTask, Scheduler, TaskResult
+from exactstream.pipeline.source_rows import SourceRow, describe_row
+from exactstream.pipeline.transform import RowContext, TransformResult
+from exactstream.pipeline.transform_pool import RowKeys, TransformPool, TransformTask
+from exactstream.pipeline.verdicts import VerdictResolver, create_row_context
+
+_MAX_CALL_ROWS = 256
+_CALLS_PER_EXECUTOR = 4  # More calls shorten the wait for the last one; fewer cost less to send.
+_NEARBY_ROW_COUNT = 64
+_SAMPLED_RESULT_COUNT = 4
+
+
+@dataclass(slots=True)
+class _StartedTask:
+    task: RowTask
+    row_sources: IntArray
+    offsets: IntArray  # Of the rows that were decoded without an error.
+    decode_errors: dict[int, Exception]
+    seconds: float = 0.0
+    # For consecutive parts of `offsets`.
+    results: list[TransformResult | Future[TransformResult]] = field(default_factory=list)
+
+    def count_running_calls(self) -> int:
+        return sum(isinstance(result, Future) and not result.done() for result in self.results)
+
+
+class RowProcessor:
+    """Runs a scheduler's tasks in order. Only the prefetch thread calls it."""
+
+    def __init__(
+        self,
+        scheduler: Scheduler,
+        pool: TransformPool | None,
+        settings: JobSettings,
+        state: JobState,
+        indexes: Mapping[str, Index],
+        recorder: BadRowRecorder,
+    ) -> None:
+        self._source_names = names = scheduler.sequencer.source_names
+        self._source_epochs = scheduler.sequencer.source_epochs
+        self._indexes = {i: indexes[name] for i, name in enumerate(names) if name in indexes}
+        self.reader = BlockReader(self._indexes, scheduler.cache)
+        self.resolvers = {
+            name: VerdictResolver(pool, settings, name, index, state.samples.get(name, ()))
+            for name, index in indexes.items()
+            if pool
+        }
+        self._scheduler = scheduler
+        self._pool = pool
+        self._settings = settings
+        self._recorder = recorder
+        self._started_tasks: deque[_StartedTask] = deque()
+        self._source_row_counts = np.zeros(len(names), np.int64)
+        # By source and row ID, the results of rows that a tail has divided among several queues.
+        self._divided_rows: dict[tuple[int, int], Any] = {}
+
+    @property
+    def has_capacity(self) -> bool:
+        """Whether the pool is about to run out of work."""
+        running_count = sum(started.count_running_calls() for started in self._started_tasks)
+        return running_count <= (2 * self._pool.size if self._pool else 0)
+
+    def handle_event(self, event: PlannerEvent) -> None:
+        """Pass an event to the scheduler, once no task holds positions that it could move."""
+        if isinstance(event, PhaseChange):
+            self.finish_tasks(should_wait=True)
+            self._divided_rows.clear()
+        self._scheduler.handle_event(event)
+
+    def start_task(self, task: RowTask, notify: Callable[[Any], None] | None = None) -> None:
+        """Decode the rows, and transform them or submit them to the pool, which calls `notify`."""
+        start_time, pool = time.monotonic(), self._pool
+        if len(task.unopened_ids):
+            self.reader.open_blocks(task.unopened_ids)
+        started, rows = self._decode_rows(task)
+        if pool is None:
+            started.results.append((rows, {}))
+        elif not pool.size:
+            started.results.append(pool.run_task(self._create_call(started, rows, started.offsets)))
+        else:
+            size = min(len(rows) // (pool.size * _CALLS_PER_EXECUTOR), _MAX_CALL_ROWS)
+            size = max(size, pool.options.batch_size or 1)
+            for part in (slice(start, start + size) for start in range(0, len(rows), size)):
+                call = self._create_call(started, rows[part], started.offsets[part])
+                started.results.append(future := pool.submit_task(call))
+                if notify:
+                    future.add_done_callback(notify)
+        started.seconds = time.monotonic() - start_time
+        self._started_tasks.append(started)
+
+    def finish_tasks(self, *, should_wait: bool) -> None:
+        """Pass the results of the oldest tasks to the scheduler; with `should_wait`, of all."""
+        tasks = self._started_tasks
+        while tasks and (should_wait or not tasks[0].count_running_calls()):
+            started = tasks.popleft()
+            self._scheduler.finish_task(started.task, self._collect_results(started))
+            for entry_id, row_indices in self._scheduler.iterate_evictions(started.task):
+                self.reader.extract_block(entry_id, row_indices)
+
+    def _decode_rows(self, task: RowTask) -> tuple[_StartedTask, list[Any]]:
+        """Return the rows that decode, except for repeats of a divided row."""
+        sources, offsets = task.source_indices.repeat(task.counts), np.arange(len(task.row_ids))
+        entry_ids, row_indices, repeats = task.entry_ids, task.row_indices, []
+        for offset in task.divided_offsets.tolist():
+            if (key := (sources.item(offset), task.row_ids.item(offset))) in self._divided_rows:
+                repeats.append(offset)
+            self._divided_rows.setdefault(key, None)
+        if repeats:
+            offsets = np.delete(offsets, repeats)
+            entry_ids, row_indices = entry_ids[offsets], row_indices[offsets]
+        rows, errors = self.reader.decode_rows(entry_ids, row_indices)
+        decode_errors = {offsets.item(index): error for index, error in errors.items()}
+        if errors:
+            offsets = np.delete(offsets, list(errors))
+            for index in sorted(errors, reverse=True):
+                del rows[index]
+        return _StartedTask(task, sources, offsets, decode_errors), rows
+
+    def _create_call(
+        self, started: _StartedTask, rows: list[Any], offsets: IntArray
+    ) -> TransformTask:
+        contexts: list[RowContext] | None = None
+        sources, row_ids = started.row_sources[offsets], started.task.row_ids[offsets]
+        if self._pool and self._pool.options.with_context:
+            names = map(self._source_names.__getitem__, sources.tolist())
+            epochs = self._source_epochs[sources].tolist()
+            create_context = partial(create_row_context, self._settings.seed)
+            contexts = list(map(create_context, names, epochs, row_ids.tolist()))
+        describe_row = partial(self._describe_row, started.task, offsets)
+        row_keys = RowKeys(self._source_names, sources, row_ids)
+        return TransformTask(rows, contexts, describe_row, row_keys=row_keys)
+
+    def _describe_row(self, task: RowTask, offsets: IntArray, index: int) -> str:
+        block = self.reader.get_block(task.entry_ids.item(offsets[index]))
+        return describe_row(block, task.row_ids.item(offsets[index]))
+
+    def _collect_results(self, started: _StartedTask) -> TaskResult:
+        task, is_packed = started.task, self._settings.packing is not None
+        results: list[Any] = []
+        failures: dict[int, Failure] = {}
+        for result in started.results:
+            part, part_failures = result.result() if isinstance(result, Future) else result
+            failures |= {
+                started.offsets.item(len(results) + i): f for i, f in part_failures.items()
+            }
+            results = results + part if results else part
+        sample = results[:: len(results) // _SAMPLED_RESULT_COUNT + 1]
+        row_bytes = sum(map(estimate_object_bytes, sample)) / max(1, len(sample))
+        values = create_object_array(results)
+        if len(values) < len(task.row_ids):
+            values, decoded_values = np.empty(len(task.row_ids), object), values
+            values[started.offsets] = decoded_values
+        bad_rows = {}
+        if failures or started.decode_errors:
+            bad_rows = self._resolve_failures(started, values, failures)
+        np.add.at(self._source_row_counts, task.source_indices, task.counts)
+        if bad_rows:
+            self._recorder.check_bad_fraction(int(self._source_row_counts.sum()))
+        if not is_packed:
+            return TaskResult(ObjectRows(values), bad_rows, row_bytes, started.seconds)
+        for offset in bad_rows:
+            values[offset] = NO_TOKENS
+        for offset in task.divided_offsets.tolist():
+            key = (started.row_sources.item(offset), task.row_ids.item(offset))
+            if values[offset] is None:
+                values[offset] = self._divided_rows[key]
+            self._divided_rows[key] = values[offset]
+        return TaskResult(
+            TokenRows.from_list(values.tolist()), bad_rows, row_bytes, started.seconds
+        )
+
+    def _resolve_failures(
+        self, started: _StartedTask, values: Any, failures: dict[int, Failure]
+    ) -> dict[int, BadRow]:
+        """Store the results of the rows that succeed again in `values`. Return the bad ones."""
+        task, bad_rows = started.task, {}
+        for offset in sorted(failures.keys() | started.decode_errors):
+            if error := started.decode_errors.get(offset):
+                failure = describe_decode_error(error)
+                bad_rows[offset] = self._record_row(started, offset, "decode", failure)
+                continue
+            source, selection = started.row_sources.item(offset), slice(offset, offset + 1)
+            # The failed call may have modified its row.
+            rows, _ = self.reader.decode_rows(
+                task.entry_ids[selection], task.row_indices[selection]
+            )
+            epoch = self._source_epochs.item(source)
+            row = SourceRow(self._indexes[source], task.row_ids.item(offset), epoch, rows[0])
+            nearby_rows = self._iterate_nearby_rows(source, task.entry_ids.item(offset))
+            resolver = self.resolvers[self._source_names[source]]
+            values[offset], cause = resolver.resolve_failure(row, failures[offset], nearby_rows)
+            if cause:
+                bad_rows[offset] = self._record_row(started, offset, "transform", cause)
+                self._recorder.report_cause(bad_rows[offset], cause, row)
+        return bad_rows
+
+    def _iterate_nearby_rows(self, source: int, entry_id: int) -> Iterator[SourceRow]:
+        """Yield evenly spread rows of a block, if it is open."""
+        block, epoch = self.reader.get_block(entry_id), self._source_epochs.item(source)
+        row_count = block.row_count if self._scheduler.cache.states[entry_id] == OPEN else 0
+        for index in range(0, row_count, -(-row_count // _NEARBY_ROW_COUNT) | 1):
+            rows, errors = self.reader.decode_rows(np.array([entry_id]), np.array([index]))
+            row_id = block.first_row_id + index
+            yield SourceRow(self._indexes[source], row_id, epoch, rows[0], errors.get(0))
+
+    def _record_row(
+        self, started: _StartedTask, offset: int, stage: str, failure: Failure
+    ) -> BadRow:
+        source, row_id = started.row_sources.item(offset), started.task.row_ids.item(offset)
+        block = self.reader.get_block(started.task.entry_ids.item(offset))
+        row = BadRow(
+            block.path,
+            block.first_row_index + row_id - block.first_row_id,
+            row_id,
+            self._source_epochs.item(source),
+            stage,
+            failure.error_type,
+            shorten_message(failure.message),
+            self._source_names[source],
+        )
+        earlier_count = int(np.count_nonzero(started.row_sources[:offset] == source))
+        self._recorder.record_row(
+            row, failure, self._source_row_counts.item(source) + earlier_count
+        )
+        return row

@@ -1,0 +1,185 @@
+"""Drives the real `Scheduler` with simulated reads and tasks, under random limits.
+
+Row IDs equal positions, as in the sequential model, because the layout does not shuffle.
+"""
+
+import math
+from collections import deque
+from functools import partial
+from types import SimpleNamespace
+
+import numpy as np
+from msgspec.structs import replace
+
+from exactstream.options import PrefetchOptions
+from exactstream.order.events import PhaseChange
+from exactstream.order.steps import compute_release_round
+from exactstream.pipeline.block_cache import ABSENT, EXTRACTED, OPEN, STORED
+from exactstream.pipeline.scheduler import Scheduler, SchedulerSettings, TaskResult
+from tests.simulation.monitor import check_condition
+from tests.support.memory_job import create_probe_report, create_results
+
+_ROW_BYTES = 100
+
+
+class SimulatedSource:
+    """A `SourceShape` with equal blocks. A block's content is the range of its row IDs."""
+
+    def __init__(self, row_count, block_row_count, has_high_latency):
+        self.row_count = row_count
+        self.has_high_latency = has_high_latency
+        self.stored_byte_count = self.decoded_byte_count = _ROW_BYTES * row_count
+        self.blocks_per_segment, self.segments_per_page = 2, 4
+        starts = range(0, row_count, block_row_count)
+        self._blocks = [range(row_count)[start : start + block_row_count] for start in starts]
+        self.block_count = len(starts)
+        self.segment_row_offsets = np.array([*starts[:: self.blocks_per_segment], row_count])
+        self.segment_row_counts = np.diff(self.segment_row_offsets)
+
+    def read_page(self, page_id):
+        count = self.blocks_per_segment * self.segments_per_page
+        blocks = [
+            SimpleNamespace(
+                row_ids=row_ids,
+                row_count=len(row_ids),
+                stored_byte_count=_ROW_BYTES * len(row_ids),
+                decoded_byte_count=_ROW_BYTES * len(row_ids),
+            )
+            for row_ids in self._blocks[page_id * count :][:count]
+        ]
+        row_counts = [block.row_count for block in blocks]
+        return SimpleNamespace(row_counts=row_counts, byte_count=0, get_block=blocks.__getitem__)
+
+
+class SimulatedPipeline:
+    """Takes the role of `Prefetcher`, `BlockReader` and `RowProcessor`."""
+
+    def __init__(self, process, state, generation):
+        run, random = process.launch.settings, process.simulation.random
+        self._sources = {
+            s.name: SimulatedSource(s.row_count, random.choice([2, 7, 40]), random.random() < 0.3)
+            for s in run.job.sources
+        }
+        settings = SchedulerSettings(
+            replace(run.job, shuffle=False),
+            process.worker % run.world_size,
+            run.world_size,
+            self._sources,
+            random.choice([None, None, None, 0, 6, 100]),
+            PrefetchOptions(max_bytes=random.choice([0, 3000, 1 << 16, 1 << 30, 1 << 30])),
+            has_transform=True,
+        )
+        self._send_event = partial(process.session.send_event, generation)
+        self._scheduler = Scheduler(settings, state, self._send_event)
+        self.sequencer = self._scheduler.sequencer
+        self.boundary = self.sequencer.start
+        self._job = run.job
+        self._process = process
+        self._tasks = deque()
+        self._max_task_count = random.choice([0, 0, 3])  # Unfinished ones, as with a pool.
+        self._step_count = self._item_count = 0
+        self._is_scheduled = False
+        self._timer_time = math.inf
+        self._schedule_advance()
+
+    @property
+    def is_waiting_for_peers(self):
+        return not self._is_scheduled and self._scheduler.is_waiting_for_planner
+
+    def get_required_round(self):
+        stop_round = compute_release_round(self._job, self.sequencer.split_count, self.boundary)
+        return min(stop_round, self.sequencer.assembled_round)
+
+    def answer_probe(self, request):
+        lengths = self._get_lengths(request.source, request.epoch)
+        self._send_event(create_probe_report(request, lengths))
+
+    def record_step(self, step):
+        self.boundary = step.boundary
+        self._step_count += 1
+        self._item_count += step.global_item_count
+        self._schedule_advance()
+
+    def handle_event(self, event):
+        while self._tasks and isinstance(event, PhaseChange):
+            self._finish_task()
+        self._scheduler.handle_event(event)
+        self._schedule_advance()
+
+    def _get_lengths(self, source_name, epoch):
+        return self._process.simulation.workload.lengths[source_name][epoch]
+
+    def _call_after_read(self, function, *arguments):
+        process = self._process
+        seconds = max(0, process.reads_blocked_until - process.scheduler.time)
+        process.call_later(seconds + process.simulation.draw_latency(), function, *arguments)
+
+    def _schedule_advance(self):
+        if not (self._is_scheduled or self.sequencer.is_finished):
+            self._is_scheduled = True
+            self._call_after_read(self._advance_scheduler)
+
+    def _advance_scheduler(self):
+        self._is_scheduled, scheduler, now = False, self._scheduler, self._process.scheduler.time
+        if self._tasks:
+            self._finish_task()
+        is_busy = True
+        while is_busy:
+            scheduler.advance_rounds(self._step_count, self._item_count, now)
+            if task := scheduler.take_task():
+                self._start_task(task)
+            if len(self._tasks) > self._max_task_count:
+                self._finish_task()
+            is_busy = self._start_reads(now) or task or scheduler.can_advance
+        if self._tasks:
+            self._schedule_advance()
+        elif scheduler.next_read_time < self._timer_time:
+            self._timer_time = scheduler.next_read_time
+            self._process.call_later(self._timer_time - now, self._handle_timer)
+        self._process.consumer.poll_steps()
+
+    def _handle_timer(self):
+        self._timer_time = math.inf
+        self._schedule_advance()
+
+    def _start_reads(self, now):
+        scheduler, has_finished = self._scheduler, False
+        for request in scheduler.take_reads(now):
+            source = self._sources[self.sequencer.source_names[request.source_index]]
+            if request.page_id is None:
+                result = [block.row_ids for block in scheduler.cache.blocks[request.entry_ids]]
+            else:
+                result = source.read_page(request.page_id)
+            if source.has_high_latency:
+                self._call_after_read(self._finish_read, request, result)
+            else:
+                scheduler.finish_read(request, result)
+                has_finished = True
+        return has_finished
+
+    def _finish_read(self, request, result):
+        self._scheduler.finish_read(request, result)
+        self._schedule_advance()
+
+    def _start_task(self, task):
+        cache = self._scheduler.cache
+        for entry_id in task.unopened_ids.tolist():
+            check_condition(cache.states[entry_id] in (ABSENT, STORED), "a block cannot be opened")
+            if cache.states[entry_id] == ABSENT:
+                cache.contents[entry_id] = cache.blocks[entry_id].row_ids
+        cache.set_state(task.unopened_ids, OPEN, cache.decoded_sizes[task.unopened_ids])
+        self._tasks.append(task)
+
+    def _finish_task(self):
+        task, cache = self._tasks.popleft(), self._scheduler.cache
+        states = set(cache.states[task.entry_ids].tolist())
+        check_condition(states <= {OPEN, EXTRACTED}, "a task's block was freed")
+        rows = zip(cache.contents[task.entry_ids], task.row_indices.tolist(), strict=True)
+        row_ids = np.array([content[row_index] for content, row_index in rows])
+        check_condition((row_ids == task.row_ids).all(), "a task's blocks hold other rows")
+        arguments = (task.queue_ids, task.counts, row_ids, self._get_lengths)
+        results = create_results(self.sequencer, self._job.packing, *arguments)
+        self._scheduler.finish_task(task, TaskResult(*results[3:], _ROW_BYTES, 0.0))
+        for entry_id, row_indices in self._scheduler.iterate_evictions(task):
+            kept = {index: cache.contents[entry_id][index] for index in row_indices.tolist()}
+            cache.extract_block(entry_id, kept, _ROW_BYTES * len(kept))
