@@ -73,6 +73,7 @@ def test_any_failed_refresh_is_retried(credential_server, open_with_source, sour
         ("delete_objects", (["a"],), []),
         ("read_range", ("a", 0, 1), ["a"]),
         ("get_object_size", ("a",), ["a"]),
+        ("list_objects", (), ["a"]),
     ],
 )
 def test_each_operation_retries_with_renewed_credentials(
@@ -83,8 +84,8 @@ def test_each_operation_retries_with_renewed_credentials(
     store.list_objects()  # Listings cache credentials of their own.
     credential_server.expire_credentials()
     getattr(store, method)(*arguments)
+    assert credential_server.counts["expired_request"] >= 1
     assert [info.name for info in store.list_objects()] == expected_names
-    assert credential_server.counts["expired_request"] >= 2
 
 
 @pytest.mark.parametrize("source", ["container", "instance", "web_identity", "role_profile"])
