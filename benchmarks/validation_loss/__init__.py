@@ -1,0 +1,1 @@
+"""What the shuffle costs a small language model, against a full permutation."""
