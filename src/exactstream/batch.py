@@ -5,7 +5,7 @@ from copy import deepcopy
 from dataclasses import KW_ONLY, dataclass
 from typing import Any, NamedTuple
 
-from exactstream.errors import ConfigurationError
+from exactstream.errors import ConfigurationError, TransformError, redact_secrets
 from exactstream.order.steps import Step, StepBoundary
 from exactstream.validation import check_integer
 
@@ -126,6 +126,17 @@ def find_boundary(batch: object, owner: object) -> StepBoundary | None:
 
 
 def collate_step(collate: Callable[[list[Any]], Any], step: Step) -> Any:
+    """Return `Batch.collated`, or raise `TransformError` if `collate` raises."""
+    try:
+        return _collate_rows(collate, step)
+    except Exception as error:
+        raise TransformError(
+            f"collate raised {redact_secrets(repr(error))} at step {step.step}, "
+            f"with row IDs {step.row_ids[:64]}"
+        ) from error
+
+
+def _collate_rows(collate: Callable[[list[Any]], Any], step: Step) -> Any:
     if isinstance(collate, MicrobatchCollator):
         slices = _list_slices(step.max_rank_item_count, collate.microbatch_size)
         values = [collate(step.items[row_slice]) for row_slice in slices]

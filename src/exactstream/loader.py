@@ -25,8 +25,10 @@ from exactstream.order.defaults import choose_split_count
 from exactstream.order.state import JobSettings
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.prefetcher import PipelineSettings
+from exactstream.pipeline.process.launcher import PipelineLauncher
 from exactstream.runtime import configuration, misuse
 from exactstream.runtime.launch import RunConfiguration
+from exactstream.runtime.metrics import collect_metrics
 from exactstream.runtime.run import OTHER_PROCESS_MESSAGE, Run, is_failure
 from exactstream.storage import Location, open_store
 from exactstream.validation import check_integer, check_number, check_optional_count, check_type
@@ -46,7 +48,8 @@ class Loader:
         global_batch_size: The rows (or packed sequences) of one step, over all ranks. A mapping
             such as `{0: 512, 1000: 2048}` gives the size from each of those steps on.
         shuffle: If False, each split follows the files. `split_count=1` then gives file order.
-        transform: Maps a row's dict to any value. An exception makes the row bad.
+        transform: Maps a row's dict to any value. An exception makes the row bad. By default, a
+            copy of it runs in a child process, so this process does not see its side effects.
         transform_version: Stored in checkpoints. A resume with another value is refused.
         collate: Maps the rows of a batch to `batch.collated`, in the background.
         checkpoint_location: Where checkpoints are saved. The loader resumes from the latest.
@@ -103,11 +106,14 @@ class Loader:
         max_count = configuration.MAX_SPLIT_COUNT
         batch_size, batch_size_changes = configuration.describe_batch_sizes(global_batch_size)
         sources = configuration.resolve_sources(index_location, epoch_count, columns, options)
+        packing_settings = configuration.describe_packing(packing)
+        caller = configuration.create_transform_caller(transform, packing, options.transform)
+        launcher = PipelineLauncher(caller, options, topology.replica_count)
+        self._finalizer = weakref.finalize(self, launcher.close)  # If this constructor raises.
         indexes = configuration.open_sources(sources, options)
         source_settings = tuple(
             map(configuration.describe_source, sources, sources.values(), indexes.values())
         )
-        packing_settings = configuration.describe_packing(packing)
         max_batch_size = max([batch_size, *(size for _, size in batch_size_changes)])
         job = JobSettings(
             sources=source_settings,
@@ -132,7 +138,7 @@ class Loader:
             indexes,
             None if prefetch_rows is None else check_integer("prefetch_rows", prefetch_rows, 0),
             options.prefetch,
-            configuration.create_transform_pool(transform, packing, options.transform),
+            launcher.pool,
             partial(collate_step, collate) if collate else None,
             options.lists_as_numpy,
         )
@@ -140,7 +146,7 @@ class Loader:
         if checkpoint_location is not None:
             store = open_store(checkpoint_location, options.storage)
         self._configuration = RunConfiguration(
-            pipeline, topology, options, store, saves_checkpoints, bool(supersede)
+            pipeline, launcher, topology, options, store, saves_checkpoints, bool(supersede)
         )
         self._start_run(None)
 
@@ -308,28 +314,7 @@ class Loader:
 
     def get_metrics(self) -> LoaderMetrics:
         """Return this worker's counters. Any thread may call this, and it never blocks."""
-        run = self._run
-        if not run.is_started:
-            return LoaderMetrics()
-        indexes = self._configuration.pipeline.indexes.values()
-        statistics = [store.statistics for index in indexes for store in index.stores]
-        return LoaderMetrics(
-            step=run.boundary.step,
-            row_count=run.row_count,
-            bad_row_count=run.bad_row_count,
-            startup_seconds=run.startup_seconds,
-            stall_seconds=run.stall_seconds,
-            queued_batch_count=run.prefetcher.step_count,
-            prefetched_row_count=run.prefetcher.item_count,
-            prefetched_byte_count=run.prefetcher.byte_count,
-            bytes_read=sum(entry.bytes_read for entry in statistics),
-            request_count=sum(entry.request_count for entry in statistics),
-            retry_count=sum(entry.retry_count for entry in statistics),
-            hedge_count=sum(entry.hedge_count for entry in statistics),
-            saved_checkpoint_count=run.saver.saved_count,
-            failed_checkpoint_count=run.saver.failed_count,
-            last_checkpoint_seconds=run.saver.last_latency_seconds,
-        )
+        return collect_metrics(self._run, self._configuration.pipeline)
 
     def close(self) -> None:
         """Wait for pending checkpoints and stop. During an exception, wait only a few seconds.
@@ -348,6 +333,7 @@ class Loader:
         # Closing can wait for other ranks, which the garbage collector's caller must not.
         arguments = (self._run, self._configuration, None)
         closer = threading.Thread(target=_close_resources, args=arguments, daemon=True)
+        self._finalizer.detach()
         self._finalizer = weakref.finalize(self, closer.start)
         self._finalizer.atexit = False
 
@@ -391,8 +377,7 @@ def _close_resources(run: Run, resources: RunConfiguration, error: BaseException
     try:
         run.close(error)
     finally:
-        if resources.pipeline.transform_pool:
-            resources.pipeline.transform_pool.close()
+        resources.launcher.close()
         for index in resources.pipeline.indexes.values():
             index.close()
         if resources.checkpoint_store:

@@ -94,7 +94,9 @@ class TransformOptions:
 
     Attributes:
         thread_count: Threads, for a transform that releases the GIL.
-        process_count: Child processes, for one that does not, or that may crash.
+        process_count: By default, a picklable transform runs in one child process, together with
+            reading and packing. 0 keeps all of that in this process. 1 requires the child
+            process. More add a pool, for a transform that needs several cores and holds the GIL.
         batch_size: If set, the transform maps a list of up to this many rows to a list of results.
             The rows of a call that raises are transformed again one at a time.
         with_context: Whether the transform also receives a `RowContext` (or a list of them).
@@ -106,7 +108,7 @@ class TransformOptions:
     # few rows per second of a pretraining rank, and processes add start-up time to each resume.
     # Use one when `get_metrics()` shows stall. See journal/transforms.md.
     thread_count: int = 0
-    process_count: int = 0
+    process_count: int | None = None
     batch_size: int | None = None
     with_context: bool = False
     timeout_seconds: float = 600.0
@@ -114,7 +116,8 @@ class TransformOptions:
 
     def __post_init__(self) -> None:
         check_integer("thread_count", self.thread_count, 0, 1024)
-        check_integer("process_count", self.process_count, 0, 1024)
+        if self.process_count is not None:
+            check_integer("process_count", self.process_count, 0, 1024)
         check_optional_count("batch_size", self.batch_size)
         check_number("timeout_seconds", self.timeout_seconds, 0.001)
         check_integer("retry_count", self.retry_count, 0)
@@ -123,6 +126,12 @@ class TransformOptions:
                 f"set only one of thread_count={self.thread_count} and "
                 f"process_count={self.process_count}"
             )
+
+    @property
+    def pool_size(self) -> int:
+        """The number of threads or processes in the pool, or 0 without one."""
+        process_count = self.process_count or 0
+        return process_count if process_count > 1 else self.thread_count
 
 
 @dataclass(frozen=True, kw_only=True)

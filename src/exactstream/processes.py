@@ -4,16 +4,19 @@
 its pools leave named semaphores behind after SIGKILL.
 """
 
-import ctypes
+import logging
+import mmap
 import os
 import resource
 import signal
 import subprocess
 import sys
+import tempfile
 import weakref
 from collections.abc import Callable, Mapping
+from io import FileIO
 from multiprocessing.connection import Connection, Pipe
-from typing import Protocol
+from typing import Protocol, Self
 
 _PR_SET_PDEATHSIG = 1
 # With -P, no file in the working directory can replace a module before the path is set.
@@ -65,6 +68,65 @@ def start_process(
     return process, connection
 
 
+def describe_exit(return_code: int) -> str:
+    if return_code < 0:
+        return f"signal {-return_code} ({signal.strsignal(-return_code)})"
+    return f"code {return_code}"
+
+
+def handle_log_record(record: logging.LogRecord) -> None:
+    """Pass a child's log record to this process's handlers."""
+    if (logger := logging.getLogger(record.name)).isEnabledFor(record.levelno):
+        logger.handle(record)
+
+
+class SharedMemory:
+    """A memory file that processes share through `descriptor`, which this object then owns.
+
+    It has no name, so the kernel frees it with its last user, even after SIGKILL. It does not count
+    towards the size limit of `/dev/shm`.
+    """
+
+    def __init__(self, descriptor: int) -> None:
+        self._file = FileIO(descriptor, "r+")
+        self._map_file()
+
+    @classmethod
+    def create(cls, byte_count: int) -> Self:
+        if hasattr(os, "memfd_create"):
+            descriptor = os.memfd_create("exactstream")
+        else:
+            with tempfile.TemporaryFile() as file:
+                descriptor = os.dup(file.fileno())
+        os.ftruncate(descriptor, byte_count)
+        return cls(descriptor)
+
+    @property
+    def byte_count(self) -> int:
+        return len(self._view)
+
+    def fileno(self) -> int:
+        return self._file.fileno()
+
+    def get_view(self, offset: int, byte_count: int) -> memoryview:
+        """Return a writable view, which stays valid when any process enlarges the file."""
+        if offset + byte_count > len(self._view):
+            self._map_file()
+        return self._view[offset : offset + byte_count]
+
+    def resize(self, byte_count: int) -> None:
+        self._file.truncate(byte_count)
+        self._map_file()
+
+    def close(self) -> None:
+        """Release the file. It is unmapped once the views of `get_view` are gone."""
+        self._file.close()
+        self._view = memoryview(b"")
+
+    def _map_file(self) -> None:
+        self._view = memoryview(mmap.mmap(self.fileno(), 0))
+
+
 def raise_descriptor_limit(descriptor_count: int) -> None:
     """Raise the soft limit of open files to `descriptor_count`, or to the hard limit if lower."""
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -94,4 +156,6 @@ os.register_at_fork(after_in_child=_close_private_sockets)
 def exit_with_parent() -> None:
     """Have Linux kill this process, even if it hangs, when the thread that started it ends."""
     if sys.platform == "linux":
+        import ctypes
+
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)

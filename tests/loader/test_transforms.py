@@ -107,7 +107,10 @@ def create_error_with_context():
     ],
 )
 def test_indirect_environment_errors_do_not_make_a_row_bad(arguments, error):
+    context = error.__context__  # Pickling an exception drops it.
+
     def raise_error():
+        error.__context__ = context
         raise error
 
     with pytest.raises(TransformError, match=ROW_213):

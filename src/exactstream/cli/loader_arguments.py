@@ -71,7 +71,7 @@ def _add_transform_pool_arguments(group: "argparse._ArgumentGroup") -> None:
     add, defaults = group.add_argument, TransformOptions()
     add("--transform-version", metavar="TEXT")
     add("--transform-threads", type=parse_index, default=0, metavar="COUNT")
-    add("--transform-processes", type=parse_index, default=0, metavar="COUNT")
+    add("--transform-processes", type=parse_index, metavar="COUNT", help="0: no child process")
     add("--transform-retries", type=parse_index, default=defaults.retry_count, metavar="COUNT")
     add(
         "--transform-timeout",

@@ -24,7 +24,7 @@ from exactstream.order.state import DEFAULT_SOURCE_NAME
 from exactstream.pipeline.transform_pool import TransformPool
 from exactstream.pipeline.verdicts import create_row_context
 from exactstream.replay import ReplayedStep, StepReplayer
-from exactstream.runtime.configuration import create_transform_pool
+from exactstream.runtime.configuration import create_transform_caller
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -89,8 +89,10 @@ def _create_pool(
         batch_size=arguments.transform_batch_size, with_context=arguments.transform_with_context
     )
     transform = import_transform(arguments.transform) if arguments.transform else None
-    if pool := create_transform_pool(transform, packing, options):
-        resources.callback(pool.close)
+    if (caller := create_transform_caller(transform, packing, options)) is None:
+        return None
+    pool = TransformPool(caller, options)
+    resources.callback(pool.close)
     return pool
 
 

@@ -18,6 +18,10 @@ _COUNTERS = (
     ("hedge_count", "hedged_requests", "Hedged storage requests."),
     ("saved_checkpoint_count", "saved_checkpoints", "Committed checkpoints."),
     ("failed_checkpoint_count", "failed_checkpoints", "Checkpoints refused or of unknown outcome."),
+    ("background_cpu_seconds", "background_cpu_seconds", "CPU time of threads in the trainer."),
+    ("pipeline_cpu_seconds", "pipeline_cpu_seconds", "CPU time of the pipeline process."),
+    ("transform_seconds", "transform_seconds", "Duration of finished transform calls."),
+    ("slow_transform_count", "slow_transforms", "Transform calls of over a second."),
 )
 _GAUGES = (
     ("step", "step", "Steps consumed, including those before the resume."),

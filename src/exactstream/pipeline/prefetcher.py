@@ -11,7 +11,6 @@ from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple
 
-from exactstream.errors import TransformError, redact_secrets
 from exactstream.index import Index
 from exactstream.options import PrefetchOptions
 from exactstream.order.events import PlannerEvent, ProbeRequest, SequencerEvent, TransformNotice
@@ -268,18 +267,10 @@ class Prefetcher:
             step = steps.popleft()
             item_count = len(step.rows)
             byte_count = int(item_count * item_bytes)
-            entry = PrefetchedStep(step, self._collate_step(step), byte_count, item_count)
+            collated = self._settings.collate_step(step) if self._settings.collate_step else None
+            entry = PrefetchedStep(step, collated, byte_count, item_count)
             self._buffered_item_count = max(0, self._buffered_item_count - item_count)
             self._queued_byte_count += entry.byte_count
             self._queued_item_count += item_count
             self._queued_step_count += 1
             self._outbox.put(entry)
-
-    def _collate_step(self, step: Step) -> Any:
-        try:
-            return self._settings.collate_step(step) if self._settings.collate_step else None
-        except Exception as error:
-            raise TransformError(
-                f"collate raised {redact_secrets(repr(error))} at step {step.step}, "
-                f"with row IDs {step.row_ids[:64]}"
-            ) from error

@@ -1,6 +1,5 @@
 """The main function of a transform process."""
 
-import mmap
 import os
 import pickle
 from contextlib import suppress
@@ -8,19 +7,18 @@ from multiprocessing.connection import Connection
 
 from exactstream.errors import format_message
 from exactstream.pipeline.transform import TransformCaller, TransformResult
-from exactstream.processes import exit_with_parent
-
-PROGRESS_BYTES = 8
+from exactstream.pipeline.transform_results import load_transform, pickle_results
+from exactstream.processes import SharedMemory, exit_with_parent
 
 
 def _encode_result(result: TransformResult, progress: memoryview) -> bytes:
     """Pickle `result`, or raise with `progress[0]` at the row whose value is unpicklable."""
     try:
-        return pickle.dumps(result, protocol=5)
+        return pickle_results(result)
     except Exception:
         for index, value in enumerate(result[0]):
             progress[0] = index
-            pickle.dumps(value, protocol=5)
+            pickle_results(value)
         raise
 
 
@@ -30,7 +28,7 @@ def _serve_requests(connection: Connection, encoded_caller: bytes, progress: mem
     while True:
         rows, contexts, is_unbatched = connection.recv()
         try:
-            caller = caller or pickle.loads(encoded_caller)
+            caller = caller or load_transform(encoded_caller)
             reply = _encode_result(
                 caller.transform_rows(rows, contexts, is_unbatched, progress), progress
             )
@@ -41,8 +39,8 @@ def _serve_requests(connection: Connection, encoded_caller: bytes, progress: mem
 
 def serve_parent(connection: Connection, progress_descriptor: int) -> None:
     exit_with_parent()
-    progress = memoryview(mmap.mmap(progress_descriptor, PROGRESS_BYTES)).cast("q")
     with suppress(EOFError, ConnectionError):
-        parent_id, encoded_caller = connection.recv()
+        parent_id, encoded_caller, progress_offset = connection.recv()
+        progress = SharedMemory(progress_descriptor).get_view(progress_offset, 8).cast("q")
         if os.getppid() == parent_id:
             _serve_requests(connection, encoded_caller, progress)

@@ -15,7 +15,6 @@ from exactstream.order.changes import check_weights
 from exactstream.order.packing import convert_token_ids
 from exactstream.order.state import DEFAULT_SOURCE_NAME, Changes, PackingSettings, SourceSettings
 from exactstream.pipeline.transform import TransformCaller
-from exactstream.pipeline.transform_pool import TransformPool
 from exactstream.runtime.environment import detect_rank
 from exactstream.storage import Location
 from exactstream.threads import map_requests
@@ -162,17 +161,16 @@ def _sum_block_bytes(indexes: Iterable[Index]) -> int:
     return sum(index.decoded_byte_count // index.block_count for index in indexes)
 
 
-def create_transform_pool(
+def create_transform_caller(
     transform: Callable[..., Any] | None, packing: PackingOptions | None, options: TransformOptions
-) -> TransformPool | None:
+) -> TransformCaller | None:
     if transform is None:
         if packing:
             raise ConfigurationError("packing needs a transform that returns a row's token IDs")
         return None
     if not callable(transform):
         raise ConfigurationError(f"transform must be callable, got {transform!r}")
-    caller = TransformCaller(transform, options.batch_size, convert_token_ids if packing else None)
-    return TransformPool(caller, options)
+    return TransformCaller(transform, options.batch_size, convert_token_ids if packing else None)
 
 
 def warn_about_memory(world_size: int, split_count: int, indexes: Iterable[Index]) -> None:

@@ -59,7 +59,8 @@ def find_process_group_size() -> int | None:
 def count_data_loader_workers() -> int:
     """Return `num_workers` inside a worker process of a PyTorch `DataLoader`, and otherwise 0."""
     module = sys.modules.get("torch.utils.data")
-    worker_info = module.get_worker_info() if module else None
+    # Another thread may still be importing it, for example to unpickle a tensor.
+    worker_info = getattr(module, "get_worker_info", lambda: None)()
     return int(worker_info.num_workers) if worker_info else 0
 
 

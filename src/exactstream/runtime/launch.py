@@ -22,6 +22,7 @@ from exactstream.index import describe_corpus_difference
 from exactstream.index.overlap import list_shared_files
 from exactstream.options import LoaderOptions
 from exactstream.pipeline.prefetcher import PipelineSettings
+from exactstream.pipeline.process.launcher import PipelineLauncher
 from exactstream.runtime.configuration import Topology
 from exactstream.runtime.environment import detect_run_id
 from exactstream.runtime.process_group import find_process_group_rendezvous
@@ -35,6 +36,7 @@ _reader_counts: Counter[tuple[str, int]] = Counter()
 @dataclass(frozen=True)
 class RunConfiguration:
     pipeline: PipelineSettings
+    launcher: PipelineLauncher
     topology: Topology
     options: LoaderOptions
     checkpoint_store: Store | None

@@ -13,11 +13,14 @@ from queue import Empty
 from exactstream.checkpoint.records import Checkpoint, CheckpointEntry
 from exactstream.coordination.messages import CheckpointKey, CursorReport, Heartbeat, RunSettings
 from exactstream.coordination.transport.network import NetworkThread
-from exactstream.errors import ConfigurationError, TooManyBadRowsError, TransformError
+from exactstream.errors import ConfigurationError, TooManyBadRowsError
+from exactstream.metrics import ThreadTimer
 from exactstream.order.events import PlannerEvent
 from exactstream.order.state import JobState
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.prefetcher import PrefetchedStep, Prefetcher
+from exactstream.pipeline.process.client import PipelineClient
+from exactstream.pipeline.transform_calls import CallMonitor
 from exactstream.runtime.configuration import warn_about_balance, warn_about_memory
 from exactstream.runtime.launch import RunConfiguration, create_rendezvous, create_run_log
 from exactstream.runtime.replaced_indexes import select_indexes
@@ -57,7 +60,7 @@ def is_failure(error: BaseException | None) -> bool:
 class Run:
     """The consumer's thread calls the first group of methods, the network thread the second."""
 
-    prefetcher: Prefetcher  # Set before `wait_until_started` returns.
+    prefetcher: Prefetcher | PipelineClient  # Set before `wait_until_started` returns.
 
     def __init__(self, configuration: RunConfiguration, checkpoint_id: str | None = None) -> None:
         topology, timeouts = configuration.topology, configuration.options.timeouts
@@ -69,6 +72,8 @@ class Run:
         self.row_count = 0
         self.bad_row_count = 0
         self.dropped_row_ids: dict[int, list[int]] = {}
+        self.call_monitors: list[CallMonitor] = []
+        self.thread_timer = ThreadTimer()
         self.saver = CheckpointSaver(self._send_report, timeouts.commit_after_seconds)
         self._configuration = configuration
         self._skip_filter = SkipFilter()
@@ -247,7 +252,9 @@ class Run:
             self.prefetcher.close()
         send_event = partial(self._network.call_soon, self._network.session.send_event, generation)
         pipeline = select_indexes(self._configuration.pipeline, state)
-        self.prefetcher = Prefetcher(pipeline, state, send_event)
+        self.prefetcher, self.call_monitors = self._configuration.launcher.start_pipeline(
+            pipeline, state, self._network.session.token, send_event, self._fail_run
+        )
         self.split_count = state.split_count
 
     def start_run(self, checkpoint: CheckpointEntry | None, run_number: int) -> None:
@@ -279,11 +286,8 @@ class Run:
         self.saver.interrupt_waits()
 
     def check_timers(self, now: float) -> None:
-        if pool := self._configuration.pipeline.transform_pool:
-            try:
-                pool.check_timeouts(now)
-            except TransformError as error:
-                self._fail_run(error)
+        for monitor in self.call_monitors:
+            monitor.check_calls(now)
 
     def get_heartbeat(self) -> Heartbeat:
         if not self.is_started:

@@ -1,0 +1,32 @@
+"""Tells the program's own code from that of installed packages."""
+
+import functools
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from types import CodeType, ModuleType
+
+_LIBRARY_DIRECTORIES = (f"{Path(functools.__file__).parent}/", f"{Path(__file__).parents[1]}/")
+
+
+def is_installed_file(path: str) -> bool:
+    """Return whether `path` is in the standard library, this package or another installed one."""
+    is_in_package = "/site-packages/" in path or "/dist-packages/" in path
+    return is_in_package or path.startswith(_LIBRARY_DIRECTORIES)
+
+
+def find_program_module(name: object) -> ModuleType | None:
+    """Return the imported Python module or namespace package `name`, unless it is installed."""
+    module = sys.modules.get(name) if isinstance(name, str) else None
+    attributes = getattr(module, "__dict__", {})
+    if path := attributes.get("__file__"):
+        return module if path.endswith(".py") and not is_installed_file(path) else None
+    return None if all(map(is_installed_file, attributes.get("__path__", ()))) else module
+
+
+def iterate_code(code: CodeType) -> Iterator[CodeType]:
+    """Yield `code` and that of its nested functions and comprehensions."""
+    yield code
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from iterate_code(constant)

@@ -1,0 +1,91 @@
+"""Pickles a transform in the trainer's process, with the state that it has there.
+
+Code of installed packages is pickled by name. The program's own functions, classes and modules are
+pickled by value: importing them again would reset the globals that the program has assigned, and
+would import the whole training framework.
+"""
+
+import dis
+import functools
+import io
+import pickle
+import threading
+from types import FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+import cloudpickle  # type: ignore[import-untyped]
+
+from exactstream.pipeline.transform import TransformCaller
+from exactstream.pipeline.transform_code import find_program_module, iterate_code
+from exactstream.pipeline.transform_results import Definitions, name_definitions
+
+_CACHE_WRAPPER_TYPE = type(functools.cache(len))
+_registry_lock = threading.Lock()  # cloudpickle's list of by-value modules is global.
+
+
+class PickledTransform(NamedTuple):
+    data: bytes
+    definitions: Definitions
+
+
+def _check_imports(function: FunctionType) -> None:
+    """Refuse a function that would import a second, freshly initialized copy of a module."""
+    for code in iterate_code(function.__code__):
+        instructions = [i for i in dis.get_instructions(code) if i.opname != "EXTENDED_ARG"]
+        for index, instruction in enumerate(instructions):
+            if instruction.opname == "IMPORT_NAME":
+                level, members, name = (i.argval for i in instructions[index - 2 : index + 1])
+                names = [name, *(f"{name}.{member}" for member in members or ())]
+                if level or any(map(find_program_module, names)):
+                    raise pickle.PicklingError(
+                        f"{function.__qualname__} imports the program's module {name!r} in its body"
+                    )
+
+
+def _create_cached_function(function: Any, parameters: dict[str, Any]) -> Any:
+    return functools.lru_cache(**parameters)(function)
+
+
+class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def __init__(self, stream: io.BytesIO, copies_program: bool) -> None:
+        super().__init__(stream, protocol=5)
+        self.definitions: list[Any] = []
+        self.registered_modules: list[ModuleType] = []
+        self._copies_program = copies_program
+
+    def reducer_override(self, value: Any) -> Any:
+        if type(value) is _CACHE_WRAPPER_TYPE and self._register_module(value.__module__):
+            return _create_cached_function, (value.__wrapped__, value.cache_parameters())
+        if isinstance(value, ModuleType):
+            self._register_module(value.__name__)
+        elif isinstance(value, type | FunctionType):
+            if self._register_module(value.__module__) and isinstance(value, FunctionType):
+                _check_imports(value)
+            if (reduction := super().reducer_override(value)) is not NotImplemented:
+                self.definitions.append(value)
+            return reduction
+        return super().reducer_override(value)
+
+    def _register_module(self, name: str) -> bool:
+        """Return whether the module is pickled by value."""
+        module = find_program_module(name) if self._copies_program else None
+        if module and module.__name__ not in cloudpickle.list_registry_pickle_by_value():
+            cloudpickle.register_pickle_by_value(module)
+            self.registered_modules.append(module)
+        return module is not None
+
+
+def pickle_transform(caller: TransformCaller, *, copies_program: bool = True) -> PickledTransform:
+    """Pickle `caller` for `load_transform`. An unpicklable part can raise any exception.
+
+    Without `copies_program`, the child imports each of the program's modules except `__main__`.
+    """
+    pickler = _TransformPickler(stream := io.BytesIO(), copies_program)
+    with _registry_lock:
+        try:
+            pickler.dump(caller)
+            pickler.dump(definitions := name_definitions(pickler.definitions))
+        finally:
+            for module in pickler.registered_modules:
+                cloudpickle.unregister_pickle_by_value(module)
+    return PickledTransform(stream.getvalue(), definitions)
