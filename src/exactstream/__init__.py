@@ -16,6 +16,7 @@ _LAZY_MODULES = {
     "checkpoint.fork": ("fork_checkpoint",),
     "checkpoint.history": ("iterate_bad_rows", "list_checkpoints", "roll_back_to_checkpoint"),
     "checkpoint.records": ("Checkpoint",),
+    "formats.token_options": ("TokenFileOptions",),
     "index.build": ("build_index",),
     "loader": ("Loader",),
     "metrics": ("LoaderMetrics",),
@@ -43,6 +44,7 @@ if TYPE_CHECKING:
         roll_back_to_checkpoint,
     )
     from exactstream.checkpoint.records import Checkpoint
+    from exactstream.formats.token_options import TokenFileOptions
     from exactstream.index.build import build_index
     from exactstream.loader import Loader
     from exactstream.metrics import LoaderMetrics
@@ -91,6 +93,7 @@ __all__ = [
     "Source",
     "StorageOptions",
     "TimeoutOptions",
+    "TokenFileOptions",
     "TooManyBadRowsError",
     "TransformOptions",
     "build_index",

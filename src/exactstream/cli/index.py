@@ -14,6 +14,7 @@ from exactstream.cli.arguments import (
     parse_number,
 )
 from exactstream.cli.output import add_json_option, format_bytes, print_json, print_line
+from exactstream.cli.token_arguments import add_token_options, create_token_options
 from exactstream.index.build import IndexSummary, ReportProgress, build_index
 from exactstream.runtime.environment import detect_rank
 from exactstream.storage import StorageOptions
@@ -76,6 +77,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="SECONDS",
         help="how long a rank waits while no other rank finishes a file (default: %(default)g)",
     )
+    add_token_options(parser)
     add_storage_options(parser, StorageOptions().retry_timeout_seconds)
     add_json_option(parser)
 
@@ -93,6 +95,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             pattern=arguments.pattern,
             exclude=arguments.exclude,
             paths=paths,
+            token_files=create_token_options(arguments),
             allow_damaged=arguments.allow_damaged,
             block_bytes=arguments.block_bytes,
             always_copy=arguments.always_copy,

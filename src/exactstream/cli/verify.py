@@ -10,6 +10,7 @@ from pathlib import Path
 
 from exactstream.cli.arguments import add_storage_options, create_storage_options, parse_count
 from exactstream.cli.output import add_json_option, print_json, print_line, print_table
+from exactstream.cli.token_arguments import add_token_options, create_token_options
 from exactstream.index import open_index
 from exactstream.storage import open_store
 from exactstream.testing.events import LoggedSource
@@ -64,6 +65,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="COUNT",
         help="the most processes that read files (default: %(default)s)",
     )
+    add_token_options(parser)
     add_json_option(parser)
     add_storage_options(parser)
 
@@ -101,7 +103,14 @@ def _describe_data(location: str, arguments: argparse.Namespace) -> DataFiles:
                 row_limits = {
                     file.path: file.row_count for file in index.list_files() if file.damage
                 }
-    return DataFiles(location, arguments.pattern, row_limits, options, arguments.exclude)
+    return DataFiles(
+        location,
+        arguments.pattern,
+        row_limits,
+        options,
+        arguments.exclude,
+        create_token_options(arguments),
+    )
 
 
 def print_report(report: VerificationReport, *, with_timing: bool) -> None:

@@ -9,13 +9,14 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
-from typing import Any, BinaryIO, Literal, Protocol, TypeAlias
+from typing import Any, BinaryIO, Literal, NamedTuple, Protocol, TypeAlias
 
 import msgspec
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from exactstream.errors import ConfigurationError, DataError
+from exactstream.formats.token_options import TokenFileOptions
 
 Buffer: TypeAlias = bytes | bytearray | memoryview
 IntArray: TypeAlias = "np.ndarray[Any, np.dtype[np.int64]]"
@@ -120,6 +121,14 @@ class SidecarWriter(Protocol):
         """Append `data` and return its extent."""
 
 
+class CompanionFile(NamedTuple):
+    """A file that describes the one being scanned: the `.idx` file of a Megatron `.bin` file."""
+
+    path: str
+    size: int
+    read_range: Callable[[int, int], bytes]
+
+
 @dataclass
 class FileScan:
     """The inputs of `Format.scan_file`, and `file_context`, which the format may set.
@@ -132,6 +141,7 @@ class FileScan:
             once per page of the block table.
         max_block_bytes: The largest decoded block of compressed JSON Lines to read in place.
         read_range: Returns the bytes between two offsets, bypassing the buffer of `stream`.
+        path: The file's path, relative to the data location.
     """
 
     stream: BinaryIO
@@ -142,6 +152,9 @@ class FileScan:
     file_context: bytes = b""
     max_block_bytes: int = 8 << 20
     read_range: Callable[[int, int], bytes] = field(kw_only=True)
+    path: str = ""
+    companion: CompanionFile | None = None
+    token_files: TokenFileOptions | None = None
 
 
 class BlockRows(Protocol):

@@ -14,7 +14,14 @@ _FORMATS = {
     "parquet": (rb"PAR[1E]", r"parquet|pq"),
     "arrow": (rb"ARROW1|\xff\xff\xff\xff", r"arrows?|feather|ipc"),
     "jsonl": (rb'\xef\xbb\xbf|\s*\{\s*"|[\s -~]*\Z', r"jsonl|ndjson"),
+    # These files can start with any bytes. `(?!)` matches nothing.
+    "token_array": (rb"(?!)", r"bin|npy"),
+    "megatron": (rb"(?!)", r"(?!)"),  # A `.bin` file that has an `.idx` file.
+    "mds": (rb"(?!)", r"mds(\.(zstd|gz|bz2|br|snappy))?"),
+    "webdataset": (rb"(?!)", r"(?<!json\.)(?<!jsonl\.)(tar|tar\.gz|tgz)"),
 }
+TOKEN_FORMATS = ("megatron", "token_array")
+MEGATRON_MAGIC = b"MMIDIDX\0\0"
 _EXTENSION = re.compile(
     r"\.(?:{})\Z".format("|".join(f"(?P<{name}>{pair[1]})" for name, pair in _FORMATS.items())),
     re.IGNORECASE,
@@ -38,6 +45,33 @@ def find_format_by_magic(head: bytes) -> str | None:
     """Return the name of the format whose files start as `head` does."""
     head = head[:MAGIC_BYTE_COUNT]
     return next((name for name, (magic, _) in _FORMATS.items() if re.match(magic, head)), None)
+
+
+def get_companion_path(path: str) -> str:
+    """Return the path that the `.idx` file of a `.bin` file would have, or "" for other files."""
+    if not path.lower().endswith(".bin"):
+        return ""
+    return path[:-3] + ("IDX" if path.endswith("BIN") else "idx")
+
+
+def find_format_by_name(path: str, has_companion: bool, has_token_options: bool) -> str | None:
+    """Return the format of a file whose first bytes may look like any magic number, or None."""
+    if has_companion:
+        return "megatron"
+    name = find_format_by_extension(path) or "token_array"
+    may_be_json = path.lower().endswith((".json", ".gz", ".zst", ".zstd"))
+    is_token_array = name == "token_array" and has_token_options and not may_be_json
+    return name if is_token_array or name in ("mds", "webdataset") else None
+
+
+def describe_missing_token_options(path: str) -> str:
+    """Return why the flat token array at `path` cannot be read, and the remedy."""
+    companion_path = get_companion_path(path)
+    return (
+        f"{companion_path and f'a Megatron file needs {companion_path!r}, which is missing, and '}"
+        "a flat token array needs token_files=TokenFileOptions(dtype=..., eos_token_id=...) "
+        "(--token-dtype and --eos-token-id)"
+    )
 
 
 def detect_format(path: str, head: bytes) -> str:

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 from exactstream.errors import ConfigurationError
 from exactstream.formats.registry import find_format_by_extension
+from exactstream.formats.token_options import TokenFileOptions
 from exactstream.index import distributed
 from exactstream.index.file_table import IndexedFile, ScanOptions, decode_file_table
 from exactstream.index.layout import get_file_table_name
@@ -20,7 +21,13 @@ from exactstream.index.scan import ScanTask, compute_key, plan_tasks, run_task
 from exactstream.index.scan_pool import ScanLocations, run_tasks_in_processes
 from exactstream.index.selection import IgnoredFile, SelectionRequest
 from exactstream.storage import Location, StorageOptions, Store, open_store
-from exactstream.validation import check_integer, check_number, check_optional_count, check_rank
+from exactstream.validation import (
+    check_integer,
+    check_number,
+    check_optional_count,
+    check_rank,
+    check_type,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -73,6 +80,7 @@ def build_index(
     pattern: str | Sequence[str] | None = None,
     exclude: str | Sequence[str] | None = None,
     paths: Sequence[str] | None = None,
+    token_files: TokenFileOptions | None = None,
     allow_damaged: bool = False,
     block_bytes: int | None = None,
     # Gives smaller blocks that decompress faster. Off because the copy is as large as the corpus.
@@ -97,6 +105,8 @@ def build_index(
             known format, and refuses a directory that also has test splits, annotations or copies.
         exclude: One or more globs of files or directories to leave out, such as `**/test*`.
         paths: The files' relative paths, instead of a listing. HTTP requires them.
+        token_files: How to read flat token arrays: `.npy` files, `.bin` files without `.idx`, and
+            files with an unknown extension that `pattern` or `paths` selects.
         allow_damaged: Whether to keep the complete rows of damaged files instead of raising.
         block_bytes: The target decoded size of a block. The default is 256 KiB, or less for a
             corpus under 512 MiB.
@@ -119,6 +129,8 @@ def build_index(
     check_optional_count("process_count", process_count)
     check_rank(rank, check_integer("world_size", world_size, 1))
     check_number("timeout_seconds", timeout_seconds, 0)
+    if token_files is not None:
+        check_type("token_files", token_files, TokenFileOptions)
     locations = ScanLocations(data_location, index_location, storage_options)
     with (
         closing(open_store(data_location, storage_options)) as data_store,
@@ -129,11 +141,12 @@ def build_index(
             _check_globs("exclude", exclude),
             index_store.location,
             storage_options,
+            token_files,
         )
         files, ignored_files = list_data_files(data_store, request, paths)
         if rank == 0:
             _log_ignored_files(ignored_files)
-        options = _choose_scan_options(files, block_bytes, always_copy)
+        options = _choose_scan_options(files, block_bytes, always_copy, token_files)
         key = compute_key(data_store.location, files, options, allow_damaged)
         tasks = plan_tasks(files, options)
         plan = BuildPlan(key, data_store.location, files, tasks, options, allow_damaged)
@@ -158,7 +171,10 @@ def _check_globs(name: str, value: str | Sequence[str] | None) -> Sequence[str]:
 
 
 def _choose_scan_options(
-    files: Sequence[DataFile], block_bytes: int | None, always_copy: bool
+    files: Sequence[DataFile],
+    block_bytes: int | None,
+    always_copy: bool,
+    token_files: TokenFileOptions | None,
 ) -> ScanOptions:
     decoded_size = sum(
         file.size * _TYPICAL_COMPRESSION_RATIOS.get(find_format_by_extension(file.path) or "", 1)
@@ -169,7 +185,7 @@ def _choose_scan_options(
     block_bytes = block_bytes or min(scale_bytes, _DEFAULT_BLOCK_BYTES)
     max_block_bytes = max(scale_bytes, block_bytes) * _IN_PLACE_BLOCK_FACTOR
     max_block_bytes = max(min(max_block_bytes, _MAX_IN_PLACE_BLOCK_BYTES), 2 * block_bytes)
-    return ScanOptions(block_bytes, max_block_bytes, always_copy)
+    return ScanOptions(block_bytes, max_block_bytes, always_copy, token_files)
 
 
 @dataclass

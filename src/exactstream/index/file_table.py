@@ -7,6 +7,7 @@ from typing import Protocol
 import msgspec
 import zstandard
 
+from exactstream.formats.token_options import TokenFileOptions
 from exactstream.index.layout import decode_object, encode_object
 
 _MAX_LISTED_DIFFERENCES = 5
@@ -22,12 +23,13 @@ class IndexedFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
     damage: str | None = None
 
 
-class ScanOptions(msgspec.Struct, frozen=True):
+class ScanOptions(msgspec.Struct, frozen=True, omit_defaults=True):
     """The arguments of `build_index` that determine how a file is cut into blocks."""
 
     block_bytes: int
     max_block_bytes: int
     always_copy: bool
+    token_files: TokenFileOptions | None = None
 
 
 class FileTable(msgspec.Struct):

@@ -49,6 +49,7 @@ class Root(msgspec.Struct):
     page_sizes: bytes = b""  # In units of page_alignment.
     table_first_pages: list[int] = []
     inline_table: bytes = b""  # The compressed pages of a small index, which has no table objects.
+    token_row_count: int = 0  # The rows in Megatron files and flat token arrays.
 
 
 class Page(msgspec.Struct, array_like=True, gc=False):

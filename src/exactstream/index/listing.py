@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from exactstream.errors import ConfigurationError
 from exactstream.index.selection import IgnoredFile, SelectionRequest, select_files
+from exactstream.index.selection.companions import look_up_companions
 from exactstream.storage import ObjectVersion, Store
 from exactstream.threads import map_requests
 
@@ -19,12 +20,14 @@ class DataFile(NamedTuple):
     Attributes:
         version: Changes when the file is rewritten, or is empty if the store cannot tell.
         source_path: The first path of the corpus that links to the same file.
+        companion: The `.idx` file, if this is the `.bin` file of a Megatron dataset.
     """
 
     path: str
     size: int
     version: str
     source_path: str
+    companion: ObjectVersion | None = None
 
 
 def list_data_files(
@@ -32,13 +35,31 @@ def list_data_files(
 ) -> tuple[list[DataFile], list[IgnoredFile]]:
     """Return the data files sorted by path, and all other files. `paths` replaces the selection."""
     if paths is None:
-        entries, ignored_files = select_files(store, request)
-        return _create_data_files(store, entries), ignored_files
+        entries, ignored_files, companions = select_files(store, request)
+        return _add_companions(store, _create_data_files(store, entries), companions), ignored_files
     if request.patterns or request.exclusions or isinstance(paths, str) or not paths:
         raise ConfigurationError(
             "paths must be a non-empty list of relative paths, without pattern or exclude"
         )
-    return _create_data_files(store, _look_up_paths(store, sorted(set(paths)))), []
+    companions = look_up_companions(store, paths)
+    entries = _look_up_paths(store, sorted(set(paths) - {e.name for e in companions.values()}))
+    return _add_companions(store, _create_data_files(store, entries), companions), []
+
+
+def _add_companions(
+    store: Store, files: list[DataFile], companions: dict[str, ObjectVersion]
+) -> list[DataFile]:
+    """Set each file's companion. Links share a scan only if their companions are links too."""
+    source_paths: dict[tuple[str, str], str] = {}
+    for index, file in enumerate(files):
+        if entry := companions.get(file.path):
+            (companion,) = _create_data_files(store, [entry])
+            key = (file.source_path, companion.source_path)
+            files[index] = file._replace(
+                source_path=source_paths.setdefault(key, file.path),
+                companion=entry._replace(version=companion.version),
+            )
+    return files
 
 
 def _look_up_paths(store: Store, paths: list[str]) -> list[ObjectVersion]:

@@ -10,6 +10,7 @@ import zstandard
 
 from exactstream.errors import DataError
 from exactstream.formats.base import FileRecord
+from exactstream.formats.registry import TOKEN_FORMATS
 from exactstream.index import layout
 from exactstream.index.file_table import FileTable, IndexedFile, ScanOptions, encode_file_table
 from exactstream.index.listing import DataFile
@@ -44,12 +45,18 @@ def publish_index(plan: BuildPlan, store: Store) -> layout.Root:
         row_count = sum(scanned.row_counts)
         files.append(IndexedFile(file.path, file.size, row_count, scanned.checksum, scanned.damage))
         root.row_count += row_count
+        root.token_row_count += row_count * (scanned.format_name in TOKEN_FORMATS)
         root.block_count += len(scanned.row_counts)
         root.stored_byte_count += scanned.stored_byte_count
         root.decoded_byte_count += scanned.decoded_byte_count
         if file.source_path == file.path:
             root.sidecar_byte_count += scanned.sidecar_byte_count
     _check_files(files, plan, store)
+    if 0 < root.token_row_count < root.row_count:
+        raise DataError(
+            f"the files under {plan.data_location} mix token files with other formats. Index each "
+            "kind separately with pattern (--pattern), and mix the indexes as sources"
+        )
     root.file_count = len(files)
     root.blocks_per_segment = -(-root.block_count // MAX_SEGMENT_COUNT)
     root.segments_per_page = -(-_MIN_BLOCKS_PER_PAGE // root.blocks_per_segment)

@@ -128,6 +128,7 @@ class Index:
 
     Attributes:
         fingerprint: Identifies the files' paths, content and block boundaries, but no location.
+        has_token_rows: Whether the files are Megatron files or flat token arrays.
         segment_row_counts: The row count of each segment, all above 0.
         segment_row_offsets: The first row ID of each segment, followed by `row_count`.
     """
@@ -145,6 +146,7 @@ class Index:
         self.stores = [index_store, data_store]
         self.fingerprint = root.fingerprint
         self.row_count = root.row_count
+        self.has_token_rows = root.token_row_count > 0
         self.file_count = root.file_count
         self.block_count = root.block_count
         self.stored_byte_count = root.stored_byte_count

@@ -6,15 +6,16 @@ import io
 import tempfile
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
+from functools import partial
 from typing import IO, NamedTuple
 
 import msgspec
 import xxhash
 
 from exactstream.errors import DataError
-from exactstream.formats.base import Buffer, DamagedFileError, Extent, FileScan
+from exactstream.formats.base import Buffer, CompanionFile, DamagedFileError, Extent, FileScan
 from exactstream.formats.failed_downloads import MAX_ERROR_BODY_BYTES, describe_failed_download
-from exactstream.formats.registry import detect_format, load_format
+from exactstream.formats.registry import detect_format, find_format_by_name, load_format
 from exactstream.index.file_table import ScanOptions
 from exactstream.index.layout import FORMAT_VERSION, decode_object, encode_object
 from exactstream.index.listing import DataFile
@@ -139,7 +140,7 @@ def _scan_file(
     index_store: Store,
     report_bytes: ReportBytes,
 ) -> ScannedFile:
-    if file.size == 0:
+    if file.size == 0 and not file.companion:
         return ScannedFile(damage=describe_failed_download(file.path, 0, b""))
     full_path = f"{data_store.location}/{file.path}"
     with ExitStack() as resources:
@@ -153,7 +154,13 @@ def _scan_file(
             sidecar,
             max_block_bytes=options.max_block_bytes,
             read_range=stream.read_range,
+            path=file.path,
+            token_files=options.token_files,
         )
+        if file.companion:
+            name, size, _ = file.companion
+            read_range = partial(data_store.read_range, name, object_size=size)
+            scan.companion = CompanionFile(name, size, read_range)
         try:
             result = _collect_blocks(file.path, scan)
         except ObjectChangedError:
@@ -198,9 +205,10 @@ class _ProgressReader(io.BufferedReader):
 
 def _collect_blocks(path: str, scan: FileScan) -> ScannedFile:
     head = scan.stream.read(MAX_ERROR_BODY_BYTES)
-    if damage := describe_failed_download(path, scan.size, head):
+    if not scan.companion and (damage := describe_failed_download(path, scan.size, head)):
         return ScannedFile(damage=damage)
-    result = ScannedFile(detect_format(path, head))
+    format_name = find_format_by_name(path, bool(scan.companion), bool(scan.token_files))
+    result = ScannedFile(format_name or detect_format(path, head))
     scan.stream.seek(0)
     records = bytearray()
     try:

@@ -6,15 +6,21 @@ import glob
 import re
 from collections.abc import Iterable, Sequence
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
 from exactstream.errors import ConfigurationError, StorageError
-from exactstream.formats.registry import find_format_by_extension, remove_extension
+from exactstream.formats.registry import (
+    find_format_by_extension,
+    get_companion_path,
+    remove_extension,
+)
+from exactstream.formats.token_options import TokenFileOptions
 from exactstream.index.layout import INDEX_OBJECT_PATH
-from exactstream.index.selection import globs
+from exactstream.index.selection import companions, globs
 from exactstream.index.selection.commands import format_index_command
 from exactstream.index.selection.conflicts import Conflict, find_conflicts
 from exactstream.index.selection.json_files import (
@@ -51,6 +57,14 @@ class SelectionRequest(NamedTuple):
     exclusions: Sequence[str] = ()
     index_location: str = "INDEX_LOCATION"
     storage_options: StorageOptions | None = None
+    token_files: TokenFileOptions | None = None
+
+    def format_command(self, data_location: str, **options: Iterable[str]) -> str:
+        """Return an `index` command with `options` and this request's `token_files`."""
+        for name, value in vars(self.token_files or TokenFileOptions()).items():
+            if value is not None:
+                options["token_dtype" if name == "dtype" else name] = [str(value)]
+        return format_index_command(data_location, self.index_location, **options)
 
 
 class IgnoredFile(msgspec.Struct, frozen=True):
@@ -66,6 +80,7 @@ class FileSelection(NamedTuple):
 
     files: list[ObjectVersion]
     ignored_files: list[IgnoredFile]
+    companions: dict[str, ObjectVersion]  # The `.idx` file of each Megatron `.bin` path.
 
 
 def select_files(store: Store, request: SelectionRequest) -> FileSelection:
@@ -85,8 +100,11 @@ def select_files(store: Store, request: SelectionRequest) -> FileSelection:
     selector.apply_name_rules()
     selector.apply_manifests()
     selector.remove_directory_markers()
+    selector.apply_companions()
     if not request.patterns:
-        selector.check_conflicts(selector.classify_json_files())
+        array_paths = selector.classify_json_files()
+        selector.apply_token_rules()
+        selector.check_conflicts(array_paths)
     return selector.get_selection()
 
 
@@ -168,6 +186,20 @@ class _Selector:
             empty_paths = [path for path, entry in self._selected.items() if not entry.size]
             map_requests(check_object, empty_paths, is_concurrent=True)
 
+    def apply_companions(self) -> None:
+        for path in list(self._selected):
+            self._ignore_file(get_companion_path(path), "Megatron index")
+        for path in companions.find_unlisted_shards(self._store, self._selected, self._entries):
+            self._ignore_file(path, "not listed in index.json, or also present uncompressed")
+
+    def apply_token_rules(self) -> None:
+        paths = [file.path for file in self._ignored_files if file.reason == "unknown extension"]
+        companions.check_unpaired_indexes(self._store, paths, self._entries)
+        for path in companions.find_unused_arrays(
+            self._store.location, self._selected, self._entries, bool(self._request.token_files)
+        ):
+            self._ignore_file(path, "array beside a corpus in another format")
+
     def classify_json_files(self) -> list[str]:
         """Ignore the ambiguous files that are not JSON Lines. Return the large arrays' paths."""
         files = [entry for path, entry in self._selected.items() if has_ambiguous_extension(path)]
@@ -180,7 +212,9 @@ class _Selector:
     def check_conflicts(self, array_paths: list[str]) -> None:
         if not (paths := list(self._selected)):
             return
-        readable_conflicts = find_conflicts(self._store, paths, self._entries)
+        readable_conflicts = list(companions.find_other_families(self._selected))
+        family_paths = sorted(set(paths).difference(*(item.paths for item in readable_conflicts)))
+        readable_conflicts += find_conflicts(self._store, family_paths, self._entries)
         conflicts = readable_conflicts + self._find_unreadable_files(array_paths)
         if not conflicts:
             return
@@ -190,7 +224,7 @@ class _Selector:
                 f"  {description}: {group[0]!r}"
                 + (f" and {len(group) - 1:,} more" if group[1:] else "")
             )
-        locations = (self._store.location, self._request.index_location)
+        format_command = partial(self._request.format_command, self._store.location)
         if readable_conflicts:
             patterns = sorted(
                 {
@@ -205,9 +239,7 @@ class _Selector:
             ]
             exclusions = globs.derive_exclusions(other_paths, paths, ["**/cache-*.arrow"])
             lines.append("To index all readable files together, pass pattern:")
-            lines.append(
-                f"  {format_index_command(*locations, pattern=patterns, exclude=exclusions)}"
-            )
+            lines.append(f"  {format_command(pattern=patterns, exclude=exclusions)}")
         excluded_paths = {path for conflict in conflicts for path in conflict.paths}
         exclusions = globs.derive_exclusions(
             excluded_paths,
@@ -216,7 +248,7 @@ class _Selector:
                 {item for conflict in conflicts for item in conflict.preferred_globs}, reverse=True
             ),
         )
-        command = format_index_command(*locations, exclude=[*self._request.exclusions, *exclusions])
+        command = format_command(exclude=[*self._request.exclusions, *exclusions])
         lines += ["To leave the listed files out, pass exclude:", f"  {command}"]
         raise ConfigurationError("\n".join(lines))
 
@@ -251,7 +283,11 @@ class _Selector:
     def get_selection(self) -> FileSelection:
         ignored_files = sorted(self._ignored_files, key=lambda file: (-file.size, file.path))
         if self._selected:
-            return FileSelection(list(self._selected.values()), ignored_files)
+            pairs = ((path, self._entries.get(get_companion_path(path))) for path in self._selected)
+            companion_files = {path: entry for path, entry in pairs if entry}
+            used_paths = {entry.name for entry in companion_files.values()}
+            ignored_files = [file for file in ignored_files if file.path not in used_paths]
+            return FileSelection(list(self._selected.values()), ignored_files, companion_files)
         patterns = ", ".join(map(repr, self._request.patterns))
         rule = f"matches pattern={patterns}" if patterns else "is in a known format"
         examples = "".join(f", {file.path!r} ({file.reason})" for file in ignored_files[:3])
@@ -287,7 +323,7 @@ def _create_empty_location_error(
         kind, pattern = "the name of a file", glob.escape(name)
     else:
         return ConfigurationError(f"no file is under data_location {location}: it does not exist")
-    command = format_index_command(directory or "/", request.index_location, pattern=[pattern])
+    command = request.format_command(directory or "/", pattern=[pattern])
     return ConfigurationError(
         f"data_location must be a directory, but {location} is {kind}. Pass pattern:\n  {command}"
     )

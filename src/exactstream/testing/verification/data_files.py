@@ -10,8 +10,12 @@ from typing import IO, Any, TypeAlias
 
 from exactstream.errors import DataError, StorageError
 from exactstream.formats.json_rows import check_value_counts
+from exactstream.formats.registry import find_format_by_name, get_companion_path
+from exactstream.formats.token_options import TokenFileOptions
 from exactstream.index.selection import SelectionRequest, select_files
+from exactstream.index.selection.companions import look_up_companions
 from exactstream.storage import ObjectInfo, Store, open_object
+from exactstream.testing.verification import token_files
 
 Row: TypeAlias = dict[str, Any]
 
@@ -24,22 +28,47 @@ _COLUMNAR_BATCH_ROW_COUNT = 1024
 
 
 def list_data_files(
-    store: Store, pattern: str | Sequence[str] | None, exclusions: Sequence[str] = ()
+    store: Store,
+    pattern: str | Sequence[str] | None,
+    exclusions: Sequence[str] = (),
+    token_options: TokenFileOptions | None = None,
 ) -> list[ObjectInfo]:
     """Return the files that `build_index` selects with these globs, sorted by path."""
     patterns = [pattern] if isinstance(pattern, str) else pattern or []
-    files = select_files(store, SelectionRequest(patterns, exclusions)).files
+    request = SelectionRequest(patterns, exclusions, token_files=token_options)
+    files = select_files(store, request).files
     return [ObjectInfo(file.name, file.size) for file in files]
 
 
+def find_named_format(
+    store: Store, path: str, token_options: TokenFileOptions | None
+) -> str | None:
+    """Return the format of a token file, MDS shard or WebDataset shard, and None for others."""
+    return find_format_by_name(path, bool(look_up_companions(store, [path])), bool(token_options))
+
+
 def iterate_file_rows(
-    store: Store, file: ObjectInfo, columns: Sequence[str] | None
+    store: Store,
+    file: ObjectInfo,
+    columns: Sequence[str] | None,
+    token_options: TokenFileOptions | None = None,
 ) -> Iterator[Row | None]:
     """Yield each row of `file`, or None for a row that cannot be decoded."""
+    format_name = find_named_format(store, file.name, token_options)
+    token_options = token_options or TokenFileOptions()
     try:
         with open_object(store, file.name, file.size) as stream:
             magic = stream.peek(4)[:4]
-            if magic in (b"PAR1", b"ARRO", b"\xff\xff\xff\xff"):
+            if format_name == "megatron":
+                table = store.read_object(get_companion_path(file.name))
+                yield from token_files.iterate_megatron_rows(stream, table, token_options)
+            elif format_name == "token_array":
+                yield from token_files.iterate_array_rows(stream, token_options)
+            elif format_name == "mds":
+                yield from token_files.iterate_mds_rows(stream, file.name, columns)
+            elif format_name == "webdataset":
+                yield from token_files.iterate_webdataset_rows(stream, file.name, columns)
+            elif magic in (b"PAR1", b"ARRO", b"\xff\xff\xff\xff"):
                 yield from _iterate_columnar_rows(stream, magic, columns)
             else:
                 yield from _iterate_json_rows(_open_decompressed(stream, magic), columns)

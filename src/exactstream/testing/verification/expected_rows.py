@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from exactstream.formats.token_options import TokenFileOptions
 from exactstream.importing import import_transform
 from exactstream.pipeline.failures import FailureKind, classify_error, reclassify_quotation
 from exactstream.pipeline.verdicts import create_row_context
@@ -33,6 +34,7 @@ class DataFiles:
     row_limits: Mapping[str, int] = field(default_factory=dict)
     storage_options: StorageOptions | None = None
     exclusions: Sequence[str] = ()
+    token_files: TokenFileOptions | None = None
 
 
 class ExpectedRows(NamedTuple):
@@ -54,7 +56,7 @@ def read_expected_rows(
 ) -> ExpectedRows:
     """Decode and transform every row of `data`."""
     with closing(open_store(data.location, data.storage_options)) as store:
-        files = list_data_files(store, data.pattern, data.exclusions)
+        files = list_data_files(store, data.pattern, data.exclusions, data.token_files)
     byte_count = sum(file.size for file in files)
     first_row_ids = [0] * len(files)
     if settings.transform_takes_context:  # It receives the row ID, which needs a counting pass.
@@ -83,7 +85,7 @@ def _read_expected_columns(
     builder = _ExpectedRowBuilder(source.name, settings)
     results = array("I")
     with closing(open_store(data.location, data.storage_options)) as store:
-        rows = iterate_file_rows(store, file, source.columns)
+        rows = iterate_file_rows(store, file, source.columns, data.token_files)
         for row_id, row in enumerate(islice(rows, data.row_limits.get(file.name)), first_row_id):
             results.extend(builder.build_row(row, row_id))
     stage_codes, digests, unit_counts = np.frombuffer(results, np.uint32).reshape(-1, 3).T

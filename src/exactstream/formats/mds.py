@@ -1,0 +1,134 @@
+"""MDS, the shard format of MosaicML Streaming.
+
+A shard holds its sample count, the samples' offsets, its columns as JSON, and the samples. A
+sample holds the sizes of its variable-size values, and then all values. A compressed shard is one
+stream without seek points, so the index gets a seekable copy.
+"""
+
+from __future__ import annotations
+
+import io
+import struct
+from collections.abc import Iterator, Sequence
+from functools import lru_cache
+from typing import BinaryIO
+
+import cramjam
+import msgspec
+import numpy as np
+
+from exactstream.errors import DataError
+from exactstream.formats.base import (
+    BlockDecoder,
+    BlockRecord,
+    DamagedFileError,
+    FileRecord,
+    FileScan,
+    IntArray,
+    ReadOptions,
+)
+from exactstream.formats.mds_encodings import find_value_decoder
+from exactstream.formats.sized_rows import (
+    DecodeRow,
+    SampleDecoder,
+    check_columns,
+    check_row_size,
+    create_sample_block,
+    group_rows,
+)
+
+DECOMPRESSORS = {
+    "br": cramjam.brotli.decompress,
+    "bz2": cramjam.bzip2.decompress,
+    "gz": cramjam.gzip.decompress,
+    "snappy": cramjam.snappy.decompress_raw,
+    "zstd": cramjam.zstd.decompress,
+}
+"""By the last extension of a shard."""
+
+
+class _Columns(msgspec.Struct):
+    column_names: list[str]
+    column_encodings: list[str]
+    column_sizes: list[int | None]
+
+
+def scan_file(scan: FileScan) -> Iterator[BlockRecord]:
+    stream, size = scan.stream, scan.size
+    extension = scan.path.rpartition(".")[2].lower()
+    if decompress := DECOMPRESSORS.get(extension):
+        compressed_data = stream.read()
+        try:
+            data = bytes(decompress(compressed_data))
+        except cramjam.DecompressionError as error:
+            raise DamagedFileError(f"truncated or invalid {extension} data: {error}") from error
+        stream, size = io.BytesIO(data), len(data)
+    offsets, columns = _read_header(stream, size)
+    for name, encoding in zip(columns.column_names, columns.column_encodings, strict=True):
+        if not find_value_decoder(encoding):
+            raise DataError(f"the column {name!r} has the unknown MDS encoding {encoding!r}")
+    scan.file_context = msgspec.msgpack.encode(columns)
+    for block_offsets in group_rows(offsets[offsets <= size], scan.block_bytes):
+        check_row_size(block_offsets[-1] - block_offsets[-2])
+        data = stream.read(block_offsets[-1] - block_offsets[0])
+        yield create_sample_block(scan, data, block_offsets, is_copied=bool(decompress))
+    if size != (stop := offsets.item(-1)):
+        raise DamagedFileError(
+            f"{'truncated: ' * (size < stop)}it has {size} bytes, but its samples end at {stop}"
+        )
+
+
+def _read_header(stream: BinaryIO, size: int) -> tuple[IntArray, _Columns]:
+    sample_count = int.from_bytes(stream.read(4), "little")
+    try:
+        if (table_stop := 4 * sample_count + 8) > size:
+            raise ValueError(f"{size} bytes cannot hold {sample_count} samples")
+        offsets = np.frombuffer(stream.read(table_stop - 4), "<u4").astype(np.int64)
+        if not table_stop <= offsets[0] <= size or (np.diff(offsets) < 0).any():
+            raise ValueError("its sample offsets are out of order, or it is truncated")
+        columns = msgspec.json.decode(stream.read(offsets[0] - table_stop), type=_Columns)
+        if len(set(map(len, msgspec.structs.astuple(columns)))) > 1:
+            raise ValueError("its column names, encodings and sizes differ in number")
+    except (ValueError, msgspec.DecodeError) as error:
+        raise DamagedFileError(f"not a valid MDS shard: {error}") from error
+    return offsets, columns
+
+
+def create_decoder(options: ReadOptions) -> BlockDecoder:
+    def create_row_decoder(file: FileRecord) -> DecodeRow:
+        names, decode_row = _compile_row_decoder(file.context, tuple(options.columns or ()))
+        check_columns(options.columns, names, file.path)
+        return decode_row
+
+    return SampleDecoder(create_row_decoder)
+
+
+@lru_cache(maxsize=256)
+def _compile_row_decoder(context: bytes, selection: Sequence[str]) -> tuple[list[str], DecodeRow]:
+    """Return a shard's column names, and the decoder of those in `selection`, or else of all."""
+    names, encodings, sizes = msgspec.structs.astuple(
+        msgspec.msgpack.decode(context, type=_Columns)
+    )
+    header = struct.Struct(f"<{sum(not size for size in sizes)}I")
+    unpack_sizes, header_size = header.unpack_from, header.size
+    fields = [
+        (name, size, find_value_decoder(encoding) if name in (selection or names) else None)
+        for name, encoding, size in zip(names, encodings, sizes, strict=True)
+    ]
+
+    def decode_row(data: bytes, start: int, stop: int) -> dict[str, object]:
+        row, offset = {}, start + header_size
+        try:
+            variable_sizes = iter(unpack_sizes(data, start))
+            for name, size, decode_value in fields:
+                value_start = offset
+                offset += size or next(variable_sizes)
+                if decode_value and offset <= stop:
+                    row[name] = decode_value(data[value_start:offset])
+        except (struct.error, LookupError, ArithmeticError) as error:
+            raise ValueError(f"the sample is malformed: {error!r}") from None
+        if offset != stop:
+            raise ValueError(f"the sample has {stop - start} bytes, expected {offset - start}")
+        return {name: row[name] for name in selection} if selection else row
+
+    return names, decode_row

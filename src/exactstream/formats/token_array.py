@@ -1,0 +1,138 @@
+"""Flat token arrays: `.npy` files, and files of token IDs without a header."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Iterator
+from tokenize import TokenError
+from typing import Any
+
+import numpy as np
+from numpy.lib import format as npy_format
+from numpy.typing import NDArray
+
+from exactstream.errors import DataError
+from exactstream.formats.base import BlockRecord, DamagedFileError, FileScan, create_extent
+from exactstream.formats.json_scan import MAX_ROW_BYTES
+from exactstream.formats.registry import describe_missing_token_options
+from exactstream.formats.sized_rows import group_rows
+from exactstream.formats.token_blocks import TokenDecoder, set_token_layout
+from exactstream.formats.token_options import TokenFileOptions
+
+create_decoder = TokenDecoder
+
+_CHUNK_BYTES = 1 << 20
+_MIN_SAMPLE_TOKEN_COUNT = 64
+_MAX_VOCABULARY_SIZE = 1 << 21  # Published tokenizers have at most about half as many tokens.
+
+
+def scan_file(scan: FileScan) -> Iterator[BlockRecord]:
+    options = scan.token_files or TokenFileOptions()
+    dtype, shape = _read_header(scan, options)
+    eos_token_id, row_length = options.eos_token_id, options.row_length
+    if eos_token_id is None and not row_length:
+        if len(shape) != 2:
+            raise DataError(
+                "token_files needs eos_token_id (--eos-token-id) or row_length (--row-length) to "
+                "cut a one-dimensional array into rows"
+            )
+        row_length = shape[1] or 1
+    set_token_layout(scan, dtype, eos_token_id=eos_token_id, row_length=row_length)
+    if (eos_token_id or 0) > np.iinfo(dtype).max:
+        raise DataError(f"eos_token_id={eos_token_id} does not fit in dtype {dtype}")
+    expected_size = scan.stream.tell() + math.prod(shape) * dtype.itemsize
+    yield from _cut_blocks(scan, dtype, expected_size, eos_token_id, row_length)
+    if scan.size != expected_size:
+        raise DamagedFileError(
+            f"{'truncated: ' * (scan.size < expected_size)}it has {scan.size} bytes, but an array "
+            f"with dtype {dtype} and shape {shape} ends at byte {expected_size}"
+        )
+
+
+def _read_header(
+    scan: FileScan, options: TokenFileOptions
+) -> tuple[np.dtype[Any], tuple[int, ...]]:
+    """Return the array's dtype and shape, and leave the stream at its first token."""
+    head = scan.stream.read(64 << 10)
+    scan.stream.seek(0)
+    if not head.startswith(npy_format.MAGIC_PREFIX) or b"'descr'" not in head[:4096]:
+        if head.startswith((b"version https://git-lfs", b"<?xml ", b"<!DOCTYPE ", b"<html")):
+            raise DamagedFileError(f"it is text that starts with {head[:24]!r}; download it again")
+        if options.dtype is None:
+            raise DataError(describe_missing_token_options(scan.path))
+        dtype = np.dtype(options.dtype)
+        _check_token_width(np.frombuffer(head, dtype, len(head) // dtype.itemsize))
+        return dtype, (-(-scan.size // dtype.itemsize),)
+    try:
+        is_version_1 = npy_format.read_magic(scan.stream) == (1, 0)
+        shape, is_fortran_order, dtype = (
+            npy_format.read_array_header_1_0 if is_version_1 else npy_format.read_array_header_2_0
+        )(scan.stream)
+    except (ValueError, SyntaxError, TokenError) as error:
+        raise DamagedFileError(f"not a valid .npy header: {error}") from error
+    if len(shape) not in (1, 2) or (is_fortran_order and len(shape) == 2):
+        raise DataError(
+            f"expected a C-ordered array with one or two dimensions, got shape {shape} and "
+            f"fortran_order={is_fortran_order}"
+        )
+    return dtype, shape
+
+
+def _check_token_width(tokens: NDArray[Any]) -> None:
+    """Raise if the file's first `tokens` are halves or pairs of the real ones."""
+    if len(tokens) < _MIN_SAMPLE_TOKEN_COUNT or tokens.itemsize == 1:
+        return
+    prefix = f"token_files has dtype={str(tokens.dtype)!r}, but"
+    values = tokens.view(tokens.dtype.str.replace("i", "u"))
+    magnitudes = np.abs(tokens.astype(np.float64))
+    if np.mean(np.unique(magnitudes) >= _MAX_VOCABULARY_SIZE) > 0.5:
+        raise DataError(
+            f"{prefix} most token IDs then exceed {_MAX_VOCABULARY_SIZE}. The file has a narrower "
+            "dtype or another byte order, or holds no tokens"
+        )
+    max_high_half = (_MAX_VOCABULARY_SIZE - 1) >> 8 * tokens.itemsize
+    if values[1::2].max() <= max_high_half and len(np.unique(values[::2])) > max_high_half + 8:
+        raise DataError(
+            f"{prefix} every second token ID is then at most {values[1::2].max()}. The file has "
+            "a wider dtype"
+        )
+
+
+def _cut_blocks(
+    scan: FileScan,
+    dtype: np.dtype[Any],
+    expected_size: int,
+    eos_token_id: int | None,
+    row_length: int | None,
+) -> Iterator[BlockRecord]:
+    """Yield the complete rows. The decoder finds their boundaries again, so none is stored."""
+    item_size, data, data_offset = dtype.itemsize, b"", scan.stream.tell()
+    stop_offset, has_row_end = min(scan.size, expected_size), bool(row_length)
+    while unread_size := stop_offset - data_offset - len(data):
+        data += scan.stream.read(min(unread_size, max(_CHUNK_BYTES, len(data))))
+        is_last_chunk = data_offset + len(data) == stop_offset
+        tokens = np.frombuffer(data, dtype, len(data) // item_size)
+        if row_length:
+            offsets = np.arange(0, len(tokens) + 1, row_length) * item_size
+        else:
+            offsets = np.append(0, (tokens == eos_token_id).nonzero()[0] + 1) * item_size
+            has_row_end |= len(offsets) > 1
+        if np.diff(offsets, append=len(data)).max() > MAX_ROW_BYTES:
+            raise DamagedFileError(
+                f"with dtype {dtype}, eos_token_id={eos_token_id} and row_length={row_length}, a "
+                f"row after byte {data_offset} exceeds the limit of {MAX_ROW_BYTES} bytes"
+            )
+        if is_last_chunk and stop_offset == expected_size and offsets[-1] < len(data):
+            offsets = np.append(offsets, len(data))
+        size = 0
+        for block_offsets in group_rows(offsets, scan.block_bytes):
+            view = memoryview(data)[size : block_offsets[-1]]
+            if len(view) >= scan.block_bytes or is_last_chunk:
+                extent = create_extent(data_offset + size, view)
+                yield BlockRecord(len(block_offsets) - 1, len(view), (extent,))
+                size += len(view)
+        data, data_offset = data[size:], data_offset + size
+        if is_last_chunk and not has_row_end:
+            raise DamagedFileError(
+                f"eos_token_id={eos_token_id} does not occur in it with dtype {dtype}; check both"
+            )

@@ -1,0 +1,109 @@
+"""Blocks of token IDs, which Megatron files and flat token arrays have in common."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from functools import lru_cache
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from exactstream.errors import DataError
+from exactstream.formats.base import Block, Buffer, Extent, FileScan, IntArray, Payload, ReadOptions
+from exactstream.formats.sized_rows import OpenBlock, SizedRows, check_columns, decode_sizes
+from exactstream.formats.token_options import MAX_TOKEN_ID, TokenFileOptions
+
+TOKEN_COLUMN = "token_ids"
+
+
+def set_token_layout(scan: FileScan, dtype: np.dtype[Any], **row_options: int | None) -> None:
+    """Store what `TokenLayout` needs in the file's context, or refuse the file's `dtype`."""
+    options = scan.token_files or TokenFileOptions()
+    if dtype.kind not in "iu":
+        raise DataError(f"its header says dtype {dtype}, but token IDs must be integers")
+    if options.dtype not in (None, str(dtype), dtype.name):
+        raise DataError(f"its header says dtype {dtype}, but token_files has {options.dtype!r}")
+    layout = TokenFileOptions(dtype, vocabulary_size=options.vocabulary_size, **row_options)
+    scan.file_context = msgspec.msgpack.encode(layout)
+
+
+class TokenBlock(NamedTuple):
+    """A block's tokens, the offset at which each row ends, and whether any row is bad."""
+
+    tokens: NDArray[Any]
+    row_stops: IntArray
+    has_bad_rows: bool
+
+
+class TokenLayout:
+    """Finds and checks the rows in the blocks of all files with one context."""
+
+    def __init__(self, context: bytes) -> None:
+        options = self._options = msgspec.msgpack.decode(context, type=TokenFileOptions)
+        self._dtype = np.dtype(options.dtype)
+        self._valid_ids = range(-MAX_TOKEN_ID - 1, MAX_TOKEN_ID + 1)
+        if options.vocabulary_size:
+            self._valid_ids = range(options.vocabulary_size)
+        self._checks_minimum = np.iinfo(self._dtype).min not in self._valid_ids
+        self._checks_maximum = np.iinfo(self._dtype).max not in self._valid_ids
+
+    def parse_block(self, block: Block, data: Buffer) -> TokenBlock:
+        tokens = np.frombuffer(data, self._dtype)
+        if not self._dtype.isnative:
+            tokens = tokens.astype(self._dtype.name)
+        if block.context:
+            stops = decode_sizes(block.context, block.row_count).cumsum(dtype=np.int64)
+        elif row_length := self._options.row_length:
+            stops = np.arange(row_length, len(tokens) + row_length, row_length)
+            stops[-1] = len(tokens)
+        else:
+            is_last = tokens == self._options.eos_token_id
+            is_last[-1] = True
+            stops = is_last.nonzero()[0] + 1
+        return TokenBlock(tokens, stops, self._find_invalid_token(tokens) is not None)
+
+    def decode_row(self, tokens: NDArray[Any], start: int, stop: int) -> dict[str, Any]:
+        return {TOKEN_COLUMN: tokens[start:stop].copy()}  # A transform may modify it.
+
+    def decode_checked_row(self, tokens: NDArray[Any], start: int, stop: int) -> dict[str, Any]:
+        if (token_id := self._find_invalid_token(tokens[start:stop])) is not None:
+            raise ValueError(f"the token ID {token_id} is not in {self._valid_ids}")
+        return self.decode_row(tokens, start, stop)
+
+    def _find_invalid_token(self, tokens: NDArray[Any]) -> int | None:
+        if self._checks_maximum and (token_id := int(tokens.max(initial=0))) not in self._valid_ids:
+            return token_id
+        if self._checks_minimum and (token_id := int(tokens.min(initial=0))) not in self._valid_ids:
+            return token_id
+        return None
+
+
+load_token_layout = lru_cache(maxsize=256)(TokenLayout)
+
+
+class TokenDecoder:
+    """The `BlockDecoder` of token files. A row is `{"token_ids": array}`, in the file's dtype."""
+
+    def __init__(self, options: ReadOptions) -> None:
+        self._columns = options.columns
+
+    def select_extents(self, block: Block) -> Sequence[Extent]:
+        if self._columns:
+            check_columns(self._columns, [TOKEN_COLUMN], block.path)
+        return block.extents
+
+    def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> SizedRows:
+        if not isinstance(data := payload[0], OpenBlock):
+            payload[0] = open_token_block(block, data)[0]
+        return SizedRows(payload[0], row_order)
+
+
+def open_token_block(block: Block, data: Buffer) -> tuple[OpenBlock, bool]:
+    """Return the block's tokens and row offsets, and whether it has a bad row."""
+    layout = load_token_layout(block.file.context)
+    tokens, stops, has_bad_rows = layout.parse_block(block, data)
+    decode_row = layout.decode_checked_row if has_bad_rows else layout.decode_row
+    offsets = memoryview(bytes(8) + stops.tobytes()).cast("q")
+    return OpenBlock(tokens, offsets, decode_row), has_bad_rows

@@ -1,0 +1,189 @@
+"""WebDataset shards: tar archives in which consecutive members with one key form a sample.
+
+A row maps each member's extension to its bytes, `__key__` to the key and `__url__` to the shard's
+relative path. A gzip-compressed shard gets a seekable copy.
+"""
+
+from __future__ import annotations
+
+import gzip
+import io
+import re
+import tarfile
+import zlib
+from collections.abc import Iterator, Sequence
+from functools import partial
+from typing import Any, cast
+
+import numpy as np
+
+from exactstream.formats.base import (
+    BlockDecoder,
+    BlockRecord,
+    DamagedFileError,
+    FileScan,
+    ReadOptions,
+)
+from exactstream.formats.registry import find_format_by_extension
+from exactstream.formats.sized_rows import SampleDecoder, check_row_size, create_sample_block
+
+_METADATA_NAME = re.compile(r"__[^/]*__($|/)")
+# The PAX keywords that change how the following header is interpreted.
+_PAX_OVERRIDE = re.compile(rb" (?:path=|size=|GNU\.)")
+_CHUNK_BYTES = 256 << 10
+
+
+def scan_file(scan: FileScan) -> Iterator[BlockRecord]:
+    is_compressed = scan.stream.read(3) == b"\x1f\x8b\x08"
+    scan.stream.seek(0)
+    window = _Window(
+        gzip.GzipFile(fileobj=scan.stream, mode="rb") if is_compressed else scan.stream
+    )
+    offsets = [0]
+
+    def create_block() -> BlockRecord:
+        data = window.take_bytes(offsets[-1])
+        return create_sample_block(scan, data, np.array(offsets), is_compressed)
+
+    damage = None
+    try:
+        for stop in _iterate_sample_stops(window):
+            offsets.append(stop)
+            if stop - offsets[0] >= scan.block_bytes:
+                yield create_block()
+                offsets = [stop]
+    except (tarfile.TarError, gzip.BadGzipFile, EOFError, zlib.error, DamagedFileError) as error:
+        damage = error
+    if len(offsets) > 1:
+        yield create_block()
+    if damage:
+        raise DamagedFileError(f"not a valid WebDataset shard: {damage}") from damage
+
+
+class _Window:
+    """A file object for `tarfile` that reads `stream` once, and keeps the bytes until taken."""
+
+    def __init__(self, stream: Any) -> None:
+        self._stream = stream
+        self._data = bytearray()
+        self._data_offset = self._position = 0
+
+    def tell(self) -> int:
+        return self._position
+
+    def seek(self, position: int) -> None:
+        self._position = position
+
+    def read(self, size: int) -> bytes:
+        check_row_size(size)
+        start = self._position - self._data_offset
+        while len(self._data) < start + size and (chunk := self._stream.read1(_CHUNK_BYTES)):
+            self._data += chunk
+        data = bytes(self._data[start : start + size])
+        self._position += len(data)
+        return data
+
+    def take_bytes(self, stop: int) -> bytes:
+        """Return and forget all bytes before offset `stop`."""
+        data = bytes(self._data[: stop - self._data_offset])
+        del self._data[: len(data)]
+        self._data_offset = stop
+        return data
+
+
+def _iterate_sample_stops(window: _Window) -> Iterator[int]:
+    """Yield the offset at which each sample ends, once it is known to be complete."""
+    sample_key, start, stop = "", 0, 0
+    names: list[str] = []
+    with tarfile.open(fileobj=cast(Any, window), mode="r:", encoding="utf-8") as archive:
+        while member := archive.next():
+            cast(Any, archive).members.clear()
+            key, _ = _split_name(member.name) if member.isreg() else ("", "")
+            if key and key != sample_key and names:
+                _check_members(names)
+                yield stop
+                start, names = stop, []
+            check_row_size(max(archive.offset - start, member.size))
+            if key:
+                sample_key, stop = key, archive.offset
+                names.append(member.name)
+        _check_trailer(window, archive.offset)
+    if names:
+        _check_members(names)
+        yield stop
+
+
+def _check_members(names: list[str]) -> None:
+    is_data_file = find_format_by_extension(names[0]) not in (None, "token_array")
+    if len(names) == 1 and is_data_file and ".json." not in names[0]:
+        raise DamagedFileError(f"it is a tar archive of data files, as {names[0]!r}; unpack it")
+
+
+def _check_trailer(window: _Window, offset: int) -> None:
+    """`tarfile` stops silently at a missing or invalid header, and after a first archive."""
+    window.seek(offset)
+    while data := window.read(_CHUNK_BYTES):
+        if data.strip(b"\0"):
+            raise DamagedFileError(
+                f"byte {offset} starts no valid header, but data follows. It is damaged, or a "
+                "concatenation of archives"
+            )
+    if window.tell() < offset + tarfile.BLOCKSIZE:
+        raise DamagedFileError(f"truncated: it has no end-of-archive marker at byte {offset}")
+
+
+def _split_name(name: str) -> tuple[str, str]:
+    """Return a member's key and extension. The key is empty if it belongs to no sample."""
+    index = name.find(".", name.rfind("/") + 1)
+    if index < 0 or (name[0] == "_" and _METADATA_NAME.match(name)):
+        return "", ""
+    key = name[:index]
+    if key[-1:] == "/" and "." in key[:-1].rpartition("/")[2]:  # Such as `./.hidden`.
+        return "", ""
+    return key, name[index + 1 :].lower()
+
+
+def create_decoder(options: ReadOptions) -> BlockDecoder:
+    return SampleDecoder(lambda file: partial(_decode_sample, file.path, options.columns))
+
+
+def _decode_sample(
+    path: str, columns: Sequence[str] | None, data: bytes, start: int, stop: int
+) -> dict[str, Any]:
+    row: dict[str, Any] = {"__key__": "", "__url__": path}
+    for name, value in _list_plain_members(data, start, stop) or _list_members(data[start:stop]):
+        key, extension = _split_name(name)
+        if key:
+            if extension in row:
+                raise ValueError(f"the sample has more than one member {name!r}")
+            row["__key__"], row[extension] = key, value
+    try:
+        return {name: row[name] for name in columns} if columns else row
+    except KeyError as error:
+        raise ValueError(f"the row has no column {error}") from None
+
+
+def _list_plain_members(data: bytes, offset: int, stop: int) -> list[tuple[str, bytes]]:
+    """Return regular members with short names, or nothing if the sample needs `_list_members`.
+
+    Indexing has validated the headers, so this reads only the name, size and type of each.
+    """
+    members = []
+    while offset < stop:
+        kind, start = data[offset + 156], offset + 512
+        if kind not in b"0x" or data[offset + 345] or data[offset + 135] not in b"\0 ":
+            return []
+        size = int(data[offset + 124 : offset + 135], 8)
+        if kind == 48:  # "0" is a regular file, and "x" holds its PAX records.
+            name = data[offset : offset + 100].partition(b"\0")[0]
+            members.append((name.decode("utf-8", "surrogateescape"), data[start : start + size]))
+        elif _PAX_OVERRIDE.search(data, start, start + size):
+            return []
+        offset = start + (size + 511 & -512)
+    return members
+
+
+def _list_members(data: bytes) -> list[tuple[str, bytes]]:
+    with tarfile.open(fileobj=io.BytesIO(data), mode="r:", encoding="utf-8") as archive:
+        files = ((item.name, archive.extractfile(item)) for item in archive if item.isreg())
+        return [(name, file.read()) for name, file in files if file]
