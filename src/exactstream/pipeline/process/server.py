@@ -20,6 +20,7 @@ from exactstream.options import TransformOptions
 from exactstream.order.events import (
     CauseReport,
     PlannerEvent,
+    ProbeFailure,
     ProbeReport,
     ProbeRequest,
     SequencerEvent,
@@ -202,6 +203,8 @@ class PipelineServer:
     def _send_event(self, event: SequencerEvent) -> None:
         with self._lock:
             self._send_main_cause()
+            if isinstance(event, ProbeFailure):  # An earlier prefetch error must arrive first.
+                self._follow_trainers()
             recipients = self._trainers
             if isinstance(event, ProbeReport):
                 recipients = tuple(t for t in recipients if event.request_id in t.probe_ids)
