@@ -3,12 +3,23 @@
 import argparse
 import os
 import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from importlib import import_module
 from pathlib import Path
 
 from benchmarks.harness.workspace import Workspace
 
-PART_NAMES = ("resume", "latency", "stall", "gil", "throughput", "transforms", "packing")
+PART_NAMES = (
+    "resume",
+    "latency",
+    "stall",
+    "step_cost",
+    "throughput",
+    "transforms",
+    "packing",
+    "replicas",
+)
 PARTS_WITH_PEERS = {"resume", "throughput", "packing"}
 
 
@@ -34,11 +45,11 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def main() -> None:
-    arguments = parse_arguments()
+@contextmanager
+def open_workspace(arguments: argparse.Namespace) -> Iterator[Workspace]:
     arguments.directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="indexes-", dir=arguments.directory) as index_directory:
-        workspace = Workspace(
+        yield Workspace(
             directory=arguments.directory.resolve(),
             index_directory=(arguments.index_directory or Path(index_directory)).resolve(),
             cores=arguments.cores or sorted(os.sched_getaffinity(0))[::2],
@@ -47,6 +58,11 @@ def main() -> None:
             case_filters=arguments.cases,
             includes_peers=not arguments.no_peers,
         )
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    with open_workspace(arguments) as workspace:
         if workspace.includes_peers and PARTS_WITH_PEERS.intersection(arguments.parts):
             workspace.install_peers()
         for name in arguments.parts:

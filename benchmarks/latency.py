@@ -16,7 +16,9 @@ _STEP_COUNT = 2000
 _PERCENTILES = {"Median": 50, "p99": 99, "Maximum": 100}
 
 
-def run_job(workspace: Workspace, index_location: str, holds_gil: bool) -> list[dict]:
+def run_job(
+    workspace: Workspace, index_location: str, holds_gil: bool, has_transform: bool
+) -> list[dict]:
     with tempfile.TemporaryDirectory(dir=workspace.directory) as checkpoint_location:
         arguments = {
             "index_location": index_location,
@@ -27,6 +29,7 @@ def run_job(workspace: Workspace, index_location: str, holds_gil: bool) -> list[
             "step_count": _STEP_COUNT,
             "step_seconds": 0.008,
             "holds_gil": holds_gil,
+            "has_transform": has_transform,
         }
 
         def run_rank(rank: int, cores: list[int]) -> dict:
@@ -47,7 +50,11 @@ def format_percentile(jobs: list[list[dict]], call_name: str, percentile: int) -
 def run_benchmark(workspace: Workspace) -> None:
     location = workspace.get_text_corpus("16KB").build_index("jsonl", workspace.index_directory)
     run = partial(run_job, workspace, location)
-    candidates = {"waits for a device": partial(run, False), "pure Python": partial(run, True)}
+    candidates = {
+        name + ", with a transform" * has_transform: partial(run, holds_gil, has_transform)
+        for name, holds_gil in (("waits for a device", False), ("pure Python", True))
+        for has_transform in (False, True)
+    }
     print_table(
         "Milliseconds per call on the worst of 4 ranks",
         ["Training step", "Call", *_PERCENTILES],

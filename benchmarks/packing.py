@@ -2,13 +2,15 @@
 
 from functools import partial
 
+from benchmarks.harness.checks import check_answer
 from benchmarks.harness.corpus import Corpus
 from benchmarks.harness.processes import run_alternately, run_trial
 from benchmarks.harness.report import divide_medians, format_range, print_table
-from benchmarks.harness.transforms import download_tokenizer
+from benchmarks.harness.transforms import download_tokenizer, prepare_environment
 from benchmarks.harness.workspace import Workspace
 
 _TOKEN_COUNTS = {4000: 400_000_000, 125: 150_000_000}  # By the mean token count of a row.
+_TEXT_ROW_COUNTS = {"tokenizers 0.23": 2000, "tokenizers 1.0": 48_000}
 _ZEPHON_SETTINGS = [
     {"max_batch": max_batch, "caches_row_groups": caches_row_groups}
     for max_batch in (1024, 16_384)
@@ -31,17 +33,26 @@ def compare_with_zephon(workspace: Workspace, corpus: Corpus, cores: list[int]) 
     return format_rates(run_alternately(candidates, workspace.repeat_count))
 
 
-def compare_with_tokenizer(workspace: Workspace, corpus: Corpus, cores: list[int]) -> list[str]:
-    arguments = {
-        "index_location": corpus.build_index("jsonl", workspace.index_directory),
-        "tokenizer_path": download_tokenizer(),
-        "step_count": 200,
+def compare_with_tokenizer(
+    workspace: Workspace, corpus: Corpus, transform_name: str, cores: list[int]
+) -> list[str]:
+    arguments = {"transform_name": transform_name, "tokenizer_path": download_tokenizer()}
+    index = {"index_location": corpus.build_index("jsonl", workspace.index_directory)}
+    data = {"data_directory": corpus.write_files("jsonl")}
+    environment = prepare_environment(transform_name, workspace.directory)
+    run = partial(run_trial, cores=cores, environment=environment)
+    run_loader = partial(run, "trials.packing:pack_text_files")
+    checked = run_loader(arguments | index | {"checks_content": True})
+    candidates = {
+        "exactstream": partial(run_loader, arguments | index),
+        "the tokenizer alone": partial(run, "trials.packing:tokenize_text_files", arguments | data),
     }
-    results = [
-        run_trial("trials.packing:pack_text_files", arguments, cores=cores)
-        for _ in range(workspace.repeat_count)
-    ]
-    return format_rates({name: [result[name] for result in results] for name in results[0]})
+    results = run_alternately(candidates, workspace.repeat_count)
+    expected = results["the tokenizer alone"][0]
+    check_answer(checked["checksum"] == expected["checksum"], "each row's tokens")
+    for result in results["exactstream"]:
+        check_answer(result["token_count"] == expected["token_count"], "every token once")
+    return format_rates({name: [r["rate"] for r in trials] for name, trials in results.items()})
 
 
 def format_rates(rates: dict[str, list[float]]) -> list[str]:
@@ -63,10 +74,12 @@ def run_benchmark(workspace: Workspace) -> None:
             corpus = Corpus(workspace.directory, row_count, 20, mean_length, field="tokens")
             corpus.build_index("parquet", workspace.index_directory)
             cases[name] = partial(compare_with_zephon, workspace, corpus)
-    if workspace.is_selected(name := "jsonl text, GPT-2"):
-        corpus = workspace.get_text_corpus("16KB")
-        corpus.build_index("jsonl", workspace.index_directory)
-        cases[name] = partial(compare_with_tokenizer, workspace, corpus)
+    for transform_name, row_count in _TEXT_ROW_COUNTS.items():
+        if workspace.is_selected(name := f"jsonl text, GPT-2, {transform_name}"):
+            corpus = Corpus(workspace.directory, int(row_count * workspace.scale), 8, 16_000)
+            corpus.build_index("jsonl", workspace.index_directory)
+            prepare_environment(transform_name, workspace.directory)
+            cases[name] = partial(compare_with_tokenizer, workspace, corpus, transform_name)
     if workspace.repeat_count:
         print_table(
             "Million packed tokens/s on one core",

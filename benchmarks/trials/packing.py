@@ -1,16 +1,17 @@
 """Packs an epoch's tokens into sequences."""
 
+import json
 import time
 import zlib
 from array import array
 from collections import defaultdict
-from itertools import islice
 from operator import itemgetter
+from pathlib import Path
 
 import numpy as np
 
 from benchmarks.harness.checks import check_answer
-from benchmarks.harness.transforms import load_tokenizer, tokenize_row
+from benchmarks.harness.transforms import create_transform
 from benchmarks.readers.common import SEQUENCE_LENGTH, SEQUENCES_PER_BATCH
 
 _SEPARATOR_TOKEN_ID = 50_256
@@ -46,42 +47,32 @@ def pack_with_zephon(expected_path: str, max_seconds: float, **options) -> float
     return token_count / seconds
 
 
-class _TimedTokenizer:
-    """Counts the tokenizer's own CPU time and tokens, and keeps a sample of its results."""
-
-    def __init__(self, tokenizer_path: str) -> None:
-        load_tokenizer(tokenizer_path)
-        self._tokenizer_path = tokenizer_path
-        self.seconds, self.token_count, self.checksums = 0.0, 0, {}
-
-    def __call__(self, row: dict) -> list[int]:
-        start_time = time.thread_time()
-        token_ids = tokenize_row(self._tokenizer_path, row)
-        self.seconds += time.thread_time() - start_time
-        self.token_count += len(token_ids)
-        if row["uid"] % 10 == 0:
-            self.checksums[row["uid"]] = zlib.crc32(array("i", [*token_ids, _SEPARATOR_TOKEN_ID]))
-        return token_ids
+def pack_text_files(
+    index_location: str, transform_name: str, tokenizer_path: str, checks_content: bool = False
+) -> dict:
+    """Return tokens/s over an epoch, including the loader's start."""
+    transform = create_transform(transform_name, tokenizer_path)
+    checksums, token_count, start_time = defaultdict(int), 0, time.perf_counter()
+    for sequence in _iterate_sequences(index_location, transform, _SEPARATOR_TOKEN_ID):
+        token_count += len(sequence.token_ids) - sequence.padding_token_count
+        if checks_content:
+            _update_checksums(checksums, sequence)
+    rate = token_count / (time.perf_counter() - start_time)
+    return {"rate": rate, "token_count": token_count, "checksum": sum(checksums.values())}
 
 
-def pack_text_files(index_location: str, tokenizer_path: str, step_count: int) -> dict:
-    """Return delivered tokens/s of wall time, and the rate inside the tokenizer's calls."""
-    tokenizer, start_time = _TimedTokenizer(tokenizer_path), time.perf_counter()
-    iterator = _iterate_sequences(index_location, tokenizer, _SEPARATOR_TOKEN_ID)
-    sequences = list(islice(iterator, step_count * SEQUENCES_PER_BATCH))
-    seconds = time.perf_counter() - start_time
-    checksums, complete_row_ids = defaultdict(int), set()
-    for sequence in sequences:
-        _update_checksums(checksums, sequence)
-        separator_count = np.count_nonzero(sequence.token_ids == _SEPARATOR_TOKEN_ID)
-        complete_row_ids.update(sequence.row_ids[:separator_count])
-    sample = [uid for uid in complete_row_ids if uid in tokenizer.checksums]
-    is_equal = all(checksums[uid] == tokenizer.checksums[uid] for uid in sample)
-    check_answer(sample and is_equal, "the tokens of each sampled row")
-    return {
-        "exactstream": (len(sequences) * SEQUENCE_LENGTH - len(complete_row_ids)) / seconds,
-        "the tokenizer's calls": tokenizer.token_count / tokenizer.seconds,
-    }
+def tokenize_text_files(data_directory: str, transform_name: str, tokenizer_path: str) -> dict:
+    """Return tokens/s within the transform's calls, including the release of each result."""
+    transform, checksum = create_transform(transform_name, tokenizer_path), 0
+    token_count, seconds = 0, 0.0
+    for path in Path(data_directory).glob("*.jsonl"):
+        for row in map(json.loads, path.read_bytes().splitlines()):
+            start_time = time.perf_counter()
+            token_ids = transform(row)
+            seconds += time.perf_counter() - start_time
+            token_count += len(token_ids) + 1
+            checksum += zlib.crc32(array("i", [*token_ids, _SEPARATOR_TOKEN_ID]))
+    return {"rate": token_count / seconds, "token_count": token_count, "checksum": checksum}
 
 
 def _iterate_sequences(index_location: str, transform, separator_token_id: int | None):

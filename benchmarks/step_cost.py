@@ -1,0 +1,111 @@
+"""Time that a loader adds to an eager PyTorch step of 0.5 s that takes 2 sequences of 4,096 tokens.
+
+Every step after the first batch counts, so the queue fills during the measurement.
+"""
+
+import tempfile
+from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from benchmarks.harness.corpus import create_once
+from benchmarks.harness.processes import run_trial
+from benchmarks.harness.report import format_number, format_range, print_table
+from benchmarks.harness.text import generate_prose, generate_texts
+from benchmarks.harness.transforms import TRANSFORM_NAMES, download_tokenizer, prepare_environment
+from benchmarks.harness.workspace import Workspace
+from exactstream import build_index
+
+_STEP_COUNT = 400  # Three repeats give enough steps for p99.9.
+_ROW_COUNT = 4000
+_LONG_ROW_INTERVAL = 200
+_LONG_ROW_LENGTHS = (10_000_000, 1_000_000)
+_WORLD_SIZE = 4
+_HEADER = [
+    "Case",
+    "Added, %",
+    "p99.9, ms",
+    "Without run queue, %",
+    "p99.9, ms",
+    "next() median, us",
+    "p99.9, us",
+    "save_checkpoint() median, us",
+    "Longest row, MB",
+]
+
+
+def write_corpus(directory: Path) -> None:
+    texts = generate_texts(np.random.default_rng(0), _ROW_COUNT, 16_000)
+    for number, row_id in enumerate(range(0, _ROW_COUNT, _LONG_ROW_INTERVAL)):
+        texts[row_id] = generate_prose()[row_id : row_id + _LONG_ROW_LENGTHS[number % 2]]
+    (directory / "rows.jsonl").write_bytes(
+        msgspec.json.Encoder().encode_lines({"text": text} for text in texts)
+    )
+
+
+def list_cases() -> dict[str, dict]:
+    cases = {"no loader": {"source": "none"}, "no transform": {}}
+    for name in TRANSFORM_NAMES:
+        cases[f"{name}, only worker"] = {"transform_name": name}
+        cases[f"{name}, one of {_WORLD_SIZE}"] = {"transform_name": name, "world_size": _WORLD_SIZE}
+        cases[f"{name}, DataLoader"] = {"transform_name": name, "source": "DataLoader"}
+    return cases
+
+
+def run_case(workspace: Workspace, arguments: dict, cores: list[int]) -> dict:
+    """The last rank is measured. The others sleep through their steps, on any core."""
+    target = arguments.pop("target", "trials.step_cost:measure_steps")
+    environment = prepare_environment(arguments.get("transform_name"), workspace.directory)
+    *other_ranks, measured_rank = range(arguments.get("world_size", 1))
+    with (
+        tempfile.TemporaryDirectory(dir=workspace.directory) as checkpoint_location,
+        ThreadPoolExecutor(_WORLD_SIZE) as pool,
+    ):
+        arguments["checkpoint_location"] = checkpoint_location
+        run_rank = partial(run_trial, target, environment=environment)
+        others = pool.map(run_rank, [arguments | {"rank": r, "sleeps": True} for r in other_ranks])
+        result = run_rank(arguments | {"rank": measured_rank}, cores=cores)
+        list(others)
+    return result
+
+
+def format_results(results: list[dict]) -> list[str]:
+    def format_percentile(key: str, percentile: float, unit: float) -> str:
+        values = np.concatenate([result[key] for result in results])
+        return format_number(np.percentile(values, percentile) / unit) if len(values) else ""
+
+    cells = []
+    for key in ("added", "blocked"):
+        cells.append(format_range([sum(r[key]) / sum(r["step"]) for r in results], 0.01))
+        cells.append(format_percentile(key, 99.9, 1e-3))
+    cells += [format_percentile(*p, 1e-6) for p in (("next", 50), ("next", 99.9), ("save", 50))]
+    return [*cells, format_number(max(result["max_row_length"] for result in results) / 1e6)]
+
+
+def compare_cases(workspace: Workspace, cases: Mapping[str, dict]) -> None:
+    cases = {name: case for name, case in cases.items() if workspace.is_selected(name)}
+    data_directory = create_once(workspace.directory / "long-documents", write_corpus)
+    index_location = workspace.index_directory / data_directory.name
+    if not index_location.exists():
+        build_index(data_directory, index_location)
+    for case in cases.values():
+        prepare_environment(case.get("transform_name"), workspace.directory)
+    arguments = {
+        "data_path": data_directory / "rows.jsonl",
+        "index_location": index_location,
+        "tokenizer_path": download_tokenizer(),
+        "step_count": int(_STEP_COUNT * workspace.scale),
+    }
+    seeds = range(workspace.repeat_count)
+    trials = [arguments | case | {"seed": seed} for seed in seeds for case in cases.values()]
+    if results := workspace.map_over_cores(partial(run_case, workspace), trials, cores_per_case=2):
+        rows = [[name, *format_results(results[i :: len(cases)])] for i, name in enumerate(cases)]
+        print_table("Time added to an eager PyTorch step of 0.5 s", _HEADER, rows)
+
+
+def run_benchmark(workspace: Workspace) -> None:
+    compare_cases(workspace, list_cases())
