@@ -6,7 +6,14 @@ from itertools import islice
 
 import pytest
 
-from exactstream import Loader, PackingOptions, Source, list_checkpoints
+from exactstream import (
+    Loader,
+    LoaderOptions,
+    PackingOptions,
+    Source,
+    TransformOptions,
+    list_checkpoints,
+)
 from exactstream.errors import ConfigurationError
 from exactstream.index import open_index
 from exactstream.replay import StepReplayer
@@ -209,8 +216,13 @@ def test_a_tail_pads_one_sequence_and_transforms_a_long_row_twice_at_most(tmp_pa
 
     index_location = create_documents(tmp_path, [999, *[13] * 90])
     packing = PackingOptions(8, -1)
+    options = LoaderOptions(transform=TransformOptions(process_count=0))
     with Loader(
-        index_location, global_batch_size=64, transform=count_calls, packing=packing
+        index_location,
+        global_batch_size=64,
+        transform=count_calls,
+        packing=packing,
+        options=options,
     ) as loader:
         padding_counts = [row.padding_token_count for batch in loader for row in batch.rows]
     assert padding_counts == [0] * 282 + [4]

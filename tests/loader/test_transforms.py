@@ -179,17 +179,18 @@ def test_row_seeds_depend_on_the_row_and_epoch_but_not_on_the_world_size(argumen
 
 
 def test_a_transform_that_always_fails_stops_every_rank_early(arguments, tmp_path):
-    arguments["index_location"], calls = create_corpus(tmp_path, 300_000), []
+    arguments["index_location"], calls_path = create_corpus(tmp_path, 300_000), tmp_path / "calls"
 
     def read_missing_field(row):
-        calls.append(row["id"])
+        with calls_path.open("a") as file:
+            file.write(".")
         time.sleep(0.0001)
         return row["txet"]
 
     for future in start_ranks(3, list, **arguments, transform=read_missing_field):
         with pytest.raises(TooManyBadRowsError, match=r"(?s)every row.*in read_missing_field"):
             future.result()
-    assert len(calls) < 300_000
+    assert 0 < calls_path.stat().st_size < 300_000
 
 
 def test_bad_rows_count_towards_the_limit_across_resumes(arguments):

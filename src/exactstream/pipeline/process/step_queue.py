@@ -45,7 +45,7 @@ class StepQueue:
         self._is_closed = self._is_waiting = False
 
     def start_thread(self) -> None:
-        threading.Thread(target=self._run, name="exactstream-steps", daemon=True).start()
+        threading.Thread(target=self._run, name="exactstream-prefetch", daemon=True).start()
 
     def take_step(self, timeout_seconds: float) -> ReceivedStep | None:
         """Return the next step, or None after the last. Raise `queue.Empty` on a timeout."""
