@@ -41,6 +41,7 @@ from exactstream.checkpoint.records import (
 )
 from exactstream.checkpoint.retention import list_unused_manifests, select_expired
 from exactstream.checkpoint.rollback_guard import check_rollback_holds
+from exactstream.checkpoint.row_cache import CachePart, ResumedCache, list_parts, read_cache
 from exactstream.checkpoint.skips import (
     check_pending_skips,
     describe_step_settings,
@@ -76,6 +77,7 @@ class RunDescription:
 class ResumePoint(NamedTuple):
     entry: CheckpointEntry | None
     state: JobState
+    row_cache: ResumedCache = ResumedCache()
 
 
 class RunLog:
@@ -99,8 +101,15 @@ class RunLog:
 
     def read_resume_point(self) -> ResumePoint:
         """Return where the run would start now. Raise if its settings contradict the checkpoint."""
-        self._last = read_last_record(self.store)
-        return self._load_resume_point(is_starting=False)
+        parts: list[CachePart] = []
+
+        def read_log() -> None:
+            self._last = read_last_record(self.store)
+
+        self._run_requests(read_log, lambda: parts.extend(list_parts(self.store)))
+        entry, state, _ = self._load_resume_point(is_starting=False)
+        cache = read_cache(self.store, parts, entry, self._run.settings, state)
+        return ResumePoint(entry, state, cache)
 
     def start_run(self, point: ResumePoint) -> ResumePoint:
         """Fence all earlier runs. Return `point`, or a newer one if the log has grown since."""
@@ -118,7 +127,9 @@ class RunLog:
             if append_record(self.store, record):
                 break
             self._pass_record(read_record(self.store, record.number), is_starting=True)
-            point = self._load_resume_point(is_starting=True)
+            point = self._load_resume_point(is_starting=True)._replace(
+                row_cache=point.row_cache._replace(splits={})
+            )
         check_conditional_create(self.store, get_record_name(record.number), encode_object(record))
         self._last, self.run_number = record, record.number
         return point

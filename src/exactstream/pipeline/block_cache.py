@@ -13,6 +13,7 @@ from exactstream.pipeline.row_batch import create_object_array
 # The states of an entry. An extracted block is closed, and only its planned rows are kept.
 FREE, ABSENT, REQUESTED, STORED, OPEN, EXTRACTED = range(6)
 _SOURCE_SHIFT = 44
+_ROW_CACHE_KEY = -1
 _INTEGER_FIELDS = (
     "states",
     "keys",
@@ -83,6 +84,19 @@ class BlockCache:
             entry_ids[new] = self._add_entries(keys[new], blocks, is_retained)
         self.planned_counts[entry_ids] += np.bincount(inverse)
         return entry_ids[inverse]
+
+    def plan_cached_rows(self, rows: list[Any]) -> int:
+        """Return a new extracted entry for planned `rows` from the row cache. It has no block."""
+        if not self._free_ids:
+            self._grow_arrays(1 + len(self.states) // 4)
+        entry_id = self._free_ids.pop()
+        self.states[entry_id], self.keys[entry_id] = EXTRACTED, _ROW_CACHE_KEY
+        self.planned_counts[entry_id], self._unread_counts[entry_id] = len(rows), 0
+        self.contents[entry_id] = rows
+        return entry_id
+
+    def is_from_row_cache(self, entry_ids: IntArray | int) -> Any:
+        return self.keys[entry_ids] == _ROW_CACHE_KEY
 
     def cancel_rows(self, entry_ids: IntArray) -> None:
         """Undo `plan_rows` for rows that have left the plan unread."""

@@ -6,11 +6,12 @@ from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import compress
 from typing import Any
 
 import numpy as np
 
-from exactstream.index import Index
+from exactstream.index import Block, Index
 from exactstream.order.events import PhaseChange, PlannerEvent
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import BadRow, JobSettings, JobState
@@ -20,6 +21,7 @@ from exactstream.pipeline.failures import Failure, describe_decode_error
 from exactstream.pipeline.memory import estimate_object_bytes
 from exactstream.pipeline.reader import BlockReader
 from exactstream.pipeline.row_batch import NO_TOKENS, ObjectRows, TokenRows, create_object_array
+from exactstream.pipeline.row_cache.worker import RowCopies, WorkerRowCache
 from exactstream.pipeline.scheduler import RowTask, Scheduler, TaskResult
 from exactstream.pipeline.source_rows import SourceRow, describe_row
 from exactstream.pipeline.transform import RowContext, TransformResult
@@ -39,6 +41,8 @@ class _StartedTask:
     offsets: IntArray  # Of the rows that were decoded without an error.
     decode_errors: dict[int, Exception]
     seconds: float = 0.0
+    cached_tokens: dict[int, Any] = field(default_factory=dict)  # By offset, not in `offsets`.
+    copies: RowCopies | None = None
     # For consecutive parts of `offsets`.
     results: list[TransformResult | Future[TransformResult]] = field(default_factory=list)
 
@@ -57,6 +61,7 @@ class RowProcessor:
         state: JobState,
         indexes: Mapping[str, Index],
         recorder: BadRowRecorder,
+        row_cache: WorkerRowCache | None = None,
     ) -> None:
         self._source_names = names = scheduler.sequencer.source_names
         self._source_epochs = scheduler.sequencer.source_epochs
@@ -71,6 +76,7 @@ class RowProcessor:
         self._pool = pool
         self._settings = settings
         self._recorder = recorder
+        self._row_cache = row_cache
         self._started_tasks: deque[_StartedTask] = deque()
         self._source_row_counts = np.zeros(len(names), np.int64)
         # By source and row ID, the results of rows that a tail has divided among several queues.
@@ -87,7 +93,9 @@ class RowProcessor:
         if isinstance(event, PhaseChange):
             self.finish_tasks(should_wait=True)
             self._divided_rows.clear()
-        self._scheduler.handle_event(event)
+        replaced_ids = self._scheduler.handle_event(event)
+        if self._row_cache:
+            self._row_cache.replace_queues(replaced_ids)
 
     def start_task(self, task: RowTask, notify: Callable[[Any], None] | None = None) -> None:
         """Decode the rows, and transform them or submit them to the pool, which calls `notify`."""
@@ -95,7 +103,10 @@ class RowProcessor:
         if len(task.unopened_ids):
             self.reader.open_blocks(task.unopened_ids)
         started, rows = self._decode_rows(task)
-        if pool is None:
+        if self._row_cache:
+            rows = self._remove_cached_tokens(started, rows)
+            started.copies = self._row_cache.copy_rows(rows, started.offsets, started.row_sources)
+        if pool is None or not rows:
             started.results.append((rows, {}))
         elif not pool.size:
             started.results.append(pool.run_task(self._create_call(started, rows, started.offsets)))
@@ -115,7 +126,10 @@ class RowProcessor:
         tasks = self._started_tasks
         while tasks and (should_wait or not tasks[0].count_running_calls()):
             started = tasks.popleft()
-            self._scheduler.finish_task(started.task, self._collect_results(started))
+            result = self._collect_results(started)
+            if self._row_cache and started.copies is not None:
+                self._row_cache.record_task(started.task, started.offsets, started.copies, result)
+            self._scheduler.finish_task(started.task, result)
             for entry_id, row_indices in self._scheduler.iterate_evictions(started.task):
                 self.reader.extract_block(entry_id, row_indices)
 
@@ -138,6 +152,24 @@ class RowProcessor:
                 del rows[index]
         return _StartedTask(task, sources, offsets, decode_errors), rows
 
+    def _remove_cached_tokens(self, started: _StartedTask, rows: list[Any]) -> list[Any]:
+        """Return the `rows` to transform. When packing, the row cache holds results instead."""
+        if self._settings.packing is None:
+            return rows
+        is_cached = self._scheduler.cache.is_from_row_cache(started.task.entry_ids[started.offsets])
+        if not is_cached.any():
+            return rows
+        offsets, started.offsets = started.offsets[is_cached].tolist(), started.offsets[~is_cached]
+        started.cached_tokens = dict(zip(offsets, compress(rows, is_cached), strict=True))
+        return list(compress(rows, ~is_cached))
+
+    def _find_block(self, task: RowTask, offset: int) -> Block:
+        """Return the block of a task's row. For a row from the row cache, this reads the index."""
+        if not self._scheduler.cache.is_from_row_cache(entry_id := task.entry_ids.item(offset)):
+            return self.reader.get_block(entry_id)
+        source = task.source_indices.repeat(task.counts).item(offset)
+        return self._indexes[source].find_block(task.row_ids.item(offset))
+
     def _create_call(
         self, started: _StartedTask, rows: list[Any], offsets: IntArray
     ) -> TransformTask:
@@ -153,7 +185,7 @@ class RowProcessor:
         return TransformTask(rows, contexts, describe_row, row_keys=row_keys)
 
     def _describe_row(self, task: RowTask, offsets: IntArray, index: int) -> str:
-        block = self.reader.get_block(task.entry_ids.item(offsets[index]))
+        block = self._find_block(task, offsets.item(index))
         return describe_row(block, task.row_ids.item(offsets[index]))
 
     def _collect_results(self, started: _StartedTask) -> TaskResult:
@@ -172,6 +204,8 @@ class RowProcessor:
         if len(values) < len(task.row_ids):
             values, decoded_values = np.empty(len(task.row_ids), object), values
             values[started.offsets] = decoded_values
+        for offset, tokens in started.cached_tokens.items():
+            values[offset] = tokens
         bad_rows = {}
         if failures or started.decode_errors:
             bad_rows = self._resolve_failures(started, values, failures)
@@ -229,7 +263,7 @@ class RowProcessor:
         self, started: _StartedTask, offset: int, stage: str, failure: Failure
     ) -> BadRow:
         source, row_id = started.row_sources.item(offset), started.task.row_ids.item(offset)
-        block = self.reader.get_block(started.task.entry_ids.item(offset))
+        block = self._find_block(started.task, offset)
         row = BadRow(
             block.path,
             block.first_row_index + row_id - block.first_row_id,

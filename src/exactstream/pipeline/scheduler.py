@@ -24,6 +24,7 @@ from exactstream.pipeline.memory import divide_budget
 from exactstream.pipeline.progress import ProgressFilter
 from exactstream.pipeline.read_queue import ReadRequest
 from exactstream.pipeline.row_batch import create_object_array
+from exactstream.pipeline.row_cache.reader import CachedRows
 from exactstream.pipeline.row_plan import ENTRY_ID, ROW_INDEX, RowPlan
 
 REQUIRED_STEP_COUNT = 2  # Built whatever the limits, so that no rank can block another.
@@ -49,6 +50,7 @@ class SchedulerSettings:
     prefetch_rows: int | None
     prefetch: PrefetchOptions
     has_transform: bool
+    cached_rows: CachedRows | None = None
 
 
 class RowTask(NamedTuple):
@@ -94,8 +96,15 @@ class Scheduler:
             i: settings.indexes[n] for i, n in enumerate(names) if n in settings.indexes
         }
         self._reserve_bytes = _RESERVE_SHARE * settings.prefetch.max_bytes
-        self._plan = RowPlan(settings.job, self.sequencer, self._sources, self._reserve_bytes / 2)
+        self._plan = RowPlan(
+            settings.job,
+            self.sequencer,
+            self._sources,
+            self._reserve_bytes / 2,
+            settings.cached_rows,
+        )
         self.cache = self._plan.cache
+        self.row_cache_byte_count = 0  # The caller updates it, and it counts against the budget.
         self.next_read_time = math.inf  # When `take_reads` has more, unless an event comes first.
         # By source: the decoded and stored bytes per row, the decoded bytes per block and in all.
         self._source_sizes = np.zeros((4, len(names)))
@@ -130,13 +139,14 @@ class Scheduler:
         byte_count = item_count * self.item_bytes + job_item_count * self._stored_bytes
         return item_count + round(job_item_count * self._rank_share), byte_count
 
-    def handle_event(self, event: PlannerEvent) -> None:
-        """Apply a planner event. All tasks must be finished before a `PhaseChange`."""
+    def handle_event(self, event: PlannerEvent) -> IntArray:
+        """See `Sequencer.handle_event`. All tasks must be finished before a `PhaseChange`."""
         replaced_ids = self.sequencer.handle_event(event)
         self._is_idle = False
         if isinstance(event, PhaseChange):
             self._plan.change_phase(replaced_ids)
             self._start_phase()
+        return replaced_ids
 
     def advance_rounds(self, step_count: int, item_count: int, now: float) -> None:
         """Build the steps that are final, and choose how far to work ahead.
@@ -434,7 +444,9 @@ class Scheduler:
         is_demanded = self._has_untaken_demands and deadline <= self._plan.demand_deadline
         free_bytes: float = options.max_bytes - cache.byte_count - self._plan.page_byte_count
         result_count = (self._result_item - self._consumed_item_count) * self._rank_share
-        free_bytes -= result_count * self.item_bytes + self._reserve_bytes
+        free_bytes -= (
+            result_count * self.item_bytes + self._reserve_bytes + self.row_cache_byte_count
+        )
         if is_demanded:
             if free_bytes <= 0 and cache.byte_counts.item(REQUESTED) > self._reserve_bytes:
                 return False

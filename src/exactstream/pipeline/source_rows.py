@@ -5,13 +5,12 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from typing import Any
 
-import msgspec
 import numpy as np
 
 from exactstream.index import Block, Index
+from exactstream.pipeline.row_encoding import decode_value, encode_value
 
 _MAX_CONTENT_BYTES = 64 << 10  # Of the rows in one message. Larger ones are read from the store.
-_SCALAR_TYPES = (str, int, float, bool, bytes, type(None))
 
 
 class SourceRow:
@@ -69,36 +68,14 @@ def read_rows(index: Index, row_ids: Sequence[int], epoch: int) -> Iterator[Sour
 
 def encode_content(rows: Sequence[SourceRow]) -> bytes:
     """Encode rows for another worker. Return b"" if they are too large or would change type."""
-    if sum(row.byte_count for row in rows) < _MAX_CONTENT_BYTES:
-        values = [row.copy_row() for row in rows]
-        with suppress(OverflowError, UnicodeError, RecursionError):
-            if _is_encodable(values) and not any(row.decode_error for row in rows):
-                return msgspec.msgpack.encode(values, enc_hook=_encode_array)
-    return b""
+    is_small = sum(row.byte_count for row in rows) < _MAX_CONTENT_BYTES
+    if not is_small or any(row.decode_error for row in rows):
+        return b""
+    return encode_value([row.copy_row() for row in rows]) or b""
 
 
 def decode_content(
     index: Index, row_ids: Sequence[int], epoch: int, content: bytes
 ) -> list[SourceRow]:
-    values = msgspec.msgpack.decode(content, ext_hook=_decode_array)
+    values = decode_value(content)
     return [SourceRow(index, i, epoch, row) for i, row in zip(row_ids, values, strict=True)]
-
-
-def _is_encodable(value: Any) -> bool:
-    if type(value) is dict:
-        return all(type(key) is str and _is_encodable(item) for key, item in value.items())
-    if type(value) is list:
-        return all(map(_is_encodable, value))
-    if type(value) is np.ndarray:
-        return value.ndim == 1 and value.dtype.kind in "biuf"
-    return type(value) in _SCALAR_TYPES
-
-
-def _encode_array(array: Any) -> msgspec.msgpack.Ext:
-    fields = (array.dtype.str, array.flags.writeable, array.tobytes())
-    return msgspec.msgpack.Ext(0, msgspec.msgpack.encode(fields))
-
-
-def _decode_array(_code: int, data: memoryview) -> Any:
-    dtype, is_writeable, buffer = msgspec.msgpack.decode(data)
-    return np.frombuffer(bytearray(buffer) if is_writeable else buffer, dtype)

@@ -15,6 +15,7 @@ from exactstream.pipeline.process.handle import PipelineHandle
 from exactstream.pipeline.process.records import decode_record, describe_error
 from exactstream.pipeline.process.step_buffer import PipelineStatus
 from exactstream.pipeline.process.step_queue import ReceivedStep, StepQueue
+from exactstream.pipeline.row_cache.writer import CacheCommand
 from exactstream.pipeline.transform import TransformCaller
 from exactstream.pipeline.transform_calls import CallMonitor
 from exactstream.pipeline.transform_isolation import isolate_tokenizers
@@ -112,8 +113,8 @@ class PipelineClient:
     def describe_main_cause(self) -> str | None:
         return self._main_cause
 
-    def handle_event(self, event: PlannerEvent) -> None:
-        self._event_count += not isinstance(event, ProbeRequest)
+    def handle_event(self, event: PlannerEvent | CacheCommand) -> None:
+        self._event_count += not isinstance(event, ProbeRequest | CacheCommand)
         self._handle.link.send_message("handle_event", event)
 
     def close(self) -> None:

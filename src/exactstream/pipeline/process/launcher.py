@@ -15,6 +15,7 @@ from exactstream.pipeline.process.client import PipelineClient, send_start_messa
 from exactstream.pipeline.process.fallback import log_fallback
 from exactstream.pipeline.process.handle import PipelineHandle, start_pipeline_process
 from exactstream.pipeline.process.records import describe_error
+from exactstream.pipeline.row_cache.writer import CacheEvent
 from exactstream.pipeline.transform import TransformCaller
 from exactstream.pipeline.transform_calls import CallMonitor
 from exactstream.pipeline.transform_isolation import isolate_tokenizers
@@ -69,7 +70,7 @@ class PipelineLauncher:
         settings: PipelineSettings,
         state: JobState,
         run_token: str,
-        send_event: Callable[[SequencerEvent], None],
+        send_event: Callable[[SequencerEvent | CacheEvent], None],
         fail_run: Callable[[Exception], None],
     ) -> StartedPipeline:
         """Start prefetching from `state`. Replicas with the same `run_token` share a process."""

@@ -32,6 +32,7 @@ from exactstream.pipeline.process.fallback import MovablePool, TaskReply
 from exactstream.pipeline.process.link import Link
 from exactstream.pipeline.process.records import describe_unpicklable_row, encode_end, encode_step
 from exactstream.pipeline.process.step_buffer import PipelineStatus, RecordWriter, StepBuffer
+from exactstream.pipeline.row_cache.writer import CacheCommand, CacheEvent
 from exactstream.pipeline.statistics import sum_statistics
 from exactstream.pipeline.transform_calls import CallTable
 from exactstream.processes import SharedMemory
@@ -52,14 +53,18 @@ class _Trainer:
         self.reader_index = reader_index
         self.awaited_record: int | None = None
         self.probe_ids: set[int] = set()
+        self.saves_row_cache = False
         self.load_transform = server.load_transform
         self.start_prefetch = server.start_prefetch
         self._server = server
         self._event_count = 0
 
-    def handle_event(self, event: PlannerEvent) -> None:
+    def handle_event(self, event: PlannerEvent | CacheCommand) -> None:
         if isinstance(event, ProbeRequest):
             self.probe_ids.add(event.request_id)
+            self._server.handle_event(event, None)
+        elif isinstance(event, CacheCommand):
+            self.saves_row_cache = True
             self._server.handle_event(event, None)
         else:
             self._server.handle_event(event, self._event_count)
@@ -94,7 +99,8 @@ class PipelineServer:
         self._trainers: tuple[_Trainer, ...] = ()
         self._accepts_replicas = True
         self._sent_events: list[SequencerEvent] = []  # For the replicas that may still connect.
-        self._early_events: list[PlannerEvent] = []  # From replicas, before the prefetch starts.
+        # From replicas, before the prefetch starts.
+        self._early_events: list[PlannerEvent | CacheCommand] = []
         self._settings: PipelineSettings | None = None
         self._prefetcher: Prefetcher | None = None
         self._item_counts: deque[int] = deque()  # Of the written steps that are not taken.
@@ -150,7 +156,7 @@ class PipelineServer:
             for event in self._early_events:
                 self._prefetcher.handle_event(event)
 
-    def handle_event(self, event: PlannerEvent, event_number: int | None) -> None:
+    def handle_event(self, event: PlannerEvent | CacheCommand, event_number: int | None) -> None:
         """Every replica receives the events with an `event_number`. The first copy counts."""
         with self._lock:
             if event_number in (None, self._event_count):
@@ -200,7 +206,7 @@ class PipelineServer:
         for trainer in self._trainers[:1]:
             trainer.link.send_message("handle_log_record", record)
 
-    def _send_event(self, event: SequencerEvent) -> None:
+    def _send_event(self, event: SequencerEvent | CacheEvent) -> None:
         with self._lock:
             self._send_main_cause()
             if isinstance(event, ProbeFailure):  # An earlier prefetch error must arrive first.
@@ -210,6 +216,8 @@ class PipelineServer:
                 recipients = tuple(t for t in recipients if event.request_id in t.probe_ids)
             elif isinstance(event, CauseReport):
                 recipients = recipients[:1]
+            elif isinstance(event, CacheEvent):
+                recipients = tuple(t for t in recipients if t.saves_row_cache)
             elif self._accepts_replicas:
                 self._sent_events.append(event)
             for trainer in recipients:
