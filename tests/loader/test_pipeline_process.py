@@ -1,0 +1,272 @@
+"""Where a transform runs changes no row, and the pipeline process leaves nothing behind."""
+
+import enum
+import gc
+import importlib
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+import pytest
+
+from exactstream import Loader, LoaderOptions, PackingOptions, TransformOptions
+from exactstream.errors import ConfigurationError, TransformError
+from tests.support.loader_jobs import run_ranks, wait_until
+from tests.support.worker_processes import is_running
+
+GOOD_IDS = [row_id for row_id in range(600) if row_id % 50]
+ROW_213 = "row 13 of 'shard-001.jsonl' (row ID 213)"
+
+
+def read_rows(arguments, transform, world_size=1, **options):
+    """Return each delivered row by its ID."""
+    options = LoaderOptions(transform=TransformOptions(**options))
+    ranks = run_ranks(world_size, list, **arguments, transform=transform, options=options)
+    pairs = [p for rank in ranks for b in rank for p in zip(b.row_ids, b.rows, strict=True)]
+    assert sorted(row_id for row_id, _ in pairs) == GOOD_IDS
+    return dict(pairs)
+
+
+def call_at_row_213(function):
+    return lambda row: function() if row["id"] == 213 else row["id"]
+
+
+class ProcessBound:
+    """Pickles, but cannot be unpickled in another process."""
+
+    def __init__(self, value=None):
+        self.value, self.process_id = value, os.getpid()
+
+    def __setstate__(self, state):
+        raise RuntimeError("this handle belongs to another process")
+
+
+@pytest.mark.parametrize(
+    ("create_state", "options", "runs_here"),
+    [
+        (list, {}, False),
+        (list, {"thread_count": 2}, False),
+        (list, {"process_count": 0}, True),
+        (threading.Lock, {}, True),
+        (ProcessBound, {}, True),
+        (ProcessBound, {"thread_count": 2}, True),
+    ],
+)
+def test_a_closure_runs_in_a_child_if_it_can(arguments, create_state, options, runs_here):
+    state = create_state()
+    rows = read_rows(arguments, lambda row: (row["id"], os.getpid(), id(state)), 2, **options)
+    assert all(row[0] == row_id for row_id, row in rows.items())
+    assert {row[1] == os.getpid() for row in rows.values()} == {runs_here}
+
+
+def test_packing_works_with_a_transform_that_the_child_cannot_unpickle(arguments):
+    def pack_tokens(state):
+        def tokenize_row(row):
+            return [row["id"]] * (3 + (state is None))
+
+        with Loader(**arguments, transform=tokenize_row, packing=PackingOptions(7, 0)) as loader:
+            return [row.token_ids.tolist() for batch in loader for row in batch.rows]
+
+    assert pack_tokens(ProcessBound()) == pack_tokens("picklable")
+
+
+@pytest.mark.parametrize("create_value", [threading.Lock, ProcessBound, lambda: lambda: 0])
+@pytest.mark.parametrize("row_ids", [[213], GOOD_IDS], ids=["one row", "all rows"])
+def test_results_that_cannot_be_transferred_are_delivered(arguments, create_value, row_ids):
+    def transform(row, context):
+        return context.row_id, create_value() if row["id"] in row_ids else None
+
+    rows = read_rows(arguments, transform, 2, with_context=True)
+    assert all(row[0] == row_id for row_id, row in rows.items())
+    assert sorted(i for i, row in rows.items() if type(row[1]) is type(create_value())) == row_ids
+
+
+@pytest.mark.parametrize("process_count", [None, 2])
+def test_results_have_the_trainers_own_classes(arguments, process_count):
+    class Parity(enum.Enum):
+        EVEN, ODD = 0, 1
+
+    @dataclass
+    class Example:
+        row_id: int
+        parity: Parity
+
+    constructor = Example.__init__
+    rows = read_rows(
+        arguments, lambda r: Example(r["id"], Parity(r["id"] % 2)), process_count=process_count
+    )
+    assert rows == {row_id: Example(row_id, Parity(row_id % 2)) for row_id in GOOD_IDS}
+    assert Example.__init__ is constructor
+
+
+PROGRAM_MODULE = """
+import functools
+import job_settings
+
+OFFSET = 0
+
+def read_global(row):
+    return row["id"] + OFFSET
+
+def read_attribute(row):
+    return row["id"] + job_settings.OFFSET
+
+def import_in_body(row):
+    from job_settings import OFFSET
+    return row["id"] + OFFSET
+
+@functools.cache
+def get_offset():
+    return OFFSET
+
+class Transform:
+    def __call__(self, row):
+        return row["id"] + get_offset()
+
+instance = Transform()
+"""
+
+
+@pytest.mark.parametrize("name", ["read_global", "read_attribute", "import_in_body", "instance"])
+def test_a_transform_sees_the_globals_that_the_program_assigned(
+    arguments, tmp_path, monkeypatch, name
+):
+    (tmp_path / "job_settings.py").write_text("OFFSET = 0")
+    (tmp_path / "job_transforms.py").write_text(PROGRAM_MODULE)
+    monkeypatch.syspath_prepend(tmp_path)
+    module = importlib.import_module("job_transforms")
+    try:
+        module.OFFSET = module.job_settings.OFFSET = 1000
+        assert read_rows(arguments, getattr(module, name)) == {i: i + 1000 for i in GOOD_IDS}
+    finally:
+        del sys.modules["job_transforms"], sys.modules["job_settings"]
+
+
+def test_batches_stay_intact_when_their_shared_memory_is_reused(arguments):
+    def create_bytes(row_id):
+        return bytes([row_id % 256]) * (row_id * 7919 % 1009) ** 2
+
+    arguments |= {"global_batch_size": 2, "split_count": 2, "prefetch_rows": 8}
+    with Loader(**arguments, transform=lambda row: create_bytes(row["id"])) as loader:
+        first_batch, row_ids = next(loader), []
+        for batch in loader:
+            assert batch.rows == list(map(create_bytes, batch.row_ids))
+            row_ids += batch.row_ids
+        mappings = psutil.Process().memory_maps(grouped=False)
+        assert 0 < max(m.size for m in mappings if "memfd:exactstream" in m.path) < 50 << 20
+    assert first_batch.rows == list(map(create_bytes, first_batch.row_ids))
+    assert sorted(row_ids + first_batch.row_ids) == GOOD_IDS
+
+
+@pytest.mark.parametrize(
+    ("function", "message"),
+    [
+        (lambda: os.kill(os.getpid(), signal.SIGKILL), "exited with signal 9"),
+        (lambda: os._exit(0), "exited with code 0"),
+        (lambda: sum(range(10**15)), "timeout_seconds=0.5"),  # It never releases the GIL.
+    ],
+)
+def test_a_crash_or_hang_names_its_row(arguments, function, message):
+    with pytest.raises(TransformError, match=message) as error:
+        read_rows(arguments, call_at_row_213(function), timeout_seconds=0.5)
+    assert str(error.value).endswith(f"at {ROW_213}")
+
+
+@pytest.mark.parametrize("process_count", [None, 0])
+def test_metrics_and_the_log_show_a_slow_transform(arguments, caplog, process_count):
+    def compute_for_a_while():
+        deadline = time.thread_time() + 0.5
+        while time.thread_time() < deadline:
+            pass
+        time.sleep(2.5)
+
+    options = LoaderOptions(transform=TransformOptions(process_count=process_count))
+    with Loader(**arguments, transform=call_at_row_213(compute_for_a_while), options=options) as it:
+        list(it)
+        metrics = it.get_metrics()
+    assert f"takes over 1 s at {ROW_213}" in caplog.text
+    assert (metrics.slow_transform_count, metrics.transform_seconds >= 3) == (1, True)
+    if process_count == 0:
+        assert (metrics.background_cpu_seconds >= 0.5, metrics.pipeline_cpu_seconds) == (True, 0)
+    else:
+        assert metrics.pipeline_cpu_seconds >= 0.5
+    assert metrics.bytes_read > 0
+
+
+def list_resources():
+    """Return this process's children, loader threads, shared memory and descriptors."""
+    paths = [line for line in Path("/proc/self/maps").read_text().split() if "memfd:" in line]
+    for path in Path("/proc/self/fd").iterdir():
+        with suppress(FileNotFoundError):
+            paths.append(f"{path.name} {path.readlink()}")
+    threads = [thread for thread in threading.enumerate() if thread.name.startswith("exactstream")]
+    return {*psutil.Process().children(), *threads, *paths}
+
+
+def test_close_frees_everything_while_the_loader_is_still_referenced(arguments):
+    gc.collect()
+    before = list_resources()
+    with Loader(**arguments, transform=lambda row: row["id"]) as loader:
+        next(loader)
+        assert any(isinstance(item, psutil.Process) for item in list_resources() - before)
+    with suppress(AssertionError):
+        wait_until(lambda: list_resources() <= before, 10)
+    assert list_resources() - before == set()
+    assert loader.get_metrics().row_count == 16
+
+
+def test_a_failed_constructor_leaves_no_process(tmp_path):
+    before = psutil.Process().children()
+    with pytest.raises(ConfigurationError, match="no index"):
+        Loader(tmp_path, global_batch_size=1, transform=dict)
+    gc.collect()
+    assert set(psutil.Process().children()) <= set(before)
+
+
+def test_the_child_survives_signals_and_the_thread_that_created_the_loader(arguments):
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(Loader, **arguments, transform=lambda _: os.getpid())
+    with future.result() as loader:
+        child_id = next(loader).rows[0]
+        assert child_id != os.getpid()
+        for name in ("SIGTERM", "SIGINT", "SIGHUP", "SIGUSR1", "SIGUSR2", "SIGQUIT"):
+            os.kill(child_id, signal.Signals[name])
+        assert len(list(loader)) == 36
+        assert loader.save_checkpoint().result().step == 37
+
+
+HANGING_TRAINER = """
+import os, sys, time
+from exactstream import Loader
+
+def hang_with_the_gil(row):
+    print(os.getpid())
+    sum(range(10**15))
+
+loader = Loader(sys.argv[1], global_batch_size=4, transform=hang_with_the_gil)
+if not os.fork():  # As a DataLoader does. The fork outlives the trainer.
+    sys.stdin.read()
+    os._exit(0)
+time.sleep(600)
+"""
+
+
+def test_sigkill_of_the_trainer_ends_a_hanging_child(index_location):
+    command = [sys.executable, "-c", HANGING_TRAINER, index_location]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as trainer:
+        child = psutil.Process(int(trainer.stdout.readline()))
+        assert child.ppid() == trainer.pid
+        trainer.kill()
+        try:
+            wait_until(lambda: not is_running(child), 20)
+        finally:
+            if is_running(child):
+                child.kill()

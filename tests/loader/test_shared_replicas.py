@@ -1,0 +1,126 @@
+"""The replicas of a rank on one machine share a pipeline process, and none can hang the others."""
+
+import os
+import signal
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from itertools import islice
+
+import psutil
+import pytest
+
+from exactstream import Loader, LoaderOptions, TimeoutOptions
+from exactstream.errors import CoordinationError
+from tests.support.loader_jobs import wait_until
+from tests.support.worker_processes import is_running
+
+GOOD_IDS = [row_id for row_id in range(600) if row_id % 50]
+OPTIONS = LoaderOptions(timeouts=TimeoutOptions(peer_seconds=8, reconnect_seconds=1))
+
+
+def describe_call(row):
+    return row["id"], os.getpid()
+
+
+def open_replica(arguments, replica_index, replica_count=2, **changes):
+    defaults = {"rank": 0, "world_size": 1, "transform": describe_call, "options": OPTIONS}
+    position = {"replica_index": replica_index, "replica_count": replica_count}
+    return Loader(**arguments | defaults | position | changes)
+
+
+def read_epoch(loader):
+    with loader:
+        rows = [row for batch in loader for row in batch.rows]
+        loader.save_checkpoint().result()
+    return rows
+
+
+def read_replicas(arguments, world_size, replica_count, **changes):
+    """Return the rows of each replica of each rank."""
+    loaders = [
+        open_replica(arguments, index, replica_count, rank=rank, world_size=world_size, **changes)
+        for rank in range(world_size)
+        for index in range(replica_count)
+    ]
+    with ThreadPoolExecutor(len(loaders)) as executor:
+        results = list(executor.map(read_epoch, loaders))
+    return [results[i : i + replica_count] for i in range(0, len(results), replica_count)]
+
+
+def test_each_rank_has_one_process_for_its_replicas(arguments):
+    ranks = read_replicas(arguments, 2, 4)
+    assert all(replicas == [replicas[0]] * 4 for replicas in ranks)
+    rows = ranks[0][0] + ranks[1][0]
+    assert sorted(row_id for row_id, _ in rows) == GOOD_IDS
+    process_ids = {process_id for _, process_id in rows}
+    assert len(process_ids) == 2
+    wait_until(lambda: not any(map(psutil.pid_exists, process_ids)), 20)
+
+
+def test_replicas_without_a_transform_get_the_same_rows(arguments):
+    [(first, second)] = read_replicas(arguments, 1, 2, transform=None)
+    assert (sorted(row["id"] for row in first), first) == (GOOD_IDS, second)
+
+
+def test_each_replica_creates_its_own_unpicklable_results(arguments):
+    [replicas] = read_replicas(arguments, 1, 2, transform=lambda r: (r["id"], threading.Lock()))
+    first, second = ([row_id for row_id, lock in rows if lock.acquire(False)] for rows in replicas)
+    assert (sorted(first), first) == (GOOD_IDS, second)
+
+
+def test_a_replica_can_lag_by_a_whole_epoch(arguments):
+    arguments["prefetch_rows"] = 32
+    lagging, leading = open_replica(arguments, 0), open_replica(arguments, 1)
+    with lagging:
+        with leading:
+            expected = [batch.rows for batch in leading]
+        assert (len(expected), [batch.rows for batch in lagging]) == (37, expected)
+
+
+def test_a_replica_that_lags_beyond_the_memory_limit_causes_a_timeout(arguments):
+    options = LoaderOptions(timeouts=TimeoutOptions(peer_seconds=3))
+    changes = {"transform": lambda _: bytes(1 << 19), "options": options}
+    lagging, leading = (open_replica(arguments, index, **changes) for index in range(2))
+    with lagging, pytest.raises(CoordinationError, match="peer_seconds=3"), leading:
+        for _ in leading:
+            pass
+
+
+def run_other_replica(index_location, checkpoint_location):
+    """As replica 0 of rank 1, start the shared process, and close at the end of its input."""
+    arguments = {"index_location": index_location, "checkpoint_location": checkpoint_location}
+    loader = open_replica(arguments, 0, global_batch_size=16, rank=1, world_size=2)
+    wait_until(psutil.Process().children)
+    print(psutil.Process().children()[0].pid, flush=True)
+    with loader:
+        sys.stdin.readline()
+
+
+@pytest.mark.parametrize("signal_number", [None, signal.SIGKILL, signal.SIGSTOP])
+def test_the_loss_of_the_replica_that_started_the_process(arguments, signal_number):
+    program = f"import sys, {__name__} as module; module.run_other_replica(*sys.argv[1:])"
+    locations = arguments["index_location"], arguments["checkpoint_location"]
+    command = [sys.executable, "-c", program, *locations]
+    with ExitStack() as stack:
+        for replica_index in range(2):
+            stack.callback(open_replica(arguments, replica_index, world_size=2).close)
+        owner = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        stack.enter_context(owner)
+        stack.callback(owner.kill)
+        child = psutil.Process(int(owner.stdout.readline()))
+        loader = stack.enter_context(open_replica(arguments, 1, rank=1, world_size=2))
+        rows = next(loader).rows
+        if signal_number:
+            owner.send_signal(signal_number)
+        else:
+            owner.stdin.close()
+            assert owner.wait() == 0
+        rows += [row for batch in islice(loader, 15) for row in batch.rows]
+        assert {process_id for _, process_id in rows} == {child.pid}
+        assert len(set(rows)) == 16 * 8
+        with pytest.raises(CoordinationError):  # The end of the epoch needs every worker.
+            list(loader)
+    wait_until(lambda: not is_running(child), 20)
