@@ -15,9 +15,13 @@ from exactstream.options import TimeoutOptions
 from tests.simulation.monitor import check_condition
 from tests.simulation.processes import WorkerProcess
 
-_SHORT_TIMEOUTS = TimeoutOptions(join_seconds=10, checkpoint_seconds=10, peer_seconds=12)
+_SHORT_TIMEOUTS = TimeoutOptions(
+    join_seconds=10, checkpoint_seconds=10, peer_seconds=12, reconnect_seconds=6
+)
 # These exceed the total duration of a launch's faults.
-_LONG_TIMEOUTS = TimeoutOptions(join_seconds=200, checkpoint_seconds=200, peer_seconds=200)
+_LONG_TIMEOUTS = TimeoutOptions(
+    join_seconds=200, checkpoint_seconds=200, peer_seconds=200, reconnect_seconds=200
+)
 _INTERNAL_ERROR_TEXTS = ("the coordinator failed", "unexpected", "acknowledges", "malformed")
 
 

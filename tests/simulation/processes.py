@@ -93,6 +93,7 @@ class CoordinatorHost:
         self.coordinator.receive_frame(endpoint, frame, self.process.get_time())
 
     def _handle_close(self, endpoint, reason):
+        self.coordinator.membership.record_hangup(endpoint, self.process.get_time())
         self.coordinator.reject_connection(endpoint, reason)
         self.process.exit_if_finished()
 

@@ -94,6 +94,12 @@ class CheckpointCollector:
             if worker not in pending.reports:
                 self._check_reachable(key)
 
+    def refuse_unconfirmed(self, reason: str) -> None:
+        """Refuse the checkpoints that lack only a confirmation, which will never come."""
+        for key, pending in list(self._pending.items()):
+            if len(pending.reports) == self._settings.worker_count:
+                self._refuse(key, reason)
+
     def check_timeouts(self, now: float) -> None:
         for key, pending in list(self._pending.items()):
             if now - pending.start_time > self._timeout_seconds:

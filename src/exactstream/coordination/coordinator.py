@@ -302,8 +302,9 @@ class Coordinator:
         elif self._run_log is None:
             self._start_run(future.result())
         else:
-            self._announce_resume_point(future.result())
-            self._append_start_record()
+            self._resume_point = future.result()
+            self._append_start_record()  # Before the workers' first reads load the store.
+            self._announce_resume_point(self._resume_point)
 
     def _append_start_record(self) -> None:
         membership, point = self.membership, self._resume_point

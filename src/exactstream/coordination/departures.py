@@ -61,6 +61,8 @@ class Departures:
                 self._confirmation_end = self._describe_departure(departed)
                 for worker in members:
                     self._membership.send_message(worker, ConfirmationEnd(self._confirmation_end))
+        if self._confirmation_end:
+            self._collector.refuse_unconfirmed(self._confirmation_end)
 
     def _describe_departure(self, members: list[Member]) -> str:
         if exited := [member.worker for member in members if member.has_exited]:

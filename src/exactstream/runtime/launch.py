@@ -12,6 +12,7 @@ import xxhash
 from exactstream.checkpoint.corpora import CorpusFiles
 from exactstream.checkpoint.run_log import RunDescription, RunLog
 from exactstream.coordination.messages import RunSettings
+from exactstream.coordination.transport import early_start
 from exactstream.coordination.transport.rendezvous import (
     WRITER_KEY_PREFIX,
     Rendezvous,
@@ -42,6 +43,13 @@ class RunConfiguration:
     checkpoint_store: Store | None
     saves_checkpoints: bool
     supersede: bool = False
+
+
+def prepare_coordinator(topology: Topology) -> None:
+    """Start the coordinator process, if this worker will need one. Call this before slow work."""
+    worker_count = topology.world_size * topology.replica_count
+    if topology.worker == 0 and early_start.needs_coordinator_process(worker_count):
+        early_start.prepare_coordinator_process()
 
 
 def create_rendezvous(configuration: RunConfiguration, worker_count: int) -> Rendezvous:

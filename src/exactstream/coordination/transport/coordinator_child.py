@@ -10,6 +10,7 @@ from concurrent.futures import Future
 from functools import partial
 from logging.handlers import QueueHandler
 from multiprocessing.connection import Connection
+from multiprocessing.reduction import recv_handle
 from types import SimpleNamespace
 from typing import Any, NamedTuple, cast
 
@@ -94,11 +95,15 @@ class _CoordinatorChild:
         return self.loop.submit_coroutine(call_server())
 
 
-def run_coordinator(link: Connection, listening_descriptor: int) -> None:
-    """The main function of the process. The first call on `link` passes a `ChildSettings`."""
+def run_coordinator(link: Connection) -> None:
+    """The main function of the process. `link` first passes the socket and a `ChildSettings`."""
     exit_with_parent()
     gc.freeze()
     gc.set_threshold(100_000)  # A join or a commit creates objects for every worker, in no cycle.
-    _, _, (settings,) = link.recv()
+    try:
+        listening_descriptor = recv_handle(link)
+        _, _, (settings,) = link.recv()
+    except EOFError:  # Rank 0 has exited.
+        return
     child = _CoordinatorChild(link, settings)
     child.loop.run_until_complete(child.serve_workers(socket.socket(fileno=listening_descriptor)))

@@ -6,6 +6,7 @@ import socket
 from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
+from multiprocessing.reduction import send_handle
 from types import FunctionType, MethodType
 from typing import Any
 
@@ -14,13 +15,12 @@ from exactstream.coordination.messages import ErrorDescription
 from exactstream.coordination.transport.coordinator_child import (
     STORE_REFERENCE,
     ChildSettings,
-    run_coordinator,
 )
+from exactstream.coordination.transport.early_start import take_coordinator_process
 from exactstream.coordination.transport.event_loop import SupervisedLoop
 from exactstream.coordination.transport.remote_calls import RemoteCalls, pickle_with_references
 from exactstream.coordination.transport.server import ServerSettings
 from exactstream.errors import CoordinationError
-from exactstream.processes import start_process
 from exactstream.storage import StorageOptions
 from exactstream.threads import DaemonThreadPool
 
@@ -74,12 +74,8 @@ class CoordinatorProcess:
         listening_socket: socket.socket,
         loop: SupervisedLoop,
     ) -> None:
-        self._process, link = start_process(
-            run_coordinator,
-            {"OPENBLAS_NUM_THREADS": "1"},
-            listening_socket.fileno(),
-            blocks_signals=True,
-        )
+        self._process, link = take_coordinator_process()
+        send_handle(link, listening_socket.fileno(), self._process.pid)
         self._loop = loop
         self._problem: asyncio.Future[str] = asyncio.Future()
         self._thread_pool = DaemonThreadPool(None, "coordinator")

@@ -11,6 +11,7 @@ from exactstream.coordination.messages import RunSettings
 from exactstream.coordination.transport.address import Address, open_listening_socket
 from exactstream.coordination.transport.announcer import Announcer
 from exactstream.coordination.transport.coordinator_process import CoordinatorProcess
+from exactstream.coordination.transport.early_start import needs_coordinator_process
 from exactstream.coordination.transport.event_loop import SupervisedLoop
 from exactstream.coordination.transport.framing import CloseHandler, FrameHandler, LocalConnection
 from exactstream.coordination.transport.relay_process import choose_relay_count
@@ -19,8 +20,6 @@ from exactstream.coordination.transport.server import CoordinatorServer, ServerS
 from exactstream.errors import ConfigurationError, CoordinationError, format_message
 from exactstream.options import LoaderOptions
 
-# Larger jobs get a coordinator process. journal/coordinator-process.md has the measurements.
-MAX_IN_PROCESS_WORKER_COUNT = 8
 _WITHDRAWAL_SECONDS = 0.3
 
 logger = logging.getLogger(__name__)
@@ -47,7 +46,7 @@ class CoordinatorHost:
         server_settings = ServerSettings(settings, self.token, options.timeouts, relay_count)
         listening_socket, process = _open_socket(settings), None
         host, port = listening_socket.getsockname()[:2] if listening_socket else ("", 0)
-        if listening_socket and settings.worker_count > MAX_IN_PROCESS_WORKER_COUNT:
+        if listening_socket and needs_coordinator_process(settings.worker_count):
             try:
                 process = CoordinatorProcess(
                     server_settings, run_log, options.storage, listening_socket, loop
