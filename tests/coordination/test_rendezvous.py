@@ -4,6 +4,7 @@ import asyncio
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -12,8 +13,9 @@ from exactstream.coordination.transport import address as address_module
 from exactstream.coordination.transport.address import Address, create_address
 from exactstream.coordination.transport.lookup import SharedAddressLookup
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
+from exactstream.runtime.run import Run
 from exactstream.storage import open_store
-from tests.support.loader_jobs import run_ranks
+from tests.support.loader_jobs import run_ranks, wait_until
 
 ADDRESS = Address(("2001:db8::7", "train_0.example"), 4000, "token", 5)
 
@@ -66,6 +68,25 @@ def test_launch_starts_although_a_dead_one_had_a_later_clock(arguments):
         ((key, address),) = run_ranks(2, lambda _: list_entries(), **arguments)[0]
         StoreRendezvous(store, key).publish_address(replace(address, number=2 * address.number))
     assert run_ranks(2, lambda loader: next(loader).step, **arguments) == [0, 0]
+
+
+@pytest.mark.parametrize("has_late_worker", [False, True])
+def test_large_job_prefetches_before_its_start_record_only_if_a_worker_is_late(
+    arguments, has_late_worker, monkeypatch
+):
+    def record_prefetch(*call_arguments):
+        had_start_record.append(any(Path(arguments["checkpoint_location"]).glob("log/0*")))
+        start_prefetch(*call_arguments)
+
+    had_start_record, start_prefetch = [], Run.start_prefetch
+    monkeypatch.setattr(Run, "start_prefetch", record_prefetch)
+    monkeypatch.setattr(coordinator, "_MAX_UNDELAYED_WORKER_COUNT", 1)
+    monkeypatch.setattr(coordinator, "_PREFETCH_DELAY_SECONDS", 0.1 if has_late_worker else 600)
+    first = Loader(**arguments, rank=0, world_size=2)
+    wait_until(lambda: had_start_record or not has_late_worker)
+    second = Loader(**arguments, rank=1, world_size=2)
+    with first, second:
+        assert had_start_record[0] != has_late_worker
 
 
 def test_workers_in_a_process_group_make_no_request_for_the_address(start_worker, tmp_path):

@@ -54,8 +54,12 @@ from exactstream.order.planner import Planner
 from exactstream.order.resume import create_initial_state
 
 _STATUS_SECONDS = 5.0
-# Replaces `reconnect_seconds` where a closing worker or a new launch is waiting.
+# Replaces `reconnect_seconds` where a failing worker or a new launch is waiting.
 _URGENT_EXIT_SECONDS = 0.5
+# The first reads of a large job saturate the store, and the start record would queue behind them.
+# Its workers therefore start to prefetch only when the run starts, or after this long a wait.
+_PREFETCH_DELAY_SECONDS = 1.0
+_MAX_UNDELAYED_WORKER_COUNT = 64
 
 # Runs blocking functions one at a time, in order. Each callback runs later, in the caller's thread.
 SubmitTask = Callable[[Callable[[], Any], Callable[[Future[Any]], None]], None]
@@ -88,6 +92,7 @@ class Coordinator:
         self._submit_task = submit_task
         self._submit_maintenance = submit_maintenance or submit_task
         self._start_blocker: str | None = None
+        self._prefetch_times: dict[int, float] = {}  # Of the workers that must not prefetch yet.
         self._resume_point: ResumePoint | None = None
         self._run_number: int | None = None
         self._planner: Planner | None = None
@@ -140,6 +145,7 @@ class Coordinator:
     def check_timers(self, now: float) -> None:
         self.membership.remove_idle_connections(now - get_idle_timeout_seconds(self._timeouts))
         self._awaited = None
+        self._allow_prefetch(now)
         if self.error or self._is_dismissed or not (self._collector and self._departures):
             return
         self._collector.check_timeouts(now)
@@ -228,7 +234,7 @@ class Coordinator:
 
     def _handle_message(self, member: Member, message: Message, now: float) -> None:
         if isinstance(message, Join):
-            self._handle_join(member, message)
+            self._handle_join(member, message, now)
         elif isinstance(message, Heartbeat):
             self._handle_heartbeat(member, message, now)
         elif isinstance(message, Reconnection) and member.channel.connection:
@@ -250,7 +256,9 @@ class Coordinator:
             raise CoordinationError(f"{name} sent an unexpected {type(message).__name__} message")
         self._advance_run()
 
-    def _handle_join(self, member: Member, join: Join) -> None:
+    def _handle_join(self, member: Member, join: Join, now: float) -> None:
+        if self._planner is None and self._settings.worker_count > _MAX_UNDELAYED_WORKER_COUNT:
+            self._prefetch_times[member.worker] = now + _PREFETCH_DELAY_SECONDS
         if join.settings != self._settings:
             name = self._settings.describe_workers([member.worker])
             difference = describe_difference(self._settings, join.settings, name)
@@ -270,7 +278,7 @@ class Coordinator:
 
     def _handle_heartbeat(self, member: Member, heartbeat: Heartbeat, now: float) -> None:
         member.heartbeat = heartbeat
-        if heartbeat.is_closing:
+        if heartbeat.is_failing:
             self.remove_exited_workers(now, is_urgent=True)
         awaited = ""
         if self._planner is None or heartbeat.is_waiting_for_peers:
@@ -286,10 +294,18 @@ class Coordinator:
         return absent or self._start_blocker or "the checkpoint location"
 
     def _send_assignment(self, member: Member) -> None:
-        if point := self._resume_point:
+        if (point := self._resume_point) and member.worker not in self._prefetch_times:
             world_size = self._settings.world_size
             state = point.state.select_rank(member.worker % world_size, world_size)
             member.channel.send_unnumbered(Assignment(point.entry, state, self._run_number))
+
+    def _allow_prefetch(self, now: float) -> None:
+        if self.membership.is_fixed:  # The start record is being written.
+            return
+        for worker in [w for w, time in self._prefetch_times.items() if time <= now]:
+            del self._prefetch_times[worker]
+            if member := self.membership.members.get(worker):
+                self._send_assignment(member)
 
     def _announce_resume_point(self, point: ResumePoint) -> None:
         self._resume_point = point
@@ -322,6 +338,7 @@ class Coordinator:
     def _start_run(self, point: ResumePoint) -> None:
         settings, send_message = self._settings, self.membership.send_message
         self.membership.is_fixed = True
+        self._prefetch_times.clear()
         self._run_number = self._run_log.run_number if self._run_log else 0
         self._planner = Planner(
             settings.job, point.state, settings.world_size, send_message, settings.replica_count

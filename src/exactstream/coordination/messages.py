@@ -86,7 +86,7 @@ class Heartbeat(Message, frozen=True):
     step: int = 0
     wait_seconds: float = 0.0  # Of the current `next()` call.
     is_waiting_for_peers: bool = False
-    is_closing: bool = False
+    is_failing: bool = False  # The worker is closing during an exception.
 
 
 class Reconnection(Message, frozen=True):

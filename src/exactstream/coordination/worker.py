@@ -94,7 +94,7 @@ class WorkerSession:
         self.stop_participant = StopParticipant()
         self.is_admitted = False
         self.is_started = False
-        self.is_closing = False
+        self.is_closing = self.is_failing = False
         self.is_finished = False
         self.admission_count = 0
         self.confirmed_round = 0
@@ -173,7 +173,7 @@ class WorkerSession:
 
     def send_heartbeat(self) -> None:
         heartbeat = self._listener.get_heartbeat()
-        self.channel.send_unnumbered(replace(heartbeat, is_closing=self.is_closing))
+        self.channel.send_unnumbered(replace(heartbeat, is_failing=self.is_failing))
 
     def leave_run(self, leave: Leave, now: float) -> None:
         self._leave_time, self.is_closing = now, True

@@ -76,7 +76,7 @@ class Connector:
         """Poll while not admitted. A coordinator that a newer one replaces disconnects us."""
         with closing(lookup):
             await asyncio.sleep(delay_seconds)
-            while True:
+            while not (self._session.is_started or self._session.is_finished):
                 await self._wait_until_unanswered()
                 known_address = self._found_addresses.get(lookup)
                 try:
@@ -88,7 +88,7 @@ class Connector:
                         raise
                     logger.debug("The process group's store failed: %r", error)
                     return
-                if address:
+                if address and not self._session.is_started:
                     self._found_addresses[lookup] = address
                     self.connect_to(max(self._found_addresses.values(), key=lambda a: a.number))
 

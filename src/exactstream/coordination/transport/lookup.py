@@ -112,8 +112,10 @@ class SharedAddressLookup(AddressLookup):
         with closing(writer):
             _check_peer_user(writer)
             writer.write(f"{known_token}\n".encode())
-            await asyncio.wait_for(reader.readexactly(1), _ACKNOWLEDGEMENT_SECONDS)
-            reply = await asyncio.wait_for(reader.readline(), _REPLY_SECONDS)
+            async with asyncio.timeout(_ACKNOWLEDGEMENT_SECONDS):
+                await reader.readexactly(1)
+            async with asyncio.timeout(_REPLY_SECONDS):
+                reply = await reader.readline()
         address: Address | None = msgspec.json.decode(reply, type=Address | None)
         return address
 

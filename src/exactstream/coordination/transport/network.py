@@ -5,6 +5,7 @@ import logging
 import math
 import secrets
 import socket
+import sys
 import threading
 from collections.abc import Callable
 from contextlib import suppress
@@ -81,8 +82,8 @@ class NetworkThread:
         self._loop.call_soon(function, *arguments)
 
     def announce_closing(self) -> None:
-        """From now on, presume at once that a peer that has hung up has exited."""
-        self.call_soon(self._announce_closing)
+        """Stop waiting for peers that have exited. During an exception, a hangup proves that."""
+        self.call_soon(self._announce_closing, isinstance(sys.exception(), Exception))
 
     def close(
         self, required_round: int, error: BaseException | None, release_seconds: float | None = None
@@ -139,9 +140,9 @@ class NetworkThread:
             self._connector.connect_to(self._host.process_address)
         self._connect_locally(self._host)
 
-    def _announce_closing(self) -> None:
-        self.session.is_closing = True
-        for delay_seconds in _CLOSING_HEARTBEAT_DELAYS_SECONDS:
+    def _announce_closing(self, is_failing: bool) -> None:
+        self.session.is_closing, self.session.is_failing = True, is_failing
+        for delay_seconds in _CLOSING_HEARTBEAT_DELAYS_SECONDS if is_failing else ():
             asyncio.get_running_loop().call_later(delay_seconds, self.session.send_heartbeat)
 
     async def _leave_run(

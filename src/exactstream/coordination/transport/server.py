@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import socket
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -64,6 +65,7 @@ class CoordinatorServer:
         self._is_direct = asyncio.Event()  # Whether this process accepts connections itself.
         # The accept time of each connection that has sent no complete frame, oldest first.
         self._new_connections: dict[Connection, float] = {}
+        self._dismissal_time = 0.0
         self._commit_thread = DaemonThreadPool(1, "commit")
         self._maintenance_thread = DaemonThreadPool(1, "maintenance")
         self._last_tasks: dict[DaemonThreadPool, asyncio.Future[Any]] = {}
@@ -147,7 +149,6 @@ class CoordinatorServer:
         members = membership.members
 
         def list_open_members() -> list[Member]:
-            coordinator.remove_exited_workers(self._clock.get_time(), is_urgent=True)
             return [] if coordinator.error else [m for m in members.values() if not m.leave]
 
         def is_rank_0_unneeded() -> bool:
@@ -165,6 +166,7 @@ class CoordinatorServer:
             lambda: all(m.worker in membership.unanswered_workers for m in list_open_members()),
             _LINGER_SECONDS,
         )
+        self._dismissal_time = self._clock.get_time()
         coordinator.dismiss_workers()
         await self._wait_until(lambda: not self.has_unfinished_workers(), 10 * _POLL_SECONDS)
 
@@ -174,7 +176,12 @@ class CoordinatorServer:
         return idle_seconds <= 2 * get_idle_timeout_seconds(self._timeouts)
 
     def _may_reconnect(self, member: Member) -> bool:
-        return not member.has_hung_up and self._is_recently_heard(member)
+        if not member.has_hung_up:
+            return self._is_recently_heard(member)
+        # A hangup before the dismissal can be a reset that the worker has yet to notice.
+        hangup_time = self.coordinator.membership.hangup_times.get(member.worker, math.inf)
+        min_time = self._clock.get_time() - self._timeouts.reconnect_seconds
+        return not member.leave and min_time < hangup_time < self._dismissal_time
 
     async def _wait_until(self, predicate: Callable[[], bool], timeout_seconds: float) -> None:
         start_time = self._clock.get_time()
