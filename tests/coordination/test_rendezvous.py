@@ -9,6 +9,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from exactstream import Loader
+from exactstream.coordination import coordinator
 from exactstream.coordination.transport import address as address_module
 from exactstream.coordination.transport.address import Address, create_address
 from exactstream.coordination.transport.lookup import SharedAddressLookup

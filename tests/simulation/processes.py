@@ -80,7 +80,8 @@ class CoordinatorHost:
                 self.coordinator.abort_run(CoordinationError("rank 0 stopped waiting"))
             self._linger_deadline = now + _LINGER_SECONDS
         is_idle = not membership.connection_count and not self.process.has_tasks
-        return is_idle or now > self._linger_deadline
+        awaits_workers = self.run.launch.settings.saves_checkpoints and not membership.is_complete
+        return (is_idle and not awaits_workers) or now > self._linger_deadline
 
     def _is_lost(self, member, now):
         launch = self.run.launch

@@ -1,26 +1,30 @@
-"""The coordinator's process, and the processes that each run many `WorkerSession` objects."""
+"""Rank 0's process, and the processes that each run many `WorkerSession` objects."""
 
 import asyncio
 import gc
+import os
 import resource
 import secrets
 import threading
 import time
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
+from functools import partial
+from queue import SimpleQueue
 
 import psutil
 
+from benchmarks.scale.coordinator.trainer import STEP_SECONDS, Trainer, run_step
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.checkpoint.run_log import RunDescription, RunLog
 from exactstream.coordination.messages import CursorReport, Heartbeat, Leave, RunSettings
-from exactstream.coordination.transport import server as server_module
-from exactstream.coordination.transport.clock import RunningClock
+from exactstream.coordination.transport import early_start, host
+from exactstream.coordination.transport.address import Address
 from exactstream.coordination.transport.framing import MAX_FRAME_BYTES, SocketConnection
-from exactstream.coordination.transport.rendezvous import Address, Rendezvous
-from exactstream.coordination.transport.server import CoordinatorServer
+from exactstream.coordination.transport.network import NetworkThread
+from exactstream.coordination.transport.rendezvous import Rendezvous, StoreRendezvous
 from exactstream.coordination.worker import WorkerSession
-from exactstream.options import TimeoutOptions
+from exactstream.options import LoaderOptions, TimeoutOptions
 from exactstream.order.events import (
     Confirmation,
     Progress,
@@ -31,7 +35,6 @@ from exactstream.order.events import (
 from exactstream.order.splits import count_positions
 from exactstream.order.state import BadRow, SourceCursors
 from exactstream.storage import open_store
-from exactstream.threads import DaemonThreadPool
 
 BAD_ROWS_PER_REPORT = 2  # 0.2% of 500 steps with 2 rows each.
 _TIMEOUTS = TimeoutOptions()
@@ -39,67 +42,89 @@ _OPERATION_TIMEOUT_SECONDS = 120
 _TIMER_GROUP_COUNT = 50
 
 
-def open_rendezvous(location: str) -> Rendezvous:
-    return Rendezvous.from_store(open_store(location, None), "benchmark")
+def open_rendezvous(location: str) -> StoreRendezvous:
+    return StoreRendezvous(open_store(location, None), "run-benchmark")
 
 
 @dataclass(frozen=True)
 class Usage:
-    cpu_seconds: float  # Of all threads but the busy one.
-    relay_cpu_seconds: float
-    memory_bytes: int  # Resident: the growth of this process, and the whole of each relay.
+    cpu_seconds: float  # Of all threads but the trainer's.
+    child_cpu_seconds: float
+    memory_bytes: int  # Resident: the growth of this process, and the whole of each child.
 
 
-class _EventLoopHost:
-    def __init__(self) -> None:
-        self._loop = asyncio.SelectorEventLoop()
-        self._tasks = []
-        threading.Thread(target=self._loop.run_forever, daemon=True).start()
-
-    def _start_task(self, coroutine: Coroutine):
-        self._tasks.append(asyncio.run_coroutine_threadsafe(coroutine, self._loop))
-        return self._tasks[-1]
-
-
-class CoordinatorHost(_EventLoopHost):
-    """`is_busy` adds a thread that never releases the GIL voluntarily, like a Python transform."""
+class RankZeroHost:
+    """Runs the loader's `NetworkThread`, and with `has_trainer` a thread that needs the GIL."""
 
     def __init__(
-        self, settings: RunSettings, location: str, is_busy: bool, relay_count: int | None, *_
+        self, settings: RunSettings, has_trainer: bool, is_in_process: bool, relay_count, *_
     ) -> None:
-        super().__init__()
         if relay_count is not None:
-            server_module.choose_relay_count = lambda _: relay_count
+            host.choose_relay_count = lambda _: relay_count
+        if is_in_process:
+            early_start.MAX_IN_PROCESS_WORKER_COUNT = settings.worker_count
+        self._settings = settings
+        self._trainer = Trainer() if has_trainer else None
         self._initial_memory_bytes = psutil.Process().memory_info().rss
-        self._busy_seconds = 0.0
-        self._processes = []
-        self._start_task(self._serve(settings, location))
-        if is_busy:
-            threading.Thread(target=self._run_python_code, daemon=True).start()
+        self._results = SimpleQueue()
+        self._client = Client(settings, 0, lambda e: self._results.put((e, time.monotonic())))
 
-    def get_usage(self) -> Usage:
-        self._processes = self._processes or [psutil.Process(), *psutil.Process().children()]
-        memory_bytes = sum(process.memory_info().rss for process in self._processes)
-        return Usage(
-            time.process_time() - self._busy_seconds,
-            sum(sum(relay.cpu_times()[:2]) for relay in self._processes[1:]),
-            memory_bytes - self._initial_memory_bytes,
-        )
+    def start_operation(self, name: str, argument: object) -> None:
+        if name == "join_run":
+            self._start_network(argument)
+        else:
+            self._network.call_soon(getattr(self._client, name), argument)
 
-    def _run_python_code(self) -> None:
-        while True:
-            sum(range(10_000))
-            self._busy_seconds = time.thread_time()
+    def wait_for_operation(self) -> float:
+        error, finish_time = self._results.get(timeout=_OPERATION_TIMEOUT_SECONDS)
+        if error:
+            raise error
+        return finish_time
 
-    async def _serve(self, settings: RunSettings, location: str) -> None:
+    def get_own_usage(self) -> tuple[int, float, int]:
+        trainer_seconds = self._trainer.get_cpu_seconds() if self._trainer else 0
+        return os.getpid(), time.process_time() - trainer_seconds, self._initial_memory_bytes
+
+    def close(self) -> None:
+        self._network.close(0, None)
+
+    def _start_network(self, location: str) -> None:
+        settings, in_store = self._settings, open_rendezvous(location)
         run = RunDescription(settings.job, settings.world_size, secrets.token_hex(16), time.time())
-        clock, run_log = RunningClock(2), RunLog(open_store(location, None), run)
-        server = CoordinatorServer(settings, _TIMEOUTS, run_log, clock)
-        thread = DaemonThreadPool(1, "rendezvous")
-        self._start_task(server.start_listening(open_rendezvous(location), thread))
-        while True:
-            await asyncio.sleep(1)
-            server.check_timers(clock.get_time())
+        rendezvous = Rendezvous(in_store=in_store, in_checkpoints=in_store)
+        self._network = NetworkThread(
+            settings, 0, LoaderOptions(), self._client, rendezvous, RunLog(in_store.store, run)
+        )
+        self._client.session = self._network.session
+        self._network.start()
+
+    def load_model(self) -> None:
+        run_step(lambda: None, 0)
+
+    def train_steps(
+        self, steps: range, intervals: tuple[int, int], start_time: float
+    ) -> list[float]:
+        """Return how long the trainer was blocked in each step. See `ClientHost.report_steps`."""
+        time.sleep(max(0, start_time - time.monotonic()))
+        blocked_seconds = []
+        for step in steps:
+            report_step = partial(self._client.report_step, step, intervals)
+            stop_time = start_time + (step - steps.start + 1) * STEP_SECONDS
+            blocked_seconds.append(
+                run_step(partial(self._network.call_soon, report_step), stop_time)
+            )
+        return blocked_seconds
+
+
+def read_usage(process_id: int, cpu_seconds: float, initial_memory_bytes: int) -> Usage:
+    """Complete the result of `get_own_usage` from outside, which costs rank 0 nothing."""
+    process = psutil.Process(process_id)
+    children = process.children(recursive=True)
+    return Usage(
+        cpu_seconds,
+        sum(sum(child.cpu_times()[:2]) for child in children),
+        sum(p.memory_info().rss for p in (process, *children)) - initial_memory_bytes,
+    )
 
 
 class Client:
@@ -123,7 +148,7 @@ class Client:
             MAX_FRAME_BYTES,
         )
         loop = asyncio.get_running_loop()
-        await loop.create_connection(lambda: connection, address.get_connect_host(), address.port)
+        await loop.create_connection(lambda: connection, address.hosts[0], address.port)
         self.session.attach_connection(connection, address.token, time.monotonic())
 
     def confirm_round(self, round_index: int, exhausted_sources: tuple[int, ...] = ()) -> None:
@@ -144,6 +169,14 @@ class Client:
         cursors = [SourceCursors(values, [0] * len(values))]
         key, slot = (round_index, 0), round_index * self._split_ids.stop
         self.session.report_cursors(CursorReport(key, slot, None, cursors, self._bad_row_chunks))
+
+    def report_step(self, step: int, intervals: tuple[int, int]) -> None:
+        report_interval, checkpoint_interval = intervals
+        if step % report_interval == 0:
+            self.session.send_event(self._generation, Progress(self._phase_index, step))
+        self._round_index = step
+        if step % checkpoint_interval == 0:
+            self.commit_checkpoint(step)
 
     def leave_run(self, round_index: int) -> None:
         self.session.leave_run(Leave(round_index), time.monotonic())
@@ -184,23 +217,42 @@ class Client:
         return Heartbeat(self._round_index)
 
 
-class ClientHost(_EventLoopHost):
+class ClientHost:
     def __init__(self, settings: RunSettings, host_index: int, host_count: int) -> None:
-        super().__init__()
+        self._loop = asyncio.SelectorEventLoop()
+        threading.Thread(target=self._loop.run_forever, daemon=True).start()
         gc.disable()  # A real worker's collections do not delay other workers.
         _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-        ranks = range(host_index, settings.world_size, host_count)
+        ranks = range(1 + host_index, settings.world_size, host_count)
         self._results: asyncio.Queue[Exception | None] = asyncio.Queue()
         self._clients = [Client(settings, rank, self._results.put_nowait) for rank in ranks]
-        self._start_task(self._run_timers())
+        self._timer_task = self._start_task(self._run_timers())
 
     def run_operation(self, name: str, argument: object) -> float:
         """Call a `Client` method on all clients. Return the time of the last one's answer."""
         return self._start_task(self._run_operation(name, argument)).result()
 
+    def report_steps(self, steps: range, intervals: tuple[int, int], start_time: float) -> None:
+        """Make every client report each of `steps` at its start, from `start_time` on."""
+
+        async def report_steps() -> None:
+            for index, step in enumerate(steps):
+                await asyncio.sleep(start_time + index * STEP_SECONDS - time.monotonic())
+                for client in self._clients:
+                    client.report_step(step, intervals)
+
+        self._report_task = self._start_task(report_steps())
+
+    def _start_task(self, coroutine: Coroutine):
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+
     async def _run_operation(self, name: str, argument: object) -> float:
         async with asyncio.timeout(_OPERATION_TIMEOUT_SECONDS):
+            if name == "join_run":
+                rendezvous = open_rendezvous(argument)
+                while not (argument := rendezvous.find_address()):
+                    await asyncio.sleep(0.01)
             results = [getattr(client, name)(argument) for client in self._clients]
             await asyncio.gather(*filter(None, results))
             for _ in self._clients:

@@ -11,7 +11,7 @@ from matplotlib.ticker import StrMethodFormatter
 _PANELS = {
     "Time until every worker has its answer, ms": ("Join", "Rebalance", "Commit", "Confirmation"),
     "CPU, % of a core": ("CPU confirming", "Of which in rank 0", "CPU idle"),
-    "Memory with relays, MB": ("Memory",),
+    "Memory with child processes, MB": ("Memory",),
 }
 
 

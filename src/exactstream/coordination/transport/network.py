@@ -28,6 +28,7 @@ if TYPE_CHECKING:
 # The timeout for the coordinator's answer to a worker that leaves after an error.
 _ERROR_LEAVE_SECONDS = 0.5
 _CLOSING_HEARTBEAT_DELAYS_SECONDS = (0.05, 0.6)
+_TEARDOWN_SECONDS = 5.0  # Closing the event loop waits for every task and name lookup.
 _WARNING_SECONDS = 30.0
 
 logger = logging.getLogger(__name__)
@@ -103,7 +104,7 @@ class NetworkThread:
             name = "exactstream-linger"
             threading.Thread(target=self._thread.join, name=name, daemon=False).start()
         else:
-            self._thread.join()
+            self._thread.join(None if self._is_lingering else _TEARDOWN_SECONDS)
 
     def _run(self) -> None:
         try:
@@ -125,6 +126,7 @@ class NetworkThread:
         finally:
             if self._host:
                 self._host.server.close()
+        self._closed.set()
 
     async def _join_run(self) -> None:
         if self._worker:
