@@ -27,7 +27,7 @@ from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.prefetcher import PipelineSettings
 from exactstream.pipeline.process.launcher import PipelineLauncher
 from exactstream.runtime import configuration, misuse
-from exactstream.runtime.launch import RunConfiguration
+from exactstream.runtime.launch import RunConfiguration, prepare_coordinator
 from exactstream.runtime.metrics import collect_metrics
 from exactstream.runtime.run import OTHER_PROCESS_MESSAGE, Run, is_failure
 from exactstream.storage import Location, open_store
@@ -98,6 +98,7 @@ class Loader:
         misuse.check_data_loader_worker(saves_checkpoints=saves_checkpoints)
         self._is_world_size_detected = world_size is None
         topology = configuration.resolve_topology(rank, world_size, replica_index, replica_count)
+        prepare_coordinator(topology)
         self.rank, self.world_size = topology.rank, topology.world_size
         self.replica_index, self.replica_count = topology.replica_index, topology.replica_count
         self._is_state_loaded = False
