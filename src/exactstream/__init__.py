@@ -30,6 +30,7 @@ _LAZY_MODULES = {
     ),
     "order.packing": ("PackedSequence",),
     "order.state": ("BadRow",),
+    "packed_collator": ("PackedCollator",),
     "pipeline.transform": ("RowContext",),
     "preemption": ("PreemptionMonitor",),
     "storage": ("StorageOptions",),
@@ -58,6 +59,7 @@ if TYPE_CHECKING:
     )
     from exactstream.order.packing import PackedSequence
     from exactstream.order.state import BadRow
+    from exactstream.packed_collator import PackedCollator
     from exactstream.pipeline.transform import RowContext
     from exactstream.preemption import PreemptionMonitor
     from exactstream.storage import StorageOptions
@@ -84,6 +86,7 @@ __all__ = [
     "LoaderOptions",
     "Microbatch",
     "MicrobatchCollator",
+    "PackedCollator",
     "PackedSequence",
     "PackingOptions",
     "PreemptionMonitor",

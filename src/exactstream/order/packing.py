@@ -1,8 +1,9 @@
 """Fixed-length token sequences, and how they are built from parts of rows."""
 
 from array import array
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from itertools import pairwise
 from typing import Any, Protocol
 
 import numpy as np
@@ -11,6 +12,12 @@ from numpy.typing import NDArray
 
 from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.order.state import PackingSettings
+from exactstream.order.token_fields import (
+    SequenceFields,
+    build_fields,
+    create_records,
+    find_token_key,
+)
 
 TokenArray = NDArray[np.int32]
 
@@ -21,7 +28,8 @@ class PackedSequence:
 
     `token_ids[document_boundaries[i]:document_boundaries[i + 1]]` comes from `row_ids[i]`, and
     includes the separator if the row ends there. `token_offsets[i]` tokens of that row were
-    in earlier sequences. Padding follows the last boundary.
+    in earlier sequences. Padding follows the last boundary. If the transform returns a dict,
+    `fields` has its other arrays, aligned with `token_ids`.
     """
 
     token_ids: TokenArray
@@ -29,6 +37,15 @@ class PackedSequence:
     row_ids: list[int]
     token_offsets: list[int]
     padding_token_count: int
+    fields: SequenceFields = field(default_factory=dict)
+
+    @classmethod
+    def create_padding(
+        cls, sequence_length: int, padding_token_id: int = 0, fields: SequenceFields | None = None
+    ) -> "PackedSequence":
+        """Return a sequence without rows, such as the `padding_row` of a `MicrobatchCollator`."""
+        token_ids = np.full(sequence_length, padding_token_id, np.int32)
+        return cls(token_ids, [0], [], [], sequence_length, fields or {})
 
     @property
     def first_token_offset(self) -> int:
@@ -37,9 +54,16 @@ class PackedSequence:
 
 
 def convert_token_ids(value: Any) -> TokenArray:
-    """Convert a transform's result, or raise if it is not a sequence of 32-bit integers."""
+    """Convert a transform's result, or raise if it is not a sequence of 32-bit integers.
+
+    A dict of equally long sequences gives a structured array. See `order.token_fields`.
+    """
     if isinstance(value, list | tuple):
         return np.frombuffer(array("i", value), np.int32)
+    if isinstance(value, Mapping):
+        fields = dict(value)
+        token_ids = convert_token_ids(fields.pop(find_token_key(value)))
+        return create_records(token_ids, fields) if fields else token_ids
     tokens = np.asarray(value)
     if tokens.ndim != 1 or (tokens.dtype.kind not in "iu" and tokens.size):
         raise TypeError(
@@ -63,6 +87,9 @@ class TokenBatch(Protocol):
     @property
     def lengths(self) -> IntArray: ...
 
+    @property
+    def has_fields(self) -> bool: ...
+
     def list_rows(self, indices: IntArray) -> list[TokenArray]: ...
 
     def copy_tokens(
@@ -83,11 +110,13 @@ class PackedSequences:
         token_ids: A row per sequence.
         fragment_offsets: Each sequence's first row of `fragments`, followed by their number.
         fragments: The row ID, the offset in that row, and the end in the sequence.
+        fields: Each sequence's other fields. It is empty if no row has any.
     """
 
     token_ids: TokenArray
     fragment_offsets: IntArray
     fragments: IntArray
+    fields: Sequence[SequenceFields] = ()
 
     def __len__(self) -> int:
         return len(self.token_ids)
@@ -96,7 +125,11 @@ class PackedSequences:
         start, stop, _ = selection.indices(len(self))
         offsets = self.fragment_offsets[start : stop + 1]
         fragments = self.fragments[offsets[0] : offsets[-1]]
-        return PackedSequences(self.token_ids[start:stop], offsets - offsets[0], fragments)
+        fields = self.fields[start:stop]
+        return PackedSequences(self.token_ids[start:stop], offsets - offsets[0], fragments, fields)
+
+    def list_fields(self) -> Sequence[SequenceFields]:
+        return self.fields or [{} for _ in range(len(self))]
 
     def list_sequences(self) -> list[PackedSequence]:
         """Return an object per sequence, whose `token_ids` is a view of the matrix."""
@@ -109,16 +142,21 @@ class PackedSequences:
                 row_ids[start:stop],
                 token_offsets[start:stop],
                 length - ends[stop - 1],
+                fields,
             )
-            for token_ids, start, stop in zip(self.token_ids, offsets, offsets[1:], strict=False)
+            for token_ids, fields, start, stop in zip(
+                self.token_ids, self.list_fields(), offsets, offsets[1:], strict=False
+            )
         ]
 
 
 def concatenate_sequences(parts: Sequence[PackedSequences]) -> PackedSequences:
+    has_fields = any(part.fields for part in parts)
     return PackedSequences(
         np.concatenate([part.token_ids for part in parts]),
         compute_offsets(np.concatenate([np.diff(part.fragment_offsets) for part in parts])),
         np.concatenate([part.fragments for part in parts]),
+        [fields for part in parts for fields in part.list_fields()] if has_fields else (),
     )
 
 
@@ -151,4 +189,10 @@ def build_sequences(
     sequence_ends = ends[offsets[1:] - 1]
     for index in (sequence_ends < packing.sequence_length).nonzero()[0].tolist():
         token_ids[index, sequence_ends[index] :] = packing.padding_token_id
-    return PackedSequences(token_ids, offsets, np.stack([fragments.row_ids, starts, ends], axis=1))
+    table, fields = np.stack([fragments.row_ids, starts, ends], axis=1), []
+    if rows.has_fields:
+        fields = [
+            build_fields(rows.list_rows(indices[start:stop]), table[start:stop].tolist(), tokens)
+            for tokens, (start, stop) in zip(token_ids, pairwise(offsets.tolist()), strict=True)
+        ]
+    return PackedSequences(token_ids, offsets, table, fields)

@@ -3,7 +3,7 @@
 from collections import deque
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from operator import getitem
+from operator import attrgetter, getitem
 from typing import Any
 
 import numpy as np
@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from exactstream.order.packing import TokenArray
 from exactstream.order.shuffle import IntArray
+from exactstream.order.token_fields import TOKEN_FIELD
 
 NO_TOKENS: TokenArray = np.empty(0, np.int32)
 
@@ -48,20 +49,25 @@ class TokenRows:
     """Ragged token IDs: row `i` is `buffers[i][starts[i] : starts[i] + lengths[i]]`.
 
     A buffer is a contiguous array whose integers fit in 32 bits. Rows may share one, and nothing
-    may modify it. Only `copy_tokens` copies tokens.
+    may modify it. Only `copy_tokens` copies tokens. With `has_fields`, a buffer may instead be a
+    structured array of `order.token_fields`.
     """
 
     buffers: NDArray[np.object_]
     starts: IntArray
     lengths: IntArray
+    has_fields: bool = False
 
     @classmethod
     def from_list(cls, rows: Sequence[NDArray[Any]]) -> "TokenRows":
         lengths = np.fromiter(map(len, rows), np.int64, len(rows))
-        return cls(create_object_array(rows), np.zeros(len(rows), np.int64), lengths)
+        has_fields = any(map(attrgetter("dtype.names"), rows))
+        return cls(create_object_array(rows), np.zeros(len(rows), np.int64), lengths, has_fields)
 
     def take_rows(self, indices: IntArray) -> "TokenRows":
-        return TokenRows(self.buffers.take(indices), self.starts[indices], self.lengths[indices])
+        return TokenRows(
+            self.buffers.take(indices), self.starts[indices], self.lengths[indices], self.has_fields
+        )
 
     def concatenate_rows(self, others: Sequence["TokenRows"]) -> "TokenRows":
         batches = (self, *others)
@@ -69,12 +75,13 @@ class TokenRows:
             np.concatenate([batch.buffers for batch in batches]),
             np.concatenate([batch.starts for batch in batches]),
             np.concatenate([batch.lengths for batch in batches]),
+            any(batch.has_fields for batch in batches),
         )
 
     def list_rows(self, indices: IntArray) -> list[TokenArray]:
-        """Return the rows as 32-bit arrays, which may be views."""
+        """Return the rows as 32-bit or structured arrays, which may be views."""
         parts = self._iterate_parts(indices, self.starts[indices], self.lengths[indices])
-        return [part.astype(np.int32, copy=False) for part in parts]
+        return [part if part.dtype.names else part.astype(np.int32, copy=False) for part in parts]
 
     def copy_tokens(
         self,
@@ -86,6 +93,8 @@ class TokenRows:
     ) -> None:
         """Copy `counts[i]` tokens, from offset `starts[i]` of row `indices[i]`, into `output`."""
         parts = self._iterate_parts(indices, self.starts[indices] + starts, counts)
+        if self.has_fields:
+            parts = (part[TOKEN_FIELD] if part.dtype.names else part for part in parts)
         deque(map(output.__setitem__, _iterate_slices(output_offsets, counts), parts), maxlen=0)
 
     def _iterate_parts(

@@ -1,0 +1,1 @@
+"""The loader beside a training step on a GPU."""
