@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 from copy import deepcopy
 from dataclasses import KW_ONLY, dataclass
+from functools import cached_property
 from typing import Any, NamedTuple
 
 from exactstream.errors import ConfigurationError, TransformError, redact_secrets
@@ -61,8 +62,6 @@ class Batch:
 
     Attributes:
         rows: The transform's results, or `PackedSequence` objects when packing.
-        row_ids: Each row's index in its source. A sequence has that of its first row.
-        split_ids: The split that each row came from.
         step: The zero-based number of the step. It continues across epochs.
         global_row_count: The rows of this step on all ranks, by which to scale the loss.
         max_rank_row_count: The rows of the rank that has most in this step.
@@ -73,8 +72,6 @@ class Batch:
 
     def __init__(self, step: Step, collated: Any, owner: object) -> None:
         self.rows = step.items
-        self.row_ids = step.row_ids
-        self.split_ids = step.split_ids
         self.step = step.step
         self.epoch = step.epoch
         self.global_row_count = step.global_item_count
@@ -88,6 +85,16 @@ class Batch:
 
     def __repr__(self) -> str:
         return f"Batch(step={self.step}, epoch={self.epoch}, row_count={len(self.rows)})"
+
+    @cached_property
+    def row_ids(self) -> list[int]:
+        """Each row's index in its source. A sequence has that of its first row."""
+        return self._step.row_ids
+
+    @cached_property
+    def split_ids(self) -> list[int]:
+        """The split that each row came from."""
+        return self._step.split_ids
 
     @property
     def source_names(self) -> list[str]:

@@ -96,7 +96,7 @@ class Loader:
         check_type("options", options, LoaderOptions)
         saves_checkpoints = checkpoint_location is not None and not read_only
         misuse.check_data_loader_worker(saves_checkpoints=saves_checkpoints)
-        self._is_world_size_detected = world_size is None
+        self._needs_world_size_check = world_size is None
         topology = configuration.resolve_topology(rank, world_size, replica_index, replica_count)
         prepare_coordinator(topology)
         self.rank, self.world_size = topology.rank, topology.world_size
@@ -214,8 +214,8 @@ class Loader:
         return misuse.PassIterator(self, self._pass_tracker)
 
     def __next__(self) -> Batch:
-        if self._is_world_size_detected:
-            misuse.check_detected_world_size(self.world_size)
+        if self._needs_world_size_check:
+            self._needs_world_size_check = not misuse.check_detected_world_size(self.world_size)
         if not self._run.has_iterated:
             misuse.check_caller()
             if self._configuration.saves_checkpoints and not self._is_state_loaded:

@@ -58,14 +58,15 @@ def check_data_loader_worker(*, saves_checkpoints: bool) -> None:
         )
 
 
-def check_detected_world_size(world_size: int) -> None:
-    """Raise if a process group that was created after the loader contradicts `world_size`."""
+def check_detected_world_size(world_size: int) -> bool:
+    """Return whether a process group exists by now. Raise if it contradicts `world_size`."""
     if (group_size := find_process_group_size()) not in (None, world_size):
         raise ConfigurationError(
             f"the Loader was created before init_process_group and detected world_size="
             f"{world_size}, but the process group has {group_size} ranks. Create the Loader after "
             "init_process_group, or pass rank and world_size"
         )
+    return group_size is not None
 
 
 class PassTracker:

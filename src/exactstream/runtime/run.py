@@ -80,6 +80,7 @@ class Run:
         self._process_id = os.getpid()
         self._create_time = time.monotonic()
         self._wait_start_time: float | None = None
+        self._is_running = False  # Saves `next()` several calls, each of which misses the cache.
         self._visited_states = [RunState.STARTING]
         self._state_change = threading.Condition()
         self._error: Exception | None = None
@@ -132,18 +133,24 @@ class Run:
             raise self._error or ConfigurationError("the loader is closed")
 
     def check_usable(self) -> None:
-        self.wait_until_started()
-        if self.state is not RunState.RUNNING:
-            raise self._error or ConfigurationError("the loader is closed")
+        if not self._is_running or os.getpid() != self._process_id:
+            self.wait_until_started()
+            if self.state is not RunState.RUNNING:
+                raise self._error or ConfigurationError("the loader is closed")
         self.saver.check_failures()
 
     def take_step(self) -> PrefetchedStep | None:
         """Return the next step to deliver, or None after the last."""
         self._wait_start_time = start_time = time.monotonic()
         try:
-            self.check_usable()
-            if entry := self._skip_filter.take_step(self._take_prefetched_step, self.boundary):
-                self.row_count += len(entry.step.items)
+            if self._is_running and self._skip_filter.is_unused:
+                while (entry := self._take_prefetched_step()) and not entry.step.global_item_count:
+                    pass
+            else:
+                self.check_usable()
+                entry = self._skip_filter.take_step(self._take_prefetched_step, self.boundary)
+            if entry:
+                self.row_count += entry.item_count
             return entry
         finally:
             self._wait_start_time = None
@@ -212,6 +219,7 @@ class Run:
             if state.value <= self.state.value:
                 return False
             self._visited_states.append(state)
+            self._is_running = state is RunState.RUNNING
             self._state_change.notify_all()
             return True
 

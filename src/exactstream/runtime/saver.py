@@ -8,6 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, wait
 from dataclasses import dataclass
 from functools import partial
+from queue import SimpleQueue
 from typing import Any
 
 from exactstream.checkpoint.bad_rows import encode_bad_rows
@@ -31,7 +32,10 @@ logger = logging.getLogger(__name__)
 class _ObservableFuture(Future[Checkpoint]):
     """Remembers whether anyone has seen its outcome."""
 
-    is_observed = False
+    def __init__(self) -> None:
+        super().__init__()
+        self.is_observed = False
+        self.set_running_or_notify_cancel()  # One rank cannot cancel a collective operation.
 
     def result(self, timeout: float | None = None) -> Checkpoint:
         self.exception(timeout)
@@ -43,7 +47,7 @@ class _ObservableFuture(Future[Checkpoint]):
         return error
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True)
 class _SaveRequest:
     key: CheckpointKey
     boundary: StepBoundary
@@ -74,13 +78,14 @@ class CheckpointSaver:
         self._report_error: CheckpointError | None = None
         self._is_interrupted = False
         self._wakeup = threading.Event()  # Of the current wait for a `commit_after` future.
-        self._report_thread = DaemonThreadPool(1, "report")
+        self._unreported_requests: SimpleQueue[_SaveRequest | None] = SimpleQueue()
+        self._spare_futures: list[_ObservableFuture] = []  # The report thread creates them ahead.
         # The futures' callbacks are user code, which must not block the network thread.
         self._callback_thread = DaemonThreadPool(1, "callback")
 
     def start_threads(self) -> None:
         """Python 3.12 cannot start them on demand once the loader is closing at exit."""
-        self._report_thread.start_thread()
+        threading.Thread(target=self._report_all, name="exactstream-report", daemon=True).start()
         self._callback_thread.start_thread()
 
     def record_step(self, step: Step) -> None:
@@ -104,14 +109,13 @@ class CheckpointSaver:
         bad_rows = []
         while self._bad_rows and self._bad_rows[0][0] <= boundary.step:
             bad_rows.append(self._bad_rows.popleft()[1])
-        future = _ObservableFuture()
-        future.set_running_or_notify_cancel()  # One rank cannot cancel a collective operation.
+        future = self._spare_futures.pop() if self._spare_futures else _ObservableFuture()
         request = _SaveRequest(
             key, boundary, bad_rows, metadata_json, commit_after, time.monotonic(), future
         )
         self._requests[key] = self._last_request = request
         self._uncounted_outcomes[key] = None
-        self._report_thread.submit_task(partial(self._report_checkpoint, request))
+        self._unreported_requests.put(request)
         return future
 
     def finish_checkpoint(self, key: CheckpointKey, result: CheckpointEntry | Exception) -> None:
@@ -145,7 +149,7 @@ class CheckpointSaver:
 
     def close(self) -> None:
         """End the threads after their queued tasks, which resolve the remaining futures."""
-        self._report_thread.submit_task(self._report_thread.close)
+        self._unreported_requests.put(None)
         self._callback_thread.submit_task(self._abandon_requests)
 
     def _abandon_requests(self) -> None:
@@ -153,6 +157,12 @@ class CheckpointSaver:
             error = CheckpointError(f"the loader closed before it reported step {key[0]}")
             self._resolve_request(key, error)
         self._callback_thread.close()
+
+    def _report_all(self) -> None:
+        while request := self._unreported_requests.get():
+            self._report_checkpoint(request)
+            if not self._spare_futures:
+                self._spare_futures.append(_ObservableFuture())
 
     def _report_checkpoint(self, request: _SaveRequest) -> None:
         try:

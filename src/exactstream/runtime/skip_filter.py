@@ -19,6 +19,7 @@ class SkipFilter:
 
     def __init__(self, skipped_steps: Sequence[range] = ()) -> None:
         self.held_boundary: StepBoundary | None = None
+        self.is_unused = not skipped_steps
         self._skipped_steps = skipped_steps
         self._held: PrefetchedStep | None = None  # Survives an exception from `take_next`.
         self._next_step = 0
