@@ -4,14 +4,16 @@ import itertools
 import random
 import sys
 from collections import Counter
+from functools import cache
 
 import pytest
 from msgspec.structs import replace
 
 from exactstream.order.resume import create_initial_state, create_resumed_state
-from exactstream.order.state import JobSettings, PackingSettings, SourceSettings
-from tests.support.job_changes import draw_item_format, draw_schedules
+from exactstream.order.state import Exclusions, JobSettings, PackingSettings, SourceSettings
+from tests.support.job_changes import draw_item_format, draw_row_changes, draw_schedules
 from tests.support.memory_job import MemoryJob, list_items
+from tests.support.row_variants import FixedLength
 from tests.support.sequential_model import MODELS, ModelSource, get_batch_size
 
 MAX_BATCH_SIZE = 20
@@ -27,12 +29,13 @@ def create_lengths(generator, row_count, is_packed, min_good_count):
         for p in range(row_count)
     ]
     for position in generator.sample(range(row_count), min_good_count):
-        lengths[position] = 8 if is_packed else 1
+        lengths[position] = FixedLength(8 if is_packed else 1)
     return lengths
 
 
 class Scenario:
-    def __init__(self, seed, is_packed, is_mixture, order_version):
+    def __init__(self, seed, is_packed, is_mixture, order_version, has_row_changes=False):
+        self.has_row_changes, self.exclusion_levels = has_row_changes, {}
         self.order_version = order_version
         self.generator = generator = random.Random(seed)
         drop_last = generator.random() < 0.3
@@ -54,6 +57,7 @@ class Scenario:
         self.partial_epochs = {
             (n, int(s.epoch_count)) for n, s in sources.items() if s.epoch_count % 1
         }
+        bad_fraction = min(1, bad_fraction + 0.25) if has_row_changes else bad_fraction
         split_count = generator.randint(1, 24)
         packing = PackingSettings(generator.randint(1, 8), None) if is_packed else None
         self.model = MODELS[order_version](
@@ -63,6 +67,7 @@ class Scenario:
             (), 1, split_count, None, 0, is_mixture, drop_last, bad_fraction, packing
         )
         self.consumed_items, self.padded_items, self.bad_rows = [], [], []
+        self.filtered_row_counts = Counter()
 
     def choose_settings(self):
         weights = dict.fromkeys(self.lengths, 1)
@@ -92,7 +97,21 @@ class Scenario:
             settings = replace(
                 settings, global_batch_size=self.model.split_count, batch_size_changes=()
             )
+        if self.has_row_changes:
+            settings = draw_row_changes(self.generator, settings, self.exclusion_levels)
         return draw_item_format(self.generator, settings, 8)
+
+    def get_lengths(self, name, epoch):
+        source = self.model.sources[name]
+        return source.variant.vary_lengths(self.lengths[name][epoch], source.is_packed)
+
+    def describe_exclusions(self):
+        return {
+            name: Exclusions(name, range_row_count=count)
+            for name, s in self.model.sources.items()
+            if s.variant.exclusion_level
+            and (count := sum(map(s.variant.is_excluded, range(len(s.lengths)))))
+        }
 
     def count_epoch_items(self, limit):
         """Count the model's items up to the end of the job's epoch, without taking them."""
@@ -138,9 +157,9 @@ class Scenario:
         while True:
             self.model.start_run(settings, self.step)
             world_size = self.generator.choice([1, 2, 3, 5, 8, 27])
-            job = MemoryJob(
-                settings, state, world_size, lambda n, e: self.lengths[n][e], self.generator
-            )
+            state = replace(state, exclusions=self.describe_exclusions())
+            state = replace(state, filtered_row_counts=dict(self.filtered_row_counts))
+            job = MemoryJob(settings, state, world_size, cache(self.get_lengths), self.generator)
             is_finished = False
             for _ in range(self.generator.choice([0, 1, 2, 5, 30])):
                 if is_finished := (steps := job.take_step()) is None:
@@ -148,7 +167,9 @@ class Scenario:
                 self.check_step(settings, steps)
             state = job.save_state()
             self.bad_rows += [row for rows in job.bad_rows for row in rows]
-            counts = Counter((row.source, row.epoch) for row in self.bad_rows)
+            for boundary in job.boundaries:
+                self.filtered_row_counts.update(boundary.filtered_row_counts)
+            counts = Counter((r.source, r.epoch) for r in self.bad_rows if r.stage != "dropped")
             assert state.bad_row_counts == [
                 counts[source.settings.name, source.epoch] for source in state.phase.sources
             ]
@@ -158,7 +179,9 @@ class Scenario:
             saved = settings
             if is_finished or self.generator.random() < 0.6:
                 settings = self.choose_settings()
-            if self.order_version == 1 and settings.packing != saved.packing:
+            if self.order_version == 1 and (
+                settings.packing != saved.packing or self.has_row_changes
+            ):
                 self.check_padding()  # A tail starts anew, so a split can be padded again.
                 self.padded_items = []
             state = create_resumed_state(settings, saved, state)
@@ -178,6 +201,19 @@ class Scenario:
                 for position, length in enumerate(self.lengths[name][epoch][:stop]):
                     for offset in [None] if length is None else range(length):
                         assert (name, epoch, position, offset) in tokens
+
+    def check_skipped_rows(self):
+        """No token repeats, and each bad, dropped or filtered row is reported once."""
+        tokens = Counter((i.source, i.epoch, *t) for i in self.consumed_items for t in i.tokens)
+        assert set(tokens.values()) <= {1}
+        assert all(not offset or (*row, offset - 1) in tokens for *row, offset in tokens)
+        for name, source in self.model.sources.items():
+            if source.count_later_positions() > 0:
+                continue
+            for stage, kind in [("transform", "bad"), ("dropped", "dropped")]:
+                rows = [r for r in self.bad_rows if (r.source, r.stage) == (name, stage)]
+                assert sorted((r.epoch, r.row_id) for r in rows) == source.list_passed_rows(kind)
+            assert self.filtered_row_counts[name] == len(source.list_passed_rows("filtered"))
 
     def check_padding(self):
         if self.order_version == 1:
@@ -201,7 +237,19 @@ def test_steps_equal_the_model(order_version, is_packed, is_mixture, first_seed)
         scenario.check_padding()
 
 
+@pytest.mark.parametrize("is_mixture", [False, True], ids=["single", "mixed"])
+@pytest.mark.parametrize("is_packed", [False, True], ids=["rows", "packed"])
+@pytest.mark.parametrize("order_version", MODELS)
+def test_steps_equal_the_model_when_rows_change(order_version, is_packed, is_mixture, first_seed=0):
+    for seed in range(first_seed, first_seed + 50):
+        print("seed", seed)
+        scenario = Scenario(seed, is_packed, is_mixture, order_version, has_row_changes=True)
+        scenario.run_job()
+        scenario.check_skipped_rows()
+
+
 if __name__ == "__main__":  # A longer campaign: python -m tests.order.test_against_model 150 2000
     first_seeds = range(int(sys.argv[1]), int(sys.argv[2]), 50)
     for first_seed, *case in itertools.product(first_seeds, MODELS, [False, True], [False, True]):
         test_steps_equal_the_model(*case, first_seed)
+        test_steps_equal_the_model_when_rows_change(*case, first_seed)

@@ -93,7 +93,7 @@ def test_each_row_of_a_block_is_about_equally_likely_at_each_offset(row_count):
     block_count = 1000 * row_count
     layout = LayoutV2(np.array([1]), 1, 7, np.array([0, 1]), 1)
     blocks, offsets = np.divmod(np.arange(block_count * row_count), row_count)
-    rows = layout.permute_rows(0 * blocks, blocks, np.full(len(blocks), row_count), offsets)
+    rows = layout.permute_rows(0 * blocks, blocks, np.full(len(blocks), row_count), offsets, None)
     counts = Counter((rows * row_count + offsets).tolist())
     assert len(counts) == row_count**2
     assert 850 < min(counts.values()) <= max(counts.values()) < 1150

@@ -12,7 +12,7 @@ def test_golden_values_of_order_version_1():
     layout = LayoutV1(np.full(2**18, 9000, np.uint32), seed=7, epoch=1)
     assert layout.locate_positions(np.array([2_000_000_000])) == ([115172], [2000])
     assert layout.get_block_order(5, 8).tolist() == [7, 4, 2, 1, 3, 5, 0, 6]
-    row_order = layout.permute_rows(np.full(8, 5), np.full(8, 3), np.full(8, 8), np.arange(8))
+    row_order = layout.permute_rows(np.full(8, 5), np.full(8, 3), np.full(8, 8), np.arange(8), None)
     assert row_order.tolist() == [1, 2, 3, 5, 4, 7, 6, 0]
 
 

@@ -23,7 +23,11 @@ class ExpectedState(NamedTuple):
     def list_bad_rows(self):
         """Return the sorted (source, epoch, position) of each bad row behind the cursors."""
         sources = self.model.sources.items()
-        return [(name, *row) for name, source in sources for row in source.list_passed_bad_rows()]
+        return [
+            (name, *row)
+            for name, source in sources
+            for row in source.list_passed_rows("bad", "dropped")
+        ]
 
 
 class ExpectedRun:

@@ -270,7 +270,7 @@ class Monitor:
                 (expected.epoch, expected.splits, expected.token_offsets),
                 "promises 2 and 4: a manifest's (epoch, unconsumed positions, token offsets)",
             )
-            expected_count = [epoch for epoch, _ in expected.list_passed_bad_rows()].count(
+            expected_count = [epoch for epoch, _ in expected.list_passed_rows("bad")].count(
                 source.epoch
             )
             check_equal(bad_row_count, expected_count, "promise 3: a manifest's bad-row count")

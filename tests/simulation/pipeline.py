@@ -18,6 +18,7 @@ from exactstream.pipeline.block_cache import ABSENT, EXTRACTED, OPEN, STORED
 from exactstream.pipeline.scheduler import Scheduler, SchedulerSettings, TaskResult
 from tests.simulation.monitor import check_condition
 from tests.support.memory_job import create_probe_report, create_results
+from tests.support.row_variants import RowVariant
 
 _ROW_BYTES = 100
 
@@ -107,7 +108,9 @@ class SimulatedPipeline:
         self._schedule_advance()
 
     def _get_lengths(self, source_name, epoch):
-        return self._process.simulation.workload.lengths[source_name][epoch]
+        lengths = self._process.simulation.workload.lengths[source_name][epoch]
+        variant = RowVariant().apply_settings(self._job, source_name)
+        return variant.vary_lengths(lengths, self._job.packing)
 
     def _call_after_read(self, function, *arguments):
         process = self._process
@@ -179,7 +182,7 @@ class SimulatedPipeline:
         check_condition((row_ids == task.row_ids).all(), "a task's blocks hold other rows")
         arguments = (task.queue_ids, task.counts, row_ids, self._get_lengths)
         results = create_results(self.sequencer, self._job.packing, *arguments)
-        self._scheduler.finish_task(task, TaskResult(*results[3:], _ROW_BYTES, 0.0))
+        self._scheduler.finish_task(task, TaskResult(*results[3:5], _ROW_BYTES, 0.0))
         for entry_id, row_indices in self._scheduler.iterate_evictions(task):
             kept = {index: cache.contents[entry_id][index] for index in row_indices.tolist()}
             cache.extract_block(entry_id, kept, _ROW_BYTES * len(kept))

@@ -24,11 +24,25 @@ def draw_schedules(generator, settings, steps, max_batch_size, order_version):
 
 
 def draw_item_format(generator, settings, max_sequence_length):
-    """Sometimes replace `sequence_length` or `columns`."""
+    """Sometimes replace `sequence_length`."""
     if settings.packing and generator.random() < 0.25:
         sequence_length = generator.randint(1, max_sequence_length)
         return replace(settings, packing=replace(settings.packing, sequence_length=sequence_length))
-    if generator.random() < 0.15:
-        sources = tuple(replace(source, columns=("text",)) for source in settings.sources)
-        return replace(settings, sources=sources)
     return settings
+
+
+def draw_row_changes(generator, settings, exclusion_levels):
+    """Draw the columns, filters and transform version, and sometimes raise `exclusion_levels`."""
+    sources = []
+    for source in settings.sources:
+        level = exclusion_levels.get(source.name, 0) + (generator.random() < 0.15)
+        exclusion_levels[source.name] = level = min(level, 4)
+        columns = ("text",) if generator.random() < 0.15 else None
+        has_filter, key = generator.random() < 0.25, str(level or "")
+        sources.append(replace(source, columns=columns, has_filter=has_filter, exclusion_key=key))
+    return replace(
+        settings,
+        sources=tuple(sources),
+        transform_version=generator.choice([None, None, None, "v1", "v2"]),
+        accepted_transform_versions=(None, "v1", "v2"),
+    )

@@ -4,6 +4,7 @@ Row IDs equal positions here, and token `offset` of a row has the ID `position *
 """
 
 from collections import deque
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -18,24 +19,35 @@ from exactstream.order.planner import Planner
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.state import BadRow, JobState, RowOutcome
 from exactstream.pipeline.row_batch import ObjectRows, TokenRows
+from tests.support.row_variants import EXCLUDED, FILTERED, RevisedLength
 from tests.support.sequential_model import Item
 
 TOKEN_STRIDE = 1000
+_REVISION_STRIDE = 1 << 24
 
 
 def create_results(sequencer, is_packed, queue_ids, counts, row_ids, get_lengths):
     """Decode and transform the next `counts` rows of some queues, as the pipeline would."""
-    values, bad_rows = [], {}
+    values, lengths, bad_rows = [], [], {}
     sources = sequencer.queues.source_indices[queue_ids].repeat(counts).tolist()
+
+    def create_bad_row(stage, offset):
+        row_id, source = row_ids.item(offset), sources[offset]
+        name, epoch = sequencer.source_names[source], sequencer.source_epochs.item(source)
+        return BadRow("data", row_id, row_id, epoch, stage, "ValueError", "", name)
+
     for offset, (source, row_id) in enumerate(zip(sources, row_ids.tolist(), strict=True)):
         name, epoch = sequencer.source_names[source], sequencer.source_epochs.item(source)
         length, first_token = get_lengths(name, epoch)[row_id], row_id * TOKEN_STRIDE
+        first_token += _REVISION_STRIDE * isinstance(length, RevisedLength)
+        lengths.append(length)
         values.append(np.arange(first_token, first_token + (length or 0), dtype=np.int32))
         if length is None:
-            fields = (row_id, row_id, epoch, "transform", "ValueError", "", name)
-            bad_rows[offset] = BadRow("data", *fields)
+            bad_rows[offset] = create_bad_row("transform", offset)
     batch = (TokenRows if is_packed else ObjectRows).from_list(values)
-    return RowResults(queue_ids, counts, row_ids, batch, bad_rows)
+    skipped = (np.flatnonzero([n is kind for n in lengths]) for kind in (EXCLUDED, FILTERED))
+    create_dropped_row = partial(create_bad_row, "dropped")
+    return RowResults(queue_ids, counts, row_ids, batch, bad_rows, *skipped, create_dropped_row)
 
 
 def create_probe_report(request, lengths):
@@ -52,10 +64,11 @@ def list_items(step):
     items = []
     for source, split_id, value in zip(sources, step.split_ids, step.items, strict=True):
         if not isinstance(value, np.ndarray):
-            first_tokens = value.token_ids[value.document_boundaries[:-1]].tolist()
+            token_ids = value.token_ids % _REVISION_STRIDE
+            first_tokens = token_ids[value.document_boundaries[:-1]].tolist()
             starts = list(zip(value.row_ids, value.token_offsets, strict=True))
             assert [divmod(token_id, TOKEN_STRIDE) for token_id in first_tokens] == starts
-            value = value.token_ids[: len(value.token_ids) - value.padding_token_count]
+            value = token_ids[: len(token_ids) - value.padding_token_count]
         tokens = tuple(divmod(token_id, TOKEN_STRIDE) for token_id in value.tolist())
         items.append(Item(*source, split_id, tokens))
     return items
@@ -95,7 +108,7 @@ class MemoryJob:
 
     def save_state(self):
         """Return the merged state after the last step taken, as a manifest would restore it."""
-        for rank, (step, _, slot, cursors, phase_index) in enumerate(self.boundaries):
+        for rank, (step, _, slot, cursors, phase_index, _) in enumerate(self.boundaries):
             chunks = encode_bad_rows(self.bad_rows[rank])
             report = CursorReport((step, 0), slot, phase_index, cursors.list_cursors(), chunks)
             self.collector.add_report(rank, report, 0)

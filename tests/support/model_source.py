@@ -6,13 +6,15 @@ packing, every good row has length 1 and `sequence_length` is None.
 
 from dataclasses import dataclass, field
 
+from tests.support.row_variants import EXCLUDED, FILTERED, RowVariant
+
 
 class RowPart(int):
     """A position of which a tail gave a split only the tokens at `offsets`."""
 
-    def __new__(cls, position, offsets):
+    def __new__(cls, position, offsets, identity):
         part = super().__new__(cls, position)
-        part.offsets = offsets
+        part.offsets, part.identity = offsets, identity
         return part
 
 
@@ -34,9 +36,39 @@ class ModelSource:
     is_remixed: bool = False
     splits: list = field(default_factory=list)  # The unconsumed positions of each split.
     token_offsets: list = field(default_factory=list)
+    variant: RowVariant = field(default_factory=RowVariant)
+    is_packed: bool = False
+    started_rows: dict = field(
+        default_factory=dict
+    )  # The identities that they were delivered with.
+    passed_rows: tuple = ()  # (epoch, position, "bad", "dropped" or "filtered")
 
     def __post_init__(self):
         self.lengths = self.get_lengths(0)
+
+    def set_variant(self, variant):
+        self.variant = variant
+        self.lengths = variant.vary_lengths(self.get_lengths(self.epoch), self.is_packed)
+
+    def get_identity(self, position):
+        """Return a value that changes whenever the row's tokens do."""
+        return type(self.lengths[position]), self.lengths[position]
+
+    def is_dropped(self, position):
+        identity = self.get_identity(position)
+        return self.started_rows.get(position, identity) != identity
+
+    def is_empty(self, position):
+        return self.get_identity(position) == (int, 0) and not self.is_dropped(position)
+
+    def pass_rows(self, positions):
+        for position in set(positions):
+            if self.lengths[position] is None:
+                self.passed_rows += ((self.epoch, int(position), "bad"),)
+            elif self.lengths[position] is FILTERED:
+                self.passed_rows += ((self.epoch, int(position), "filtered"),)
+            elif self.is_dropped(position) and self.lengths[position] is not EXCLUDED:
+                self.passed_rows += ((self.epoch, int(position), "dropped"),)
 
     def count_later_positions(self):
         """Count the positions that `epoch_count` allows from the start of this pass on."""
@@ -54,39 +86,40 @@ class ModelSource:
 
     def end_pass(self, split_count):
         epoch_count, position = divmod(self.positions.stop, len(self.lengths))
+        self.pass_rows(position for split in self.splits for position in split)
         self.epoch += epoch_count
-        self.lengths = self.get_lengths(self.epoch)
+        self.set_variant(self.variant)
+        self.started_rows = {}
         self.positions = range(position, position)
         self.splits = [[] for _ in range(split_count)]
         self.token_offsets = [0] * split_count
         self.is_in_tail = self.was_in_tail = self.is_remixed = False
 
-    def list_passed_bad_rows(self):
-        """Return the (epoch, position) of each bad row behind the cursors."""
-        unconsumed = {position for split in self.splits for position in split}
-        unconsumed.update(range(self.positions.stop, len(self.lengths)))
-        return [
-            (epoch, position)
-            for epoch in range(self.epoch + 1)
-            for position, length in enumerate(self.get_lengths(epoch))
-            if length is None and (epoch < self.epoch or position not in unconsumed)
-        ]
+    def list_passed_rows(self, *kinds):
+        """Return the (epoch, position) of each row of these kinds behind the cursors."""
+        return sorted(row[:2] for row in self.passed_rows if row[2] in kinds)
 
     def get_offsets(self, position):
         if isinstance(position, RowPart):
-            return position.offsets
-        return range(self.lengths[position] or 0)
+            return position.offsets[
+                : None if position.identity == self.get_identity(position) else 0
+            ]
+        return range(0 if self.is_dropped(position) else self.lengths[position] or 0)
+
+    def get_token_offset(self, split_id):
+        offset = self.token_offsets[split_id]
+        return 0 if offset and self.is_dropped(self.splits[split_id][0]) else offset
 
     def count_tokens(self, split_id):
         token_count = sum(len(self.get_offsets(position)) for position in self.splits[split_id])
-        return token_count - self.token_offsets[split_id]
+        return token_count - self.get_token_offset(split_id)
 
     def has_tokens(self):
         return any(map(self.count_tokens, range(len(self.splits))))
 
     def find_prefix_length(self, split_id, token_count):
         """Return how many positions hold the next `token_count` tokens; None if they all do not."""
-        token_count += self.token_offsets[split_id]
+        token_count += self.get_token_offset(split_id)
         for index, position in enumerate(self.splits[split_id]):
             token_count -= len(self.get_offsets(position))
             if token_count <= 0:
@@ -94,14 +127,22 @@ class ModelSource:
         return None
 
     def take_tokens(self, split_id, token_count):
-        split, skipped_count = self.splits[split_id], self.token_offsets[split_id]
+        split, skipped_count = self.splits[split_id], self.get_token_offset(split_id)
         positions = split[: self.find_prefix_length(split_id, token_count)]
         tokens = [(i, offset) for i, p in enumerate(positions) for offset in self.get_offsets(p)]
         tokens = tokens[skipped_count : skipped_count + token_count]
         last_index, last_offset = tokens[-1]
         offsets = self.get_offsets(split[last_index])
         self.token_offsets[split_id] = (offsets.index(last_offset) + 1) % len(offsets)
+        self.pass_rows(split[:last_index])
+        if self.is_packed:
+            position = int(split[last_index])
+            self.started_rows = self.started_rows | {position: self.get_identity(position)}
         del split[: last_index + (self.token_offsets[split_id] == 0)]
+        if len(tokens) < token_count:  # A padded sequence also consumes the rows without tokens.
+            stops = [i + 1 for i, p in enumerate(split) if self.is_empty(p)]
+            self.pass_rows(split[: max(stops, default=0)])
+            del split[: max(stops, default=0)]
         return tuple((int(positions[index]), offset) for index, offset in tokens)
 
     def summarize_splits(self, sequence_length):
@@ -140,23 +181,27 @@ class ModelSource:
     def distribute_tail(self, item_length, split_ids):
         """Pack the rest of all rows in one stream, and give each item to the next split ID."""
         self.is_in_tail = self.was_in_tail = True
-        if not self.has_tokens():
-            return
         starts = {}
         for split, token_offset in zip(self.splits, self.token_offsets, strict=True):
             for index, position in enumerate(split):
                 start = self.get_offsets(position).start + (0 if index else token_offset)
                 starts[int(position)] = min(start, starts.get(position, start))
-            split.clear()
+        rests = {
+            position: range(start, 0 if self.is_dropped(position) else self.lengths[position] or 0)
+            for position, start in starts.items()
+        }
+        if not any(rests.values()):
+            return
+        self.splits = [[] for _ in self.splits]
         self.token_offsets = [0] * len(self.splits)
         split, space, empty_rows = None, 0, []
-        for position, start in starts.items():
-            offsets = range(start, self.lengths[position] or 0)
+        for position, offsets in rests.items():
+            identity = self.get_identity(position)
             if not offsets:
-                empty_rows.append(position)
+                empty_rows.append(RowPart(position, offsets, identity))
             while offsets:
                 if not space:
                     split, space = self.splits[next(split_ids)], item_length
-                split += [*empty_rows, RowPart(position, offsets[:space])]
+                split += [*empty_rows, RowPart(position, offsets[:space], identity)]
                 offsets, space, empty_rows = offsets[space:], max(0, space - len(offsets)), []
         split += empty_rows

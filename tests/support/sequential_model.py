@@ -47,14 +47,16 @@ def get_batch_size(settings, step):
 class BaseModel:
     """A job whose only source is named "default" is not a mixture."""
 
+    known_names = frozenset()  # Of the sources that some run has had.
+
     def __init__(self, sources, split_count, sequence_length=None):
         self.sources = dict(sorted(sources.items()))
         self.split_count = split_count
         self.sequence_length = sequence_length
         self.is_mixture = list(sources) != ["default"]
-        self.columns = {}
         self.remaining_slots = []  # (split ID, source name) of the current round.
         for source in sources.values():
+            source.is_packed = sequence_length is not None
             source.end_pass(split_count)
 
     @property
@@ -87,12 +89,21 @@ class BaseModel:
             source.epoch_count = requested.epoch_count
 
     def set_item_format(self, settings):
-        """Adopt `sequence_length` and `columns`. Return whether either has changed."""
+        """Adopt `sequence_length`. Return whether it has changed."""
         sequence_length = settings.packing and settings.packing.sequence_length
-        columns = self.columns | {source.name: source.columns for source in settings.sources}
-        has_changed = sequence_length != self.sequence_length or columns != columns | self.columns
-        self.sequence_length, self.columns = sequence_length, columns
+        has_changed = sequence_length != self.sequence_length
+        self.sequence_length = sequence_length
         return has_changed
+
+    def set_variants(self, settings):
+        """A source whose rows may give other results leaves its tail, and the round ends."""
+        for name, source in self.sources.items():
+            if (variant := source.variant.apply_settings(settings, name)) != source.variant:
+                source.set_variant(variant)
+                source.is_in_tail = False
+                if name in self.known_names:
+                    self.remaining_slots = []
+        self.known_names |= {source.name for source in settings.sources}
 
     def take_item(self):
         """Return the next item, or None at the end of the job."""
@@ -140,6 +151,7 @@ class SequentialModel(BaseModel):
 
     def start_run(self, settings, step):
         """Apply the `JobSettings` of a run that starts with `step`."""
+        self.set_variants(settings)
         mix, stop_items = (self.get_shares(), self.period), self.list_stop_items()
         sizes = [settings.global_batch_size, *dict(settings.batch_size_changes).values()]
         self.period = math.gcd(self.split_count, *sizes) if self.is_mixture else 1
@@ -278,9 +290,10 @@ class SequentialModelV1(BaseModel):
 
     def start_run(self, settings, step):
         """A different mix or item format starts with a new round."""
+        self.set_variants(settings)
         mix = self.describe_mix()
         self.set_sources(settings, step)
-        if self.set_item_format(settings) and (self.is_mixture or self.sequence_length):
+        if self.set_item_format(settings):
             self.remaining_slots = []
             for source in self.sources.values():
                 source.is_in_tail = False

@@ -9,7 +9,7 @@ import msgspec
 
 from exactstream.checkpoint.encoding import ObjectReference, read_referenced_object
 from exactstream.checkpoint.records import CheckpointEntry
-from exactstream.order.state import BadRow
+from exactstream.order.state import DROPPED_STAGE, BadRow
 from exactstream.storage import Store
 from exactstream.threads import iterate_requests
 
@@ -17,18 +17,21 @@ from exactstream.threads import iterate_requests
 class BadRowChunk(msgspec.Struct, frozen=True):
     source: str
     epoch: int
-    row_count: int
+    row_count: int  # Without the dropped rows, to which no limit applies.
     data: bytes  # A zlib-compressed JSON array of `BadRow`.
+    dropped_row_count: int = 0
 
 
 def encode_bad_rows(bad_rows: Iterable[BadRow]) -> list[BadRowChunk]:
     groups: defaultdict[tuple[str, int], list[BadRow]] = defaultdict(list)
     for bad_row in bad_rows:
         groups[bad_row.source, bad_row.epoch].append(bad_row)
-    return [
-        BadRowChunk(source, epoch, len(rows), zlib.compress(msgspec.json.encode(rows), 1))
-        for (source, epoch), rows in groups.items()
-    ]
+    chunks = []
+    for (source, epoch), rows in groups.items():
+        dropped_count = sum(row.stage == DROPPED_STAGE for row in rows)
+        data = zlib.compress(msgspec.json.encode(rows), 1)
+        chunks.append(BadRowChunk(source, epoch, len(rows) - dropped_count, data, dropped_count))
+    return chunks
 
 
 def iterate_segments(store: Store, entries: Iterable[CheckpointEntry]) -> Iterator[BadRow]:

@@ -61,6 +61,9 @@ class TransformAuditor:
         self._joined_workers: set[int] = set()
         self._unsent_requests: defaultdict[int, list[ProbeRequest]] = defaultdict(list)
         self._has_requested_samples = False
+        # By source, the epochs whose rate test waits for the comparison with a checkpoint's sample,
+        # which names a changed transform as the cause.
+        self._deferred_rate_tests: dict[str, list[int]] = {}
         self._replica_results: dict[tuple[str, int], _SampleResult] = {}
         self._surging_workers: defaultdict[str, set[int]] = defaultdict(set)
         self._rate_request_counts: dict[str, int] = {}
@@ -148,14 +151,22 @@ class TransformAuditor:
         for name, source in self._sources.items():
             if name in used_names and not source.is_finished:
                 row_ids = [outcome.row_id for outcome in self.samples.get(name, ())]
+                if row_ids:
+                    self._deferred_rate_tests[name] = []
                 request = ProbeRequest(
                     name, 0, row_ids, is_sample=True, needs_digests=needs_digests
                 )
-                first_request = replace(request, needs_content=self._worker_count > 1)
-                self._request_probe(0, first_request, partial(self._distribute_sample, request))
+                self._request_sample(request)
+
+    def _request_sample(self, request: ProbeRequest) -> None:
+        first_request = replace(request, needs_content=self._worker_count > 1)
+        self._request_probe(0, first_request, partial(self._distribute_sample, request))
 
     def _distribute_sample(self, request: ProbeRequest, report: ProbeReport) -> None:
         """Pass the rows that worker 0 has read to all others, which then need no read."""
+        if request.row_ids and not report.outcomes:  # All rows of the stored sample are excluded.
+            self._request_sample(replace(request, row_ids=[]))
+            return
         if not request.row_ids:
             has_tokens = self._settings.packing is not None
             outcomes = [o if has_tokens else replace(o, digest=0) for o in report.outcomes]
@@ -163,6 +174,8 @@ class TransformAuditor:
         origin = "in the run that saved the checkpoint" if request.row_ids else "on rank 0"
         check_sample = partial(self._check_sample, request.source, origin)
         check_sample(0, report)
+        for epoch in self._deferred_rate_tests.pop(request.source, [])[-1:]:
+            self._start_rate_test(request.source, epoch)
         row_ids = [outcome.row_id for outcome in report.outcomes]
         request = replace(request, row_ids=row_ids, content=report.content)
         for worker in range(1, self._worker_count if row_ids else 0):
@@ -185,7 +198,9 @@ class TransformAuditor:
 
     def _request_confirmation(self, worker: int, cause: CauseReport) -> None:
         # The most distant worker is the most likely to run on another machine.
-        other = (worker + self._worker_count // 2) % self._worker_count
+        # The replicas of a rank can share one process, so it is another rank's if there is one.
+        count = self._world_size if self._world_size > 1 else self._worker_count
+        other = (worker + count // 2) % count
 
         def check_confirmation(report: ProbeReport) -> None:
             if any(outcome.error_type is None for outcome in report.outcomes):
@@ -201,7 +216,9 @@ class TransformAuditor:
 
     def _start_rate_test(self, source: str, epoch: int) -> None:
         self._surging_workers[source].clear()
-        if not self._rate_request_counts.get(source):
+        if source in self._deferred_rate_tests:
+            self._deferred_rate_tests[source].append(epoch)
+        elif not self._rate_request_counts.get(source):
             test = RateTest(self._settings, self._sources[source].settings)
             self._continue_rate_test(source, epoch, test)
 
@@ -220,7 +237,9 @@ class TransformAuditor:
         workers = workers[:: -(-len(workers) // _MAX_RATE_WORKER_COUNT) or 1][: len(row_ids)]
         self._rate_request_counts[source] = len(workers)
         for offset, worker in enumerate(workers):
-            request = ProbeRequest(source, epoch, row_ids[offset :: len(workers)])
+            request = ProbeRequest(
+                source, epoch, row_ids[offset :: len(workers)], has_row_numbers=True
+            )
             self._request_probe(worker, request, partial(self._add_outcomes, source, epoch, test))
 
     def _add_outcomes(self, source: str, epoch: int, test: RateTest, report: ProbeReport) -> None:
@@ -243,6 +262,12 @@ def _describe_difference(
             difference = f"fails with {outcome.error_type} {actual.origin}, but is good"
         elif other.error_type and not outcome.error_type:
             difference = f"is good {actual.origin}, but fails with {other.error_type}"
+        elif outcome.is_filtered != other.is_filtered:
+            rejecting, keeping = (actual, expected) if outcome.is_filtered else (expected, actual)
+            return (
+                f"the filter differs: it rejects sample row ID {outcome.row_id} of source "
+                f"{source!r} {rejecting.origin}, but keeps it {keeping.origin}"
+            )
         elif result_name and outcome.digest != other.digest:
             difference = f"gives other {result_name} {actual.origin} than"
         else:

@@ -1,11 +1,11 @@
 """The transformed rows of all of a rank's queues that no assembled round has consumed."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from itertools import starmap
 from typing import Any, NamedTuple, Protocol, Self, cast
 
 import numpy as np
 
-from exactstream.errors import TransformError
 from exactstream.order.events import SplitSummary
 from exactstream.order.packing import (
     Fragments,
@@ -29,13 +29,15 @@ from exactstream.order.ragged import (
     sum_groups,
 )
 from exactstream.order.shuffle import IntArray, compute_offsets
-from exactstream.order.state import CHANGED_TRANSFORM_REMEDY, BadRow, PackingSettings
-from exactstream.order.token_ranges import TokenRangeTable
+from exactstream.order.state import DROPPED_STAGE, BadRow, PackingSettings
+from exactstream.order.token_ranges import RowPart, TokenRangeTable
 
 # A record describes one position. Its length counts the units that the row gives its queue: tokens
-# when packing, and otherwise 1. A row that is not delivered has length 0. A bad row's number is
-# above 0. Only packing has the last two fields; the checksum is 0 until it is needed.
-_ROW_ID, _LENGTH, _BAD_ROW_NUMBER, _FIRST_TOKEN, _CHECKSUM = range(5)
+# when packing, and otherwise 1. A row that is not delivered has length 0. Only packing has the last
+# two fields; the checksum is 0 until it is needed.
+_ROW_ID, _LENGTH, _STATUS, _FIRST_TOKEN, _CHECKSUM = range(5)
+# A good row has status 0. Bad rows are numbered upward from there, and dropped ones below these.
+_EXCLUDED, _FILTERED = -1, -2
 _MAX_EXTRA_ROW_COUNT = 256
 
 
@@ -55,8 +57,11 @@ class RowResults(NamedTuple):
     queue_ids: IntArray
     counts: IntArray
     row_ids: IntArray
-    values: RowBatch  # A `TokenBatch` when packing. A bad row's value is ignored.
-    bad_rows: Mapping[int, BadRow]  # By index in `row_ids`.
+    values: RowBatch  # A `TokenBatch` when packing. Only those of good rows are used.
+    bad_rows: Mapping[int, BadRow]  # By offset in `row_ids`.
+    excluded_offsets: IntArray = EMPTY_INTEGERS
+    filtered_offsets: IntArray = EMPTY_INTEGERS
+    create_dropped_row: Callable[[int], BadRow] | None = None  # Takes an offset. Packing needs it.
 
 
 class TakenItems(NamedTuple):
@@ -64,6 +69,7 @@ class TakenItems(NamedTuple):
     row_ids: IntArray  # A sequence has that of its first row.
     cursors: IntArray  # The cursor matrix row of each item's queue after that item.
     bad_rows: list[tuple[int, BadRow]]  # Each with the index of the item that passes it.
+    filtered_item_indices: IntArray = EMPTY_INTEGERS  # That index for each filtered row, ascending.
 
 
 class ResultBuffer:
@@ -80,6 +86,7 @@ class ResultBuffer:
         self._batches: list[RowBatch] = []
         self._bad_rows: dict[int, BadRow] = {}
         self._last_bad_row_number = 0
+        self._has_filtered_rows = False
         self._empty_run_lengths = EMPTY_INTEGERS  # Each queue's latest rows without a unit.
         self._seen_row_counts, self._seen_token_counts = np.zeros((2, source_count), np.int64)
 
@@ -128,7 +135,7 @@ class ResultBuffer:
         Raises:
             TransformError: A partly consumed or divided row has other tokens than before.
         """
-        queue_ids, counts, row_ids, values, bad_rows = results
+        queue_ids, counts, row_ids, values, bad_rows, excluded, filtered, _ = results
         records = np.zeros((len(row_ids), self._table.records.shape[1]), np.int64)
         records[:, _ROW_ID] = row_ids
         lengths = records[:, _LENGTH]
@@ -136,14 +143,15 @@ class ResultBuffer:
             cast(TokenBatch, values).lengths + self._separator_length if self._packing else 1
         )
         for offset, bad_row in bad_rows.items():
-            self._last_bad_row_number = number = self._last_bad_row_number + 1
-            self._bad_rows[number] = bad_row
-            lengths[offset], records[offset, _BAD_ROW_NUMBER] = 0, number
+            lengths[offset], records[offset, _STATUS] = 0, self._store_bad_row(bad_row)
+        if has_skipped_rows := len(excluded) or len(filtered):
+            lengths[excluded], records[excluded, _STATUS] = 0, _EXCLUDED
+            lengths[filtered], records[filtered, _STATUS] = 0, _FILTERED
+            self._has_filtered_rows |= len(filtered) > 0
         if self._packing:
-            self._check_partial_rows(results, records)
-            if self.token_ranges:
-                self._apply_token_ranges(results, records)
-        unit_counts = sum_groups(lengths, counts) if self._packing or bad_rows else counts
+            self._apply_token_offsets(results, records)
+        has_lengths = self._packing or bad_rows or has_skipped_rows
+        unit_counts = sum_groups(lengths, counts) if has_lengths else counts
         if self._packing:
             np.add.at(self._seen_row_counts, self._queues.source_indices[queue_ids], counts)
             np.add.at(self._seen_token_counts, self._queues.source_indices[queue_ids], unit_counts)
@@ -174,35 +182,40 @@ class ResultBuffer:
         old_starts = self._table.starts
         new_starts = old_starts.copy()
         new_starts[queue_ids] = stops
-        bad_rows = []
-        if self._bad_rows:
+        bad_rows, filtered_indices = [], EMPTY_INTEGERS
+        if self._bad_rows or self._has_filtered_rows:
             bad_offsets = self._count_bad_records()
             cursors[:, BAD_ROW_COUNT] += bad_offsets[stops] - bad_offsets[queue_starts]
             passed = expand_ranges(old_starts, new_starts - old_starts)
-            if len(passed := passed[records[passed, _BAD_ROW_NUMBER] > 0]):
+            if len(passed := passed[records[passed, _STATUS] != 0]):
                 order = (stops > queue_starts).nonzero()[0]  # The items that advance a cursor.
                 order = order[stops[order].argsort(kind="stable")]
                 item_indices = order[stops[order].searchsorted(passed, "right")]
+                filtered_indices = np.sort(item_indices[records[passed, _STATUS] == _FILTERED])
+                item_indices = item_indices[_is_listed(records[passed, _STATUS])]
                 bad_rows = list(zip(item_indices.tolist(), self._pop_bad_rows(passed), strict=True))
                 bad_rows.sort(key=lambda entry: entry[0])
         self._queues.cursors.view("V32").put(queue_ids, cursors.view("V32"))
         self.unit_counts -= unit_offsets[new_starts] - unit_offsets[old_starts]
         self._table.remove_first_records(slice(None), new_starts - old_starts)
         self._compact_rows()
-        return TakenItems(items, row_ids, cursors, bad_rows)
+        return TakenItems(items, row_ids, cursors, bad_rows, filtered_indices)
 
-    def truncate_queues(self, queue_ids: IntArray, stop_indices: IntArray) -> list[BadRow]:
-        """Discard the results from `stop_indices` on, and return their bad rows."""
+    def truncate_queues(
+        self, queue_ids: IntArray, stop_indices: IntArray
+    ) -> tuple[list[BadRow], int]:
+        """Discard the results from `stop_indices` on. Return their bad rows and filtered count."""
         max_counts = self._table.counts.copy()
         max_counts[queue_ids] = stop_indices - self._queues.cursors[queue_ids, CURSOR]
         if (max_counts >= self._table.counts).all():
-            return []
-        self._merge_rows()
-        bad_rows = self._pop_bad_rows(self._table.truncate_queues(max_counts))
+            return [], 0
+        records, removed = self._merge_rows(), self._table.truncate_queues(max_counts)
+        bad_rows = self._pop_bad_rows(removed)
+        filtered_count = int(np.count_nonzero(records[removed, _STATUS] == _FILTERED))
         self._compact_rows()
         offsets, starts = compute_offsets(self._table.records[:, _LENGTH]), self._table.starts
         self.unit_counts = offsets[starts + self._table.counts] - offsets[starts]
-        return bad_rows
+        return bad_rows, filtered_count
 
     def summarize_queues(self, queue_ids: IntArray, needs_lengths: bool) -> list[SplitSummary]:
         """Describe queues that hold an item or all their rows; with `needs_lengths`, the latter.
@@ -228,11 +241,22 @@ class ResultBuffer:
         ]
         columns = [field.tolist() for field in fields]
         if needs_lengths:
-            if is_packed and len(lengths):
-                lengths = (self._get_tokens().lengths + self._separator_length) * (lengths > 0)
-            slices = map(slice, starts.tolist(), (starts + counts).tolist())
-            columns.append(list(map(lengths.tolist().__getitem__, slices)))
+            columns += self._describe_rows(queue_ids)
         return list(map(SplitSummary, *columns))
+
+    def _describe_rows(self, queue_ids: IntArray) -> list[list[list[int]]]:
+        """Return each queue's `SplitSummary.row_lengths`, and when packing also its `checksums`."""
+        records = self._table.records
+        starts, counts = self._table.starts[queue_ids], self._table.counts[queue_ids]
+        slices = list(map(slice, starts.tolist(), (starts + counts).tolist()))
+        if not (self._packing and len(records)):
+            return [[records[rows, _LENGTH].tolist() for rows in slices]]
+        is_good = (records[:, _STATUS] == 0) | (records[:, _STATUS] < _FILTERED)
+        self._compute_checksums(expand_ranges(starts, counts))
+        lengths = ((self._get_tokens().lengths + self._separator_length) * is_good).tolist()
+        checksums = (records[:, _CHECKSUM] * is_good).tolist()
+        pairs = zip(self._queues.cursors[queue_ids, TOKEN_CHECKSUM].tolist(), slices, strict=True)
+        return [[lengths[rows] for rows in slices], [[c, *checksums[rows]] for c, rows in pairs]]
 
     def _get_tokens(self) -> TokenBatch:
         return cast(TokenBatch, self._batches[0])
@@ -249,11 +273,11 @@ class ResultBuffer:
         self._batches = [values.take_rows(self._table.merge_records())]
 
     def _count_bad_records(self) -> IntArray:
-        return compute_offsets(np.sign(self._table.records[:, _BAD_ROW_NUMBER]))
+        return compute_offsets(self._table.records[:, _STATUS].clip(0, 1))
 
     def _pop_bad_rows(self, rows: IntArray) -> list[BadRow]:
-        numbers = self._table.records[rows, _BAD_ROW_NUMBER]
-        return [self._bad_rows.pop(number) for number in numbers[numbers > 0].tolist()]
+        statuses = self._table.records[rows, _STATUS]
+        return [self._bad_rows.pop(status) for status in statuses[_is_listed(statuses)].tolist()]
 
     def _take_sequences(
         self, queue_ids: IntArray, starts: IntArray, unit_offsets: IntArray, cursors: IntArray
@@ -286,7 +310,7 @@ class ResultBuffer:
         cursors[:, TOKEN_OFFSET], cursors[:, TOKEN_CHECKSUM] = ends - unit_offsets[stops], 0
         cursors[is_partial, TOKEN_CHECKSUM] = self._compute_checksums(stops[is_partial])
         if (is_padded := ends - starts < self.item_length).any():  # It consumes empty rows too.
-            good_rows = (records[:, _BAD_ROW_NUMBER] == 0).nonzero()[0]
+            good_rows = (records[:, _STATUS] == 0).nonzero()[0]
             stops[is_padded] = good_rows[good_rows.searchsorted(queue_stops[is_padded]) - 1] + 1
         return build_sequences(self._get_tokens(), fragments, packing), stops
 
@@ -297,40 +321,55 @@ class ResultBuffer:
         records[missing, _CHECKSUM] = list(map(compute_token_checksum, row_ids.tolist(), tokens))
         return records[:, _CHECKSUM].take(rows)
 
-    def _check_partial_rows(self, results: RowResults, records: IntArray) -> None:
-        """Raise unless each queue's first row after a resume has the tokens of the checkpoint."""
-        cursors = self._queues.cursors[results.queue_ids]
-        is_resumed = (cursors[:, TOKEN_OFFSET] > 0) & (self._table.counts[results.queue_ids] == 0)
-        if not is_resumed.any():
-            return
-        offsets = compute_offsets(results.counts)[:-1][is_resumed]
-        rows = cast(TokenBatch, results.values).list_rows(offsets)
-        for offset, tokens, fields in zip(
-            offsets.tolist(), rows, cursors[is_resumed].tolist(), strict=True
-        ):
-            row_id, token_offset = records.item(offset, _ROW_ID), fields[TOKEN_OFFSET]
-            checksums = (0, compute_token_checksum(row_id, tokens))
-            if token_offset >= records[offset, _LENGTH] or fields[TOKEN_CHECKSUM] not in checksums:
-                context = f"{token_offset} tokens of row ID {row_id} were delivered"
-                bad_row = results.bad_rows.get(offset)
-                raise _create_change_error(f"{context} before the checkpoint", bad_row)
+    def _store_bad_row(self, bad_row: BadRow) -> int:
+        """Return the `_STATUS` of the row's record."""
+        self._last_bad_row_number = number = self._last_bad_row_number + 1
+        status = _FILTERED - number if bad_row.stage == DROPPED_STAGE else number
+        self._bad_rows[status] = bad_row
+        return status
 
-    def _apply_token_ranges(self, results: RowResults, records: IntArray) -> None:
+    def _apply_token_offsets(self, results: RowResults, records: IntArray) -> None:
+        """Limit divided rows to their ranges, and drop the rest of a row that has changed."""
         queue_ids, counts = results.queue_ids, results.counts
-        indices = expand_ranges(self.get_stop_indices()[queue_ids], counts)
-        offsets, bounds = self.token_ranges.find_ranges(queue_ids.repeat(counts), indices)
-        starts, stops, row_lengths = bounds.T
-        if len(changed := (records[offsets, _LENGTH] != row_lengths).nonzero()[0]):
-            offset, length = offsets.item(changed[0]), row_lengths[changed[0]]
-            context = f"row ID {results.row_ids[offset]} had {length} tokens when measured"
-            raise _create_change_error(context, results.bad_rows.get(offset))
-        records[offsets, _FIRST_TOKEN], records[offsets, _LENGTH] = starts, stops - starts
+        parts: dict[int, RowPart] = {}  # By offset in `records`.
+        if self.token_ranges:
+            indices = expand_ranges(self.get_stop_indices()[queue_ids], counts)
+            offsets, bounds = self.token_ranges.find_ranges(queue_ids.repeat(counts), indices)
+            parts = dict(zip(offsets.tolist(), starmap(RowPart, bounds.tolist()), strict=True))
+        cursors = self._queues.cursors[queue_ids]
+        is_resumed = (cursors[:, TOKEN_OFFSET] > 0) & (self._table.counts[queue_ids] == 0)
+        if is_resumed.any():
+            offsets = compute_offsets(counts)[:-1][is_resumed]
+            for offset, fields in zip(offsets.tolist(), cursors[is_resumed].tolist(), strict=True):
+                parts[offset] = parts.get(offset, RowPart())._replace(
+                    checksum=fields[TOKEN_CHECKSUM], token_offset=fields[TOKEN_OFFSET]
+                )
+        if not parts:
+            return
+        offsets = np.fromiter(parts, np.int64)
+        sources = self._queues.source_indices[queue_ids].repeat(counts)[offsets].tolist()
+        keys = list(zip(sources, records[offsets, _ROW_ID].tolist(), strict=True))
+        rows = dict(zip(keys, cast(TokenBatch, results.values).list_rows(offsets), strict=True))
+        checksums = {key: compute_token_checksum(key[1], tokens) for key, tokens in rows.items()}
+        records[offsets, _CHECKSUM] = [checksums[key] for key in keys]
+        for offset, part in parts.items():
+            self._apply_part(results, offset, records[offset], part)
+
+    def _apply_part(self, results: RowResults, offset: int, record: Any, part: RowPart) -> None:
+        row_id, length, status, _, checksum = record.tolist()
+        if not status and part.matches_row(length, checksum):
+            record[_FIRST_TOKEN], record[_LENGTH] = part.start, (part.stop or length) - part.start
+            return
+        if part.checksum >= 0 and status != _EXCLUDED:
+            bad_row = results.bad_rows.get(offset)
+            raise part.create_change_error(row_id, bad_row, is_filtered=status == _FILTERED)
+        record[_LENGTH] = part.token_offset  # No token is left.
+        if part.stop < part.row_length:  # The row's last part lists or counts it.
+            self._bad_rows.pop(status, None)
+            record[_STATUS] = _EXCLUDED if status else 0
+        elif not status and results.create_dropped_row:
+            record[_STATUS] = self._store_bad_row(results.create_dropped_row(offset))
 
 
-def _create_change_error(context: str, bad_row: BadRow | None) -> TransformError:
-    change = "gives other token IDs"
-    if bad_row:
-        change = f"fails with {bad_row.error_type}: {bad_row.message!r}"
-    return TransformError(
-        f"the transform differs: {context}, but the row now {change}. {CHANGED_TRANSFORM_REMEDY}"
-    )
+def _is_listed(statuses: IntArray) -> Any:
+    return (statuses > 0) | (statuses < _FILTERED)

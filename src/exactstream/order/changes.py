@@ -57,6 +57,16 @@ def apply_weights(settings: JobSettings, phase: Phase, step: int) -> Phase:
     return replace(phase, sources=tuple(sources))
 
 
+def set_weights(settings: JobSettings, phase: Phase, step: int) -> Phase:
+    """Change only the weights, during a run. The phase keeps the indexes that its resume chose."""
+    weights = {source.name: source.get_weight(step) for source in settings.sources}
+    sources = (
+        replace(s, settings=replace(s.settings, weight=weights.get(s.settings.name, 0.0)))
+        for s in phase.sources
+    )
+    return replace(phase, sources=tuple(sources))
+
+
 def check_consumed_steps(settings: JobSettings, history: dict[int, JobSettings], step: int) -> None:
     """Raise `ConfigurationError` if a schedule has other values before `step` than the job had.
 

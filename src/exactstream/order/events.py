@@ -30,8 +30,10 @@ class SplitSummary(Struct, frozen=True, array_like=True):
     cursor: int = 0
     token_offset: int = 0
     # If requested, the token count of each whole row from the cursor on, with its separator.
-    # A bad row has 0. Without packing, a good row has 1.
+    # A bad, filtered or excluded row has 0. Without packing, a good row has 1.
     row_lengths: list[int] = []
+    # With `row_lengths` when packing: the token checksum of the cursor, then that of each row.
+    checksums: list[int] = []
 
 
 class SummaryReport(Message, frozen=True):
@@ -78,6 +80,7 @@ class ProbeRequest(Message, frozen=True):
     needs_digests: bool = False
     needs_content: bool = False
     request_id: int = 0
+    has_row_numbers: bool = False  # Whether `row_ids` counts only the rows of the source's subset.
 
 
 class ProbeReport(Message, frozen=True):

@@ -48,6 +48,7 @@ class Layout:
         block_indices: IntArray,
         block_row_counts: IntArray,
         block_offsets: IntArray,
+        first_row_ids: IntArray,
     ) -> IntArray:
         """Return the row index in its block for each offset. All arrays have the same length."""
         return block_offsets
@@ -77,6 +78,8 @@ class Layout:
         blocks = order[order_indices]
         block_indices = blocks - first_blocks
         offsets -= ordered_starts[order_indices]
-        row_indices = self.permute_rows(segment_ids, block_indices, row_counts[blocks], offsets)
         first_row_ids = self._segment_row_ids[segment_ids] + starts[blocks] - starts[first_blocks]
+        row_indices = self.permute_rows(
+            segment_ids, block_indices, row_counts[blocks], offsets, first_row_ids
+        )
         return RowLocations(block_indices, offsets, row_indices, first_row_ids + row_indices)

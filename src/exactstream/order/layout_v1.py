@@ -24,6 +24,7 @@ class LayoutV1(Layout):
         block_indices: IntArray,
         block_row_counts: IntArray,
         block_offsets: IntArray,
+        first_row_ids: IntArray,
     ) -> IntArray:
         block_ids = (segment_ids << 32) + block_indices + 1
         row_indices = np.empty_like(block_offsets)

@@ -83,6 +83,7 @@ class LayoutV2(Layout):
         block_indices: IntArray,
         block_row_counts: IntArray,
         block_offsets: IntArray,
+        first_row_ids: IntArray,
     ) -> IntArray:
         """Apply two swap-or-not rounds and an affine map, which need no table per block."""
         keys = derive_keys(self._row_key, (segment_ids << 32) + block_indices)

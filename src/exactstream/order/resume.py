@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from exactstream.order.changes import apply_weights, compute_period, list_weight_changes
 from exactstream.order.defaults import choose_lane_counts
 from exactstream.order.resume_checks import check_resumable
+from exactstream.order.row_changes import apply_row_changes
 from exactstream.order.schedule import create_schedule
 from exactstream.order.schedule_base import compute_shares
 from exactstream.order.splits import create_split_table
@@ -32,11 +33,8 @@ def create_resumed_state(settings: JobSettings, saved: JobSettings, state: JobSt
     If `settings` equals `saved`, the run continues exactly as the one that saved `state` did.
     """
     check_resumable(settings, saved, state)
-    columns = {source.settings.name: source.settings.columns for source in state.phase.sources}
-    has_other_items = settings.packing != saved.packing or any(
-        source.columns != columns.get(source.name, source.columns) for source in settings.sources
-    )
-    return _apply_settings(settings, state, has_other_items)
+    state = apply_row_changes(settings, saved, state)
+    return _apply_settings(settings, state, settings.packing != saved.packing)
 
 
 def _apply_settings(settings: JobSettings, state: JobState, has_other_items: bool) -> JobState:
@@ -50,8 +48,6 @@ def _apply_settings(settings: JobSettings, state: JobState, has_other_items: boo
 def _resume_version_1(settings: JobSettings, state: JobState, has_other_items: bool) -> JobState:
     phase = apply_weights(settings, state.phase, state.step)
     has_other_mix = settings.is_mixture and _describe_mix(phase) != _describe_mix(state.phase)
-    # The rounds that need no confirmation rely on one row from every split in every round.
-    has_other_items &= settings.is_mixture or settings.packing is not None
     if not (has_other_mix or has_other_items):
         return replace(state, phase=phase)
     # A new schedule starts with a new round. The slots that this leaves unused consume nothing.

@@ -17,10 +17,10 @@ def check_resumable(settings: JobSettings, saved: JobSettings, state: JobState) 
         _check_epoch_counts(apply_weights(settings, state.phase, state.step))
 
 
-def _check_equal(name: str, saved_value: object, value: object) -> None:
+def _check_equal(name: str, saved_value: object, value: object, remedy: str = "") -> None:
     if saved_value != value:
         raise ConfigurationError(
-            f"{name} mismatch: checkpoint has {saved_value!r}, loader has {value!r}"
+            f"{name} mismatch: checkpoint has {saved_value!r}, loader has {value!r}{remedy}"
         )
 
 
@@ -33,7 +33,9 @@ def _check_settings(settings: JobSettings, saved: JobSettings, state: JobState) 
         resized = replace(packing, sequence_length=saved.packing.sequence_length)
         packing = resized if resized == saved.packing else packing
     _check_equal("packing", saved.packing, packing)
-    _check_equal("transform_version", saved.transform_version, settings.transform_version)
+    if (version := saved.transform_version) not in settings.accepted_transform_versions:
+        remedy = f"; to change it on purpose, pass accepted_transform_versions=[{version!r}]"
+        _check_equal("transform_version", version, settings.transform_version, remedy)
     if saved.is_mixture and not settings.is_mixture:
         names = [source.settings.name for source in state.phase.sources]
         raise ConfigurationError(
@@ -48,6 +50,8 @@ def _check_sources(settings: JobSettings, phase: Phase) -> None:
         if saved := saved_sources.get(source.name):
             prefix = f"source {source.name!r}: " if settings.is_mixture else ""
             _check_equal(f"{prefix}corpus fingerprint", saved.fingerprint, source.fingerprint)
+            remedy = "; keep it, and add a source with a disjoint subset for further rows"
+            _check_equal(f"{prefix}subset", saved.subset, source.subset, remedy)
 
 
 def _check_version_1(settings: JobSettings, step: int) -> None:

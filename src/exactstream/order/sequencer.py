@@ -71,6 +71,10 @@ class Sequencer:
         self._settings = settings
         self._send_event = send_event
         self._start_slot = state.slot
+        # Bounds the rows of an epoch that are skipped without being bad, if there is no filter.
+        self._max_skipped_count = sum(state.filtered_row_counts.values()) + sum(
+            excluded.max_row_count for excluded in state.exclusions.values()
+        )
         self._phase_index = 0
         self._progress: Progress | None = None
         self._summary_request: SummaryRequest | None = None
@@ -260,10 +264,13 @@ class Sequencer:
         phase = self.schedule.phase
         if self._settings.is_mixture or self._settings.packing or self.is_finished:
             return 0
-        row_count = phase.sources[0].settings.row_count
-        if phase.sources[0].position_count < row_count:
+        source = phase.sources[0]
+        row_count = source.settings.row_count
+        has_unused_slots = phase.order_version == 1 and source.is_remixed
+        if source.position_count < row_count or source.settings.has_filter or has_unused_slots:
             return 0
-        return (row_count - self._settings.get_bad_row_limit(row_count)) // self.split_count
+        skipped_count = self._settings.get_bad_row_limit(row_count) + self._max_skipped_count
+        return max(0, row_count - skipped_count) // self.split_count
 
     def _count_assured_items(self) -> int:
         """Return how many items each rank may assume to follow the assembled ones in the epoch."""
@@ -298,6 +305,8 @@ class Sequencer:
         if stop_round > self.confirmed_round:
             self._unconfirmed_changes.append((stop_round, changes))
         self.builder.add_bad_rows((slots.item(index), row) for index, row in taken.bad_rows)
+        if len(indices := taken.filtered_item_indices):
+            self.builder.add_filtered_rows(slots[indices], sources[indices])
         rounds = AssembledRounds(taken.items, np.array(ids), changes, occupied_slots)
         self.builder.add_rounds(rounds)
         self.builder.build_steps(self._count_assured_items())
@@ -375,9 +384,14 @@ class Sequencer:
     def _discard_results(self, index: int, ends_pass: bool) -> None:
         """Empty a source's queues for a tail, or for a new pass, which lists their bad rows."""
         queue_ids, cursors = self.queues.list_queues(index)[0], self.queues.cursors
-        bad_rows = self.buffer.truncate_queues(queue_ids, cursors[queue_ids, CURSOR])
+        bad_rows, filtered_count = self.buffer.truncate_queues(
+            queue_ids, cursors[queue_ids, CURSOR]
+        )
         cursors[queue_ids, TOKEN_OFFSET:BAD_ROW_COUNT] = 0
         if ends_pass:
             cursors[queue_ids] = 0
             slot = self.assembled_round * self.split_count
             self.builder.add_bad_rows((slot, bad_row) for bad_row in bad_rows)
+            self.builder.add_filtered_rows(
+                np.full(filtered_count, slot), np.full(filtered_count, index)
+            )

@@ -16,8 +16,11 @@ from exactstream.order.splits import Ranges
 
 ORDER_VERSION = 2  # Of new jobs. A job keeps the version of its first run.
 DEFAULT_SOURCE_NAME = "default"
+DROPPED_STAGE = "dropped"
+WHOLE_SUBSET = (0.0, 1.0)
 CHANGED_TRANSFORM_REMEDY = (
-    "Restore the transform, its environment and lists_as_numpy, or use a new checkpoint_location"
+    "Restore the transform, the filter, their environment and lists_as_numpy. To change them on "
+    "purpose, pass a new transform_version, with the previous one in accepted_transform_versions"
 )
 NONDETERMINISM_MESSAGE = (
     "rows gave other results than in the run that saved the checkpoint, or on another rank: the "
@@ -39,7 +42,7 @@ def get_scheduled_value(first_value: T, changes: Changes[T], step: int) -> T:
 class SourceSettings(Struct, frozen=True):
     name: str
     fingerprint: str
-    row_count: int
+    row_count: int  # In the subset, including excluded rows.
     weight: float = 1.0
     epoch_count: int | float | None = 1
     ends_job: bool = False
@@ -48,7 +51,10 @@ class SourceSettings(Struct, frozen=True):
     block_count: int = 1
     decoded_byte_count: int = 1
     allow_repeated_rows: bool = False
-    subset: tuple[float, float] = (0.0, 1.0)  # Disjoint ranges of one corpus share no row.
+    subset: tuple[float, float] = WHOLE_SUBSET  # Disjoint ranges of one corpus share no row.
+    has_filter: bool = False
+    # Identifies the excluded rows: in a manifest all of them, and otherwise the loader's arguments.
+    exclusion_key: str = ""
 
     @property
     def block_bytes(self) -> float:
@@ -80,6 +86,7 @@ class JobSettings(Struct, frozen=True):
     transform_version: str | None = None
     shuffle: bool = True
     batch_size_changes: Changes[int] = ()  # `global_batch_size` applies before the first.
+    accepted_transform_versions: tuple[str | None, ...] = ()
 
     @property
     def batch_sizes(self) -> list[int]:
@@ -105,7 +112,8 @@ class SourcePhase(Struct, frozen=True, omit_defaults=True):
             splits. Empty until the pass starts, and None in order version 1.
         is_in_tail: Whether the lengths of all remaining rows were reported in this pass.
         tail_item_count: The items left at the phase's start, once they are in the right splits.
-        is_remixed: Whether the mix has changed since the last rebalance.
+        is_remixed: Whether the mix or the rows have changed since the last rebalance; in order
+            version 1, in this epoch.
     """
 
     settings: SourceSettings
@@ -176,12 +184,16 @@ class Phase(Struct, frozen=True):
 
 
 class TokenRange(Struct, frozen=True, array_like=True, gc=False):
-    """Of the row at `index` of a split, a tail gave that split only tokens `start` to `stop`."""
+    """Of the row at `index` of a split, a tail gave that split only tokens `start` to `stop`.
+
+    The range is empty if the rest of the row is dropped. `row_length` then equals `start`.
+    """
 
     index: int
     start: int
     stop: int
     row_length: int  # Including the separator.
+    checksum: int = 0  # As in `SourceCursors.token_checksums`.
 
 
 TokenRanges = dict[int, tuple[TokenRange, ...]]  # One source's, by split ID.
@@ -201,6 +213,7 @@ class SourceCursors(Struct, frozen=True):
     cursors: list[int]
     token_offsets: list[int]
     # Of the ID and tokens of each partly delivered row, or 0 if unknown. Empty if all are 0.
+    # Negated if a resume has accepted that the tokens may differ.
     token_checksums: list[int] = []
 
     def select_rank(self, rank: int, world_size: int) -> "SourceCursors":
@@ -217,6 +230,33 @@ class RowOutcome(Struct, frozen=True, array_like=True, gc=False):
     row_id: int
     error_type: str | None  # None for a good row.
     digest: int  # Of a good row's result, or 0 if results are not compared.
+    is_filtered: bool = False
+
+
+class CompiledRowIds(Struct, frozen=True):
+    """Describes a result of `compile_excluded_row_ids`. See docs/index-format.md."""
+
+    location: str
+    fingerprint: str  # Of the index.
+    checksum: str
+    row_count: int
+    rows_per_page: int
+    page_offsets: bytes
+
+
+class Exclusions(Struct, frozen=True):
+    """The rows of one source that a job never delivers again."""
+
+    fingerprint: str  # Of the index to which the row IDs refer.
+    paths: tuple[str, ...] = ()
+    row_ranges: bytes = b""  # Of `paths` and of the row IDs that were passed as a sequence.
+    range_row_count: int = 0
+    compiled_lists: tuple[CompiledRowIds, ...] = ()
+
+    @property
+    def max_row_count(self) -> int:
+        """The number of excluded rows, unless a compiled list overlaps the other exclusions."""
+        return self.range_row_count + sum(entry.row_count for entry in self.compiled_lists)
 
 
 class JobState(Struct, frozen=True):
@@ -232,6 +272,8 @@ class JobState(Struct, frozen=True):
     # By source name, rows on which every run's transform must agree.
     samples: dict[str, list[RowOutcome]] = {}
     token_ranges: dict[int, TokenRanges] = {}  # By source index.
+    exclusions: dict[str, Exclusions] = {}  # By source name. They are constant during a run.
+    filtered_row_counts: dict[str, int] = {}  # By source name, behind the cursors in all epochs.
 
     def select_rank(self, rank: int, world_size: int) -> "JobState":
         """Return this state with only the splits that `rank` owns, and one good sample row."""
@@ -248,11 +290,17 @@ class JobState(Struct, frozen=True):
                 for name, rows in self.samples.items()
             },
             select_token_ranges(self.token_ranges, self.split_count, rank, world_size),
+            {name: replace(excluded, paths=()) for name, excluded in self.exclusions.items()},
+            self.filtered_row_counts,
         )
 
 
 class BadRow(Struct, frozen=True, array_like=True, gc=False):
-    """A row that failed in `stage`, which is "decode" or "transform"."""
+    """A row that failed in `stage`, which is "decode" or "transform" (which includes the filter).
+
+    The stage "dropped" lists a partly delivered row whose rest was dropped, because a resume
+    changed its tokens. It does not count toward `max_bad_row_fraction`.
+    """
 
     path: str
     row_index: int

@@ -27,6 +27,7 @@ class StepBoundary(NamedTuple):
     slot: int
     cursors: CursorSnapshot
     phase_index: int | None  # None: the phase that includes `slot - 1`.
+    filtered_row_counts: dict[str, int] = {}  # noqa: RUF012  # By source name, in this run.
 
 
 @dataclass(slots=True, eq=False)
@@ -158,6 +159,8 @@ class StepBuilder:
         self._cursors = start.cursors
         self._rounds: deque[AssembledRounds] = deque()
         self._bad_rows: deque[tuple[int, BadRow]] = deque()
+        self._filtered_rows: deque[tuple[IntArray, IntArray]] = deque()  # Slots and source indices.
+        self._filtered_row_counts: dict[str, int] = {}  # Boundaries share it, so it is replaced.
 
     def count_missing_items(self, assured_count: int) -> int:
         """Count the items to assemble before the next step can be built.
@@ -176,6 +179,11 @@ class StepBuilder:
     def add_bad_rows(self, bad_rows: Iterable[tuple[int, BadRow]]) -> None:
         """Add bad rows by ascending slot, each with the slot whose item passes it."""
         self._bad_rows += bad_rows
+
+    def add_filtered_rows(self, slots: IntArray, source_indices: IntArray) -> None:
+        """Add rows that a filter rejected, by the ascending slots whose items pass them."""
+        if len(slots):
+            self._filtered_rows.append((slots, source_indices))
 
     def add_rounds(self, rounds: AssembledRounds) -> None:
         if len(rounds.occupied_slots):
@@ -203,8 +211,24 @@ class StepBuilder:
             step.dropped_row_ids = list(dict.fromkeys(dropped.rows.fragments[:, 0].tolist()))
         step.bad_rows += dropped.bad_rows + [bad_row for _, bad_row in self._bad_rows]
         self._bad_rows.clear()
-        step.boundary = StepBoundary(step.step + has_step, next_epoch, slot, cursors, phase_index)
+        counts = self._count_filtered_rows(slot + 1)
+        step.boundary = StepBoundary(
+            step.step + has_step, next_epoch, slot, cursors, phase_index, counts
+        )
         self._append_step(step)
+
+    def _count_filtered_rows(self, stop_slot: int) -> dict[str, int]:
+        """Return the filtered rows that this run's slots before `stop_slot` have passed."""
+        while self._filtered_rows and self._filtered_rows[0][0][0] < stop_slot:
+            slots, sources = self._filtered_rows.popleft()
+            if (stop := slots.searchsorted(stop_slot)) < len(slots):
+                self._filtered_rows.appendleft((slots[stop:], sources[stop:]))
+            added_counts = np.bincount(sources[:stop])
+            self._filtered_row_counts = counts = dict(self._filtered_row_counts)
+            for index in added_counts.nonzero()[0].tolist():
+                name = self._source_names[index]
+                counts[name] = counts.get(name, 0) + added_counts.item(index)
+        return self._filtered_row_counts
 
     def _append_step(self, step: Step) -> None:
         self.boundary = step.boundary
@@ -240,7 +264,10 @@ class StepBuilder:
             step.max_rank_item_count = _count_max_rank_items(
                 np.concatenate(slot_parts), split_count, self._world_size
             )
-        step.boundary = StepBoundary(step.step + 1, step.epoch, stop_slot, self._cursors, None)
+        counts = self._count_filtered_rows(stop_slot)
+        step.boundary = StepBoundary(
+            step.step + 1, step.epoch, stop_slot, self._cursors, None, counts
+        )
         return step
 
     def _take_items(

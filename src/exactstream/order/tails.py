@@ -20,6 +20,7 @@ class _RowPart(NamedTuple):
     start: int
     stop: int
     row_length: int
+    checksum: int
 
 
 class Tail:
@@ -42,14 +43,15 @@ class Tail:
         for split_id, summary in sorted(summaries.items()):
             ranges, cursor = table[split_id], summary.cursor
             rest = slice_ranges(ranges, cursor, count_positions(ranges))
-            rows = zip(list_positions(rest).tolist(), summary.row_lengths, strict=True)
-            parts = [_RowPart(position, 0, length, length) for position, length in rows]
+            checksum, *checksums = summary.checksums or [0] * (len(summary.row_lengths) + 1)
+            rows = zip(list_positions(rest).tolist(), summary.row_lengths, checksums, strict=True)
+            parts = [_RowPart(position, 0, length, length, c) for position, length, c in rows]
             split_ranges = token_ranges.get(split_id, ())
             for bounds in split_ranges:
                 if (offset := bounds.index - cursor) >= 0:
-                    parts[offset] = parts[offset]._replace(start=bounds.start)
+                    parts[offset] = _skip_tokens(parts[offset], bounds.start, bounds.checksum)
             if summary.token_offset:
-                parts[0] = parts[0]._replace(start=parts[0].start + summary.token_offset)
+                parts[0] = _skip_tokens(parts[0], summary.token_offset, checksum)
             for part in parts:
                 # A row's tokens are delivered in order, so its earliest part implies the others.
                 earliest = min(part, self._parts.get(part.position, part))
@@ -70,13 +72,21 @@ class Tail:
         assigned[split_ids[-1]] += reversed(stack)
         for split_id, parts in assigned.items():
             if added := tuple(
-                TokenRange(index, part.start, part.stop, part.row_length)
+                TokenRange(index, part.start, part.stop, part.row_length, part.checksum)
                 for index, part in enumerate(parts, count_positions(table[split_id]))
                 if part.stop - part.start < part.row_length
             ):
                 token_ranges[split_id] = token_ranges.get(split_id, ()) + added
             table[split_id] += create_ranges(part.position for part in parts)
         return table, token_ranges
+
+
+def _skip_tokens(part: _RowPart, token_count: int, checksum: int) -> _RowPart:
+    """Remove the first tokens of `part`, or all if `checksum` says that they were other tokens."""
+    start = part.start + token_count
+    if start and checksum and abs(checksum) != part.checksum:
+        return _RowPart(part.position, start, start, start, -abs(checksum))
+    return part._replace(start=start)
 
 
 def _pop_tokens(stack: list[_RowPart], token_count: int) -> list[_RowPart]:

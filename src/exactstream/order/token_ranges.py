@@ -1,18 +1,53 @@
 """The rows of a rank's queues that a tail has divided among several sequences."""
 
-import numpy as np
+from typing import NamedTuple
 
+import numpy as np
+from msgspec.structs import astuple
+
+from exactstream.errors import TransformError
 from exactstream.order.shuffle import IntArray
-from exactstream.order.state import TokenRange
+from exactstream.order.state import CHANGED_TRANSFORM_REMEDY, BadRow, TokenRange
 
 _INDEX_BITS = 38
+
+
+class RowPart(NamedTuple):
+    """What a queue's `TokenRange` and cursor say about a row. Without a range, its fields are 0."""
+
+    start: int = 0
+    stop: int = 0
+    row_length: int = 0
+    checksum: int = 0
+    token_offset: int = 0
+
+    def matches_row(self, length: int, checksum: int) -> bool:
+        """Return whether a good row has the tokens to which the offsets refer."""
+        has_length = length > self.token_offset
+        if self.row_length:
+            has_length = length == self.row_length and self.start < self.stop
+        return has_length and abs(self.checksum) in (0, checksum)
+
+    def create_change_error(
+        self, row_id: int, bad_row: BadRow | None, *, is_filtered: bool
+    ) -> TransformError:
+        context = f"row ID {row_id} had {self.row_length} tokens when measured"
+        if count := self.token_offset:
+            context = f"{count} tokens of row ID {row_id} were delivered before the checkpoint"
+        change = "is rejected by the filter" if is_filtered else "gives other token IDs"
+        if bad_row:
+            change = f"fails with {bad_row.error_type}: {bad_row.message!r}"
+        return TransformError(
+            f"the transform differs: {context}, but the row now {change}. "
+            f"{CHANGED_TRANSFORM_REMEDY}"
+        )
 
 
 class TokenRangeTable:
     """Finds the `TokenRange` of many positions at once. It is false while it holds none."""
 
     def __init__(self) -> None:
-        self._records: dict[int, IntArray] = {}  # By source: key, start, stop and row length.
+        self._records: dict[int, IntArray] = {}  # By source: a key and the range's other fields.
         self._sorted_records: IntArray | None = None
 
     def __bool__(self) -> bool:
@@ -21,7 +56,7 @@ class TokenRangeTable:
     def set_ranges(self, source_index: int, ranges: dict[int, tuple[TokenRange, ...]]) -> None:
         """Replace a source's token ranges. The keys of `ranges` are queue IDs."""
         records = [
-            ((queue_id << _INDEX_BITS) + bounds.index, bounds.start, bounds.stop, bounds.row_length)
+            ((queue_id << _INDEX_BITS) + bounds.index, *astuple(bounds)[1:])
             for queue_id, queue_ranges in ranges.items()
             for bounds in queue_ranges
         ]
@@ -31,7 +66,7 @@ class TokenRangeTable:
             self._records[source_index] = np.array(records, np.int64)
 
     def find_ranges(self, queue_ids: IntArray, indices: IntArray) -> tuple[IntArray, IntArray]:
-        """Return which pairs have a range, and a row with the start, stop and length of each."""
+        """Return which pairs have a range, and the start, stop, length and checksum of each."""
         if (records := self._sorted_records) is None:
             records = np.concatenate(list(self._records.values()))
             records = self._sorted_records = np.asfortranarray(records[records[:, 0].argsort()])

@@ -6,7 +6,7 @@ from itertools import groupby
 
 from msgspec.structs import replace
 
-from exactstream.order.changes import apply_weights, list_weight_changes
+from exactstream.order.changes import list_weight_changes, set_weights
 from exactstream.order.mixer import Mixer
 from exactstream.order.schedule_base import Schedule, compute_shares
 from exactstream.order.schedule_v2 import get_phase_mixer
@@ -164,7 +164,7 @@ class RulesV2:
         ended: dict[int, SourcePhase] = {}
         if phase.first_item == phase.stop_item:
             # A pass that ends here too does so in the next phase, as it would after a resume.
-            phase = apply_weights(self._settings, phase, self._weight_changes[phase.first_item])
+            phase = set_weights(self._settings, phase, self._weight_changes[phase.first_item])
             later_items = (item for item in self._weight_changes if item > phase.first_item)
             phase = replace(phase, stop_item=next(later_items, None))
         else:

@@ -98,7 +98,9 @@ class BlockTable:
         first_row_ids += offsets - row_indices
         if not layout.permutes_blocks:
             row_counts = row_offsets[1:][blocks] - starts
-            row_indices = layout.permute_rows(segment_ids, block_indices, row_counts, row_indices)
+            row_indices = layout.permute_rows(
+                segment_ids, block_indices, row_counts, row_indices, first_row_ids
+            )
         return LocatedRows(
             first_block_ids + block_indices, row_indices, first_row_ids + row_indices
         )

@@ -1,0 +1,127 @@
+"""The stored form of a compiled list of row IDs. See docs/index-format.md."""
+
+import threading
+from collections import OrderedDict
+from itertools import pairwise
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+from xxhash import xxh3_64_digest, xxh3_128
+
+from exactstream.errors import ConfigurationError, DataError
+from exactstream.index.layout import decode_object, encode_object, get_page_seed
+from exactstream.order.ragged import EMPTY_INTEGERS
+from exactstream.order.row_ranges import decode_ascending, encode_ascending
+from exactstream.order.shuffle import IntArray, compute_offsets, group_indices
+from exactstream.order.state import CompiledRowIds
+from exactstream.storage import ObjectChangedError, Store
+
+HEADER_NAME = "exactstream-row-ids"
+# Every worker receives the page sizes, and each lane reads a page. See journal/changing-a-job.md.
+_MAX_PAGE_COUNT = 1 << 14
+_MIN_PAGE_ID_COUNT = 4096
+_CHECKSUM_BYTES = 8
+_MAX_CACHED_BYTES = 128 << 20
+_LOCK_COUNT = 256
+
+
+def _get_pages_name(checksum: str) -> str:
+    return f"{HEADER_NAME}-{checksum}"
+
+
+def write_row_id_list(
+    store: Store, row_ids: IntArray, fingerprint: str, index_row_count: int
+) -> CompiledRowIds:
+    """Store ascending, distinct `row_ids`. The pages of earlier lists stay, for jobs with them."""
+    page_count = min(_MAX_PAGE_COUNT, max(1, len(row_ids) // _MIN_PAGE_ID_COUNT))
+    rows_per_page = -(-index_row_count // page_count)
+    digest = xxh3_128(fingerprint.encode())
+    digest.update(row_ids.data)
+    checksum, pages = digest.hexdigest(), []
+    bounds = row_ids.searchsorted(np.arange(page_count + 1) * rows_per_page).tolist()
+    for number, (start, stop) in enumerate(pairwise(bounds)):
+        data = encode_ascending(row_ids[start:stop] - number * rows_per_page)
+        pages.append(data and xxh3_64_digest(data, get_page_seed(checksum, number)) + data)
+    page_offsets = encode_ascending(compute_offsets(np.array(list(map(len, pages)))))
+    header = CompiledRowIds("", fingerprint, checksum, len(row_ids), rows_per_page, page_offsets)
+    store.write_object(_get_pages_name(checksum), b"".join(pages))
+    store.write_object(HEADER_NAME, encode_object(header))
+    return replace(header, location=store.location)
+
+
+def read_list_header(store: Store) -> CompiledRowIds:
+    """Describe the latest list in `store`, or raise `ConfigurationError` if it has none."""
+    try:
+        data = store.read_object(HEADER_NAME)
+    except FileNotFoundError:
+        raise ConfigurationError(
+            f"excluded_row_ids: no compiled list is at {store.location}; create it with "
+            "`exactstream compile-exclusions INDEX_LOCATION ROW_ID_FILE OUTPUT_LOCATION`"
+        ) from None
+    header = decode_object(data, CompiledRowIds, f"{store.location}/{HEADER_NAME}")
+    return replace(header, location=store.location)
+
+
+class RowIdListReader:
+    """Reads the pages of one list on demand, and keeps the recent ones. It is thread-safe."""
+
+    def __init__(self, store: Store, header: CompiledRowIds) -> None:
+        self._store = store
+        self._header = header
+        self._page_offsets = decode_ascending(header.page_offsets)
+        self._pages: OrderedDict[int, IntArray] = OrderedDict()
+        self._offset_type = np.min_scalar_type(header.rows_per_page)
+        self._byte_count = 0
+        self._lock = threading.Lock()
+        self._read_locks = [threading.Lock() for _ in range(_LOCK_COUNT)]
+
+    def load_pages(self, start_row_id: int, stop_row_id: int) -> None:
+        """Read the pages of these rows, so that `contains_rows` does not wait for the store."""
+        rows_per_page = self._header.rows_per_page
+        for number in range(start_row_id // rows_per_page, -(-stop_row_id // rows_per_page)):
+            self._get_page(number)
+
+    def contains_rows(self, row_ids: IntArray) -> NDArray[np.bool_]:
+        """Return whether each row is listed. Raises `DataError` if the list is damaged."""
+        numbers, offsets = np.divmod(row_ids, self._header.rows_per_page)
+        offsets, is_listed = offsets.astype(self._offset_type), np.zeros(len(row_ids), bool)
+        for indices in group_indices(numbers):
+            if len(page := self._get_page(numbers.item(indices[0]))):
+                values = offsets[indices]
+                is_listed[indices] = page.take(page.searchsorted(values), mode="clip") == values
+        return is_listed
+
+    def _get_page(self, number: int) -> IntArray:
+        with self._lock:
+            if (page := self._pages.get(number)) is not None:
+                self._pages.move_to_end(number)
+                return page
+        with self._read_locks[number % _LOCK_COUNT]:
+            if (page := self._pages.get(number)) is None:
+                page = self._read_page(number).astype(self._offset_type)
+                with self._lock:
+                    self._pages[number] = page
+                    self._byte_count += page.nbytes
+                    while self._byte_count > _MAX_CACHED_BYTES:
+                        self._byte_count -= self._pages.popitem(last=False)[1].nbytes
+            return page
+
+    def _read_page(self, number: int) -> IntArray:
+        start, stop = self._page_offsets[number : number + 2].tolist()
+        if start == stop:
+            return EMPTY_INTEGERS
+        name, problem = _get_pages_name(self._header.checksum), "fails its checksum"
+        try:
+            data = self._store.read_range(name, start, stop)
+        except (FileNotFoundError, ObjectChangedError):
+            problem = "is missing or truncated"
+        else:
+            checksum, body = data[:_CHECKSUM_BYTES], data[_CHECKSUM_BYTES:]
+            if checksum == xxh3_64_digest(body, get_page_seed(self._header.checksum, number)):
+                return decode_ascending(body)
+        raise DataError(
+            f"excluded_row_ids: the compiled list {self._store.location}/{name} {problem}. A job "
+            "needs every list that it ever had; compile the same row IDs again, and pass that "
+            "location"
+        )
