@@ -14,6 +14,7 @@ import sys
 import tempfile
 import weakref
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from io import FileIO
 from multiprocessing.connection import Connection, Pipe
 from typing import Protocol, Self
@@ -29,7 +30,7 @@ _PROGRAM = (
 
 class HasDescriptor(Protocol):
     def fileno(self) -> int:
-        """Return the descriptor, or -1 once it is closed."""
+        """Return the descriptor. Once it is closed, return -1 or raise."""
 
 
 _private_sockets: weakref.WeakSet[HasDescriptor] = weakref.WeakSet()
@@ -145,8 +146,8 @@ def _close_private_sockets() -> None:
     # The numbers stay in use, because the fork's socket objects will close them again.
     null_descriptor = os.open(os.devnull, os.O_RDONLY)
     while _private_sockets:
-        if (descriptor := _private_sockets.pop().fileno()) >= 0:
-            os.dup2(null_descriptor, descriptor, inheritable=False)
+        with suppress(OSError, ValueError):  # It is closed already.
+            os.dup2(null_descriptor, _private_sockets.pop().fileno(), inheritable=False)
     os.close(null_descriptor)
 
 

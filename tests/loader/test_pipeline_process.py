@@ -14,6 +14,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+import numpy as np
 import psutil
 import pytest
 
@@ -251,6 +252,8 @@ def hang_with_the_gil(row):
     print(os.getpid())
     sum(range(10**15))
 
+with Loader(sys.argv[1], global_batch_size=4, transform=dict) as closed_loader:
+    pass
 loader = Loader(sys.argv[1], global_batch_size=4, transform=hang_with_the_gil)
 if not os.fork():  # As a DataLoader does. The fork outlives the trainer.
     sys.stdin.read()
@@ -270,3 +273,15 @@ def test_sigkill_of_the_trainer_ends_a_hanging_child(index_location):
         finally:
             if is_running(child):
                 child.kill()
+
+
+@pytest.mark.parametrize("process_count", [None, 2])
+def test_arrays_keep_their_layout_and_are_writable(arguments, process_count):
+    def create_arrays(row_id):
+        matrix = np.arange(row_id, row_id + 20_000).reshape(100, 200)
+        return matrix, matrix.T, matrix[::2, ::3], matrix[:0], matrix[0].astype("M8[s]")
+
+    rows = read_rows(arguments, lambda row: create_arrays(row["id"]), process_count=process_count)
+    for row_id, arrays in rows.items():
+        assert all(map(np.array_equal, arrays, create_arrays(row_id)))
+        assert all(array.flags.writeable for array in arrays)

@@ -14,7 +14,7 @@ from exactstream.processes import SharedMemory, exit_with_parent
 def _encode_result(result: TransformResult, progress: memoryview) -> bytes:
     """Pickle `result`, or raise with `progress[0]` at the row whose value is unpicklable."""
     try:
-        return pickle_results(result)
+        return b"".join(pickle_results(result))
     except Exception:
         for index, value in enumerate(result[0]):
             progress[0] = index

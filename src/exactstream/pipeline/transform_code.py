@@ -4,15 +4,33 @@ import functools
 import sys
 from collections.abc import Iterator
 from pathlib import Path
-from types import CodeType, ModuleType
+from types import CodeType, MethodDescriptorType, ModuleType, WrapperDescriptorType
 
 _LIBRARY_DIRECTORIES = (f"{Path(functools.__file__).parent}/", f"{Path(__file__).parents[1]}/")
 
 
+@functools.cache
+def _holds_packages(directory: str) -> bool:
+    """Return whether an installer wrote to `directory`, as `pip install --target` does."""
+    return any(Path(directory).glob("*.dist-info"))
+
+
 def is_installed_file(path: str) -> bool:
     """Return whether `path` is in the standard library, this package or another installed one."""
-    is_in_package = "/site-packages/" in path or "/dist-packages/" in path
-    return is_in_package or path.startswith(_LIBRARY_DIRECTORIES)
+    if "/site-packages/" in path or "/dist-packages/" in path:
+        return True
+    directories = (entry for entry in sys.path if entry and path.startswith(f"{entry}/"))
+    return path.startswith(_LIBRARY_DIRECTORIES) or any(map(_holds_packages, directories))
+
+
+def is_native_class(value: type) -> bool:
+    """Return whether an extension module defines `value`, whatever its `__module__` says."""
+    members = vars(value)
+    return getattr(members.get("__new__"), "__self__", None) is value or any(
+        isinstance(member, MethodDescriptorType | WrapperDescriptorType)
+        and member.__objclass__ is value
+        for member in members.values()
+    )
 
 
 def find_program_module(name: object) -> ModuleType | None:

@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 import cloudpickle  # type: ignore[import-untyped]
 
 from exactstream.pipeline.transform import TransformCaller
-from exactstream.pipeline.transform_code import find_program_module, iterate_code
+from exactstream.pipeline.transform_code import find_program_module, is_native_class, iterate_code
 from exactstream.pipeline.transform_results import Definitions, name_definitions
 
 _CACHE_WRAPPER_TYPE = type(functools.cache(len))
@@ -56,6 +56,12 @@ class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, value: Any) -> Any:
         if type(value) is _CACHE_WRAPPER_TYPE and self._register_module(value.__module__):
             return _create_cached_function, (value.__wrapped__, value.cache_parameters())
+        if (
+            isinstance(value, type)
+            and find_program_module(value.__module__)
+            and is_native_class(value)
+        ):
+            return NotImplemented
         if isinstance(value, ModuleType):
             self._register_module(value.__name__)
         elif isinstance(value, type | FunctionType):

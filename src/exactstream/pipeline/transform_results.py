@@ -6,6 +6,7 @@ import sys
 from collections.abc import Iterable
 from contextlib import suppress
 from contextvars import ContextVar
+from types import SimpleNamespace
 from typing import Any
 
 from exactstream.pipeline.transform import TransformCaller
@@ -53,6 +54,8 @@ class _ResultPickler(pickle.Pickler):
         return NotImplemented
 
 
-def pickle_results(results: object) -> bytes:
-    _ResultPickler(stream := io.BytesIO(), protocol=5).dump(results)
-    return stream.getvalue()
+def pickle_results(results: object) -> list[Any]:
+    """Return the pickle in parts. Large buffers are parts of their own, and are not copied."""
+    parts: list[Any] = []
+    _ResultPickler(SimpleNamespace(write=parts.append), protocol=5).dump(results)
+    return [part.raw() if type(part) is pickle.PickleBuffer else part for part in parts]

@@ -11,6 +11,8 @@ from exactstream.pipeline.failures import format_traceback
 from exactstream.pipeline.transform_calls import RowKeys, describe_task_row
 from exactstream.pipeline.transform_results import pickle_results
 
+_LENGTH_BYTES = 8
+
 
 class StepRecord(NamedTuple):
     """A decoded step. If `problem` is set, it says why the step's rows could not be transferred."""
@@ -24,18 +26,23 @@ def describe_error(error: BaseException) -> str:
     return f"{type(error).__name__}: {format_message(error)}"
 
 
-def encode_step(step: Step, required_round: int) -> tuple[bytes, str]:
-    """Return the record and its `problem`. The user's objects are pickled apart from the step."""
-    rows, pickled_rows, problem = step.rows, b"", ""
+def _encode_header(value: object) -> list[Any]:
+    parts = pickle_results(value)
+    return [sum(map(len, parts)).to_bytes(_LENGTH_BYTES), *parts]
+
+
+def encode_step(step: Step, required_round: int) -> tuple[list[Any], str]:
+    """Return a record's parts and its `problem`. The user's objects follow as a second pickle."""
+    rows, row_parts, problem = step.rows, [], ""
     if isinstance(rows, list):
         step.rows = []
         try:
-            pickled_rows = pickle_results(rows)
+            row_parts = pickle_results(rows)
         except Exception as error:
             problem = f"a result cannot be pickled ({describe_error(error)})"
-    record = pickle.dumps((step, required_round, pickled_rows, problem), protocol=5)
+    parts = _encode_header((step, required_round, problem))
     step.rows = rows
-    return record, problem
+    return parts + row_parts, problem
 
 
 def describe_unpicklable_row(step: Step, indexes: Mapping[str, Index]) -> str:
@@ -48,30 +55,31 @@ def describe_unpicklable_row(step: Step, indexes: Mapping[str, Index]) -> str:
     return f"step {step.step}"
 
 
-def encode_end(error: BaseException | None) -> bytes:
+def encode_end(error: BaseException | None) -> list[Any]:
     """Encode the last record. Without `error`, the data has ended."""
     if error is None:
-        return pickle.dumps(None)
+        return _encode_header(None)
     try:
         copy = pickle.loads(pickle.dumps(error))
     except Exception:
         copy = RuntimeError(describe_error(error))
     if error.__cause__ or not isinstance(error, ExactStreamError):
         copy.add_note(f"In the pipeline process:\n{format_traceback(error)}")
-    return pickle.dumps(copy)
+    return _encode_header(copy)
 
 
 def decode_record(record: memoryview) -> StepRecord | None:
     """Return a step, or None at the end of the data. Raise the error of `encode_end`."""
-    value: Any = pickle.loads(record)
+    rows_offset = _LENGTH_BYTES + int.from_bytes(record[:_LENGTH_BYTES])
+    value: Any = pickle.loads(record[_LENGTH_BYTES:rows_offset])
     if value is None:
         return None
     if isinstance(value, BaseException):
         raise value
-    step, required_round, pickled_rows, problem = value
-    if pickled_rows:
+    step, required_round, problem = value
+    if rows_offset < len(record):
         try:
-            step.rows = pickle.loads(pickled_rows)
+            step.rows = pickle.loads(record[rows_offset:])
         except Exception as error:
             problem = f"a result cannot be unpickled ({describe_error(error)})"
     return StepRecord(step, required_round, problem)

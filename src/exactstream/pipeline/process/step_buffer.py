@@ -4,9 +4,11 @@ The memory starts with counters. The records follow as a linked list: each start
 size and checksum of the next. Reading takes no system call, so it never hands over the GIL.
 """
 
+import os
 import struct
 from bisect import bisect_left
 from collections import deque
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import xxhash
@@ -18,6 +20,8 @@ _POINTER = struct.Struct("3Q")
 _STATUS_OFFSET = 64
 _TAKEN_COUNTS_OFFSET = 1024
 _HEADER_BYTES = 4096
+_MIN_FILE_BYTES = 256 << 20  # Sparse. After each resize, all processes fault in every page again.
+_HAS_ORDERED_STORES = os.uname().machine == "x86_64"  # Python has no memory barriers.
 
 
 class PipelineStatus(NamedTuple):
@@ -44,6 +48,12 @@ class PipelineStatus(NamedTuple):
 
 
 _STATUS = struct.Struct(f"{len(PipelineStatus._fields)}q")
+
+
+def _compute_checksum(record: memoryview, offset: int, record_number: int) -> int:
+    """Detect a partly written pointer, and on ARM one that became visible before its record."""
+    seed = xxhash.xxh3_64_intdigest(_POINTER.pack(offset, len(record), record_number))
+    return seed if _HAS_ORDERED_STORES else xxhash.xxh3_64_intdigest(record, seed)
 
 
 class StepBuffer:
@@ -80,8 +90,7 @@ class StepBuffer:
         if not offset:
             return None
         record = self.memory.get_view(offset + _POINTER.size, byte_count)
-        # Python has no memory barriers, so on ARM a pointer can become visible before its record.
-        if xxhash.xxh3_64_intdigest(record, self.read_count) != checksum:
+        if _compute_checksum(record, offset, self.read_count) != checksum:
             return None
         self._pointer_offset = offset
         self.read_count += 1
@@ -104,14 +113,18 @@ class RecordWriter:
         self._free_ranges = [(_HEADER_BYTES, 1 << 62)]  # Ascending, and never adjacent.
         self._pointer_offset = self._total_byte_count = 0
 
-    def write_record(self, record: bytes) -> None:
-        byte_count = -(-(_POINTER.size + len(record)) // 64) * 64
+    def write_record(self, parts: Sequence[bytes]) -> None:
+        """Append the concatenation of `parts`."""
+        record_bytes = sum(map(len, parts))
+        byte_count = -(-(_POINTER.size + record_bytes) // 64) * 64
         offset = self._allocate_bytes(byte_count)
-        view = self._memory.get_view(offset, _POINTER.size + len(record))
-        view[: _POINTER.size], view[_POINTER.size :] = bytes(_POINTER.size), record
-        checksum = xxhash.xxh3_64_intdigest(record, self.record_count)
+        view, start = self._memory.get_view(offset, _POINTER.size + record_bytes), 0
+        for part in (bytes(_POINTER.size), *parts):
+            view[start : start + len(part)] = part
+            start += len(part)
+        checksum = _compute_checksum(view[_POINTER.size :], offset, self.record_count)
         pointer = self._memory.get_view(self._pointer_offset, _POINTER.size)
-        pointer[:] = _POINTER.pack(offset, len(record), checksum)
+        pointer[:] = _POINTER.pack(offset, record_bytes, checksum)
         self._extents.append(_Extent(offset, offset + byte_count, self._total_byte_count))
         self._pointer_offset = offset
         self._total_byte_count += byte_count
@@ -141,5 +154,5 @@ class RecordWriter:
         start, stop = ranges[index]
         ranges[index] = (start + byte_count, stop)
         if start + byte_count > self._memory.byte_count:
-            self._memory.resize(2 * (start + byte_count))
+            self._memory.resize(max(_MIN_FILE_BYTES, 2 * (start + byte_count)))
         return start

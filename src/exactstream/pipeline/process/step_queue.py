@@ -79,6 +79,8 @@ class StepQueue:
             self._entries.put(None)
         except BaseException as error:
             self._entries.put(error)
+        while not self._is_closed:  # `ThreadTimer` can read only a live thread's CPU time.
+            self._wakeups.get()
 
     def _receive_steps(self) -> None:
         interval_time, interval_start_count, previous_count = time.monotonic(), 0, 0
