@@ -112,6 +112,8 @@ class Loader:
         launcher = PipelineLauncher(caller, options, topology.replica_count)
         self._finalizer = weakref.finalize(self, launcher.close)  # If this constructor raises.
         indexes = configuration.open_sources(sources, options)
+        if packing and caller is None:
+            configuration.check_token_sources(indexes.values())
         source_settings = tuple(
             map(configuration.describe_source, sources, sources.values(), indexes.values())
         )

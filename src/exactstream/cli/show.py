@@ -24,7 +24,7 @@ from exactstream.order.state import DEFAULT_SOURCE_NAME
 from exactstream.pipeline.transform_pool import TransformPool
 from exactstream.pipeline.verdicts import create_row_context
 from exactstream.replay import ReplayedStep, StepReplayer
-from exactstream.runtime.configuration import create_transform_caller
+from exactstream.runtime.configuration import check_token_sources, create_transform_caller
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -120,6 +120,8 @@ def _show_steps(
         for name, location in locations.items()
     }
     pool = _create_pool(arguments, replayer.packing, resources) if arguments.read_data else None
+    if arguments.read_data and replayer.packing and pool is None:
+        check_token_sources(indexes.values())
     steps = replayer.replay_steps(
         arguments.step, indexes, reads_data=arguments.read_data, transform_pool=pool
     )

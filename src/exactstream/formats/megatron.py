@@ -89,15 +89,9 @@ class _SequenceTable:
             yield offsets
 
     def _iterate_boundaries(self) -> Iterator[IntArray]:
-        last_boundary = 0
         for start in range(0, self._boundary_count - 1, _CHUNK_ENTRY_COUNT):
             stop = min(start + _CHUNK_ENTRY_COUNT + 1, self._boundary_count)
-            yield (boundaries := self._read_integers(self._boundaries_offset, 8, start, stop))
-            last_boundary = boundaries.item(-1)
-        # A writer that omits `end_document` leaves sequences outside any document. Megatron's
-        # GPTDataset trains on each of them, so each is a row.
-        for start in range(last_boundary, self._sequence_count, _CHUNK_ENTRY_COUNT):
-            yield np.arange(start, min(start + _CHUNK_ENTRY_COUNT, self._sequence_count) + 1)
+            yield self._read_integers(self._boundaries_offset, 8, start, stop)
 
     def _read_sequence_stops(self, start: int, stop: int, byte_offset: int) -> IntArray:
         sizes = self._read_integers(_HEADER.size, 4, start, stop) * self.dtype.itemsize

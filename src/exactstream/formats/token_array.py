@@ -21,6 +21,7 @@ from exactstream.formats.token_options import TokenFileOptions
 
 create_decoder = TokenDecoder
 
+_HEADER_MARKERS = (npy_format.MAGIC_PREFIX, b"'descr'", b"'fortran_order'")
 _CHUNK_BYTES = 1 << 20
 _MIN_SAMPLE_TOKEN_COUNT = 64
 _MAX_VOCABULARY_SIZE = 1 << 21  # Published tokenizers have at most about half as many tokens.
@@ -55,7 +56,8 @@ def _read_header(
     """Return the array's dtype and shape, and leave the stream at its first token."""
     head = scan.stream.read(64 << 10)
     scan.stream.seek(0)
-    if not head.startswith(npy_format.MAGIC_PREFIX) or b"'descr'" not in head[:4096]:
+    # Three tokens can equal the magic number, and a damaged header must not be read as tokens.
+    if sum(marker in head[:128] for marker in _HEADER_MARKERS) < 2:
         if head.startswith((b"version https://git-lfs", b"<?xml ", b"<!DOCTYPE ", b"<html")):
             raise DamagedFileError(f"it is text that starts with {head[:24]!r}; download it again")
         if options.dtype is None:
@@ -68,7 +70,7 @@ def _read_header(
         shape, is_fortran_order, dtype = (
             npy_format.read_array_header_1_0 if is_version_1 else npy_format.read_array_header_2_0
         )(scan.stream)
-    except (ValueError, SyntaxError, TokenError) as error:
+    except (ValueError, TypeError, SyntaxError, TokenError) as error:
         raise DamagedFileError(f"not a valid .npy header: {error}") from error
     if len(shape) not in (1, 2) or (is_fortran_order and len(shape) == 2):
         raise DataError(
@@ -89,6 +91,10 @@ def _check_token_width(tokens: NDArray[Any]) -> None:
         raise DataError(
             f"{prefix} most token IDs then exceed {_MAX_VOCABULARY_SIZE}. The file has a narrower "
             "dtype or another byte order, or holds no tokens"
+        )
+    if tokens.itemsize == 2 and len(np.unique(tokens[tokens < 0])) > 2:  # Masks use one or two.
+        raise DataError(
+            f"{prefix} many token IDs are then negative. The file has an unsigned dtype"
         )
     max_high_half = (_MAX_VOCABULARY_SIZE - 1) >> 8 * tokens.itemsize
     if values[1::2].max() <= max_high_half and len(np.unique(values[::2])) > max_high_half + 8:

@@ -30,10 +30,10 @@ def set_token_layout(scan: FileScan, dtype: np.dtype[Any], **row_options: int | 
 
 
 class TokenBlock(NamedTuple):
-    """A block's tokens, the offset at which each row ends, and whether any row is bad."""
+    """A block's tokens, the index of each row's last token, and whether any row is bad."""
 
     tokens: NDArray[Any]
-    row_stops: IntArray
+    row_ends: IntArray
     has_bad_rows: bool
 
 
@@ -54,15 +54,15 @@ class TokenLayout:
         if not self._dtype.isnative:
             tokens = tokens.astype(self._dtype.name)
         if block.context:
-            stops = decode_sizes(block.context, block.row_count).cumsum(dtype=np.int64)
+            ends = decode_sizes(block.context, block.row_count).astype(np.int64).cumsum() - 1
         elif row_length := self._options.row_length:
-            stops = np.arange(row_length, len(tokens) + row_length, row_length)
-            stops[-1] = len(tokens)
+            ends = np.arange(row_length - 1, len(tokens) + row_length - 1, row_length)
+            ends[-1] = len(tokens) - 1
         else:
             is_last = tokens == self._options.eos_token_id
             is_last[-1] = True
-            stops = is_last.nonzero()[0] + 1
-        return TokenBlock(tokens, stops, self._find_invalid_token(tokens) is not None)
+            ends = is_last.nonzero()[0]
+        return TokenBlock(tokens, ends, self._find_invalid_token(tokens) is not None)
 
     def decode_row(self, tokens: NDArray[Any], start: int, stop: int) -> dict[str, Any]:
         return {TOKEN_COLUMN: tokens[start:stop].copy()}  # A transform may modify it.
@@ -95,15 +95,15 @@ class TokenDecoder:
         return block.extents
 
     def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> SizedRows:
-        if not isinstance(data := payload[0], OpenBlock):
-            payload[0] = open_token_block(block, data)[0]
-        return SizedRows(payload[0], row_order)
+        tokens, row_ends, has_bad_rows = load_token_block(block, payload)
+        layout = load_token_layout(block.file.context)
+        decode_row = layout.decode_checked_row if has_bad_rows else layout.decode_row
+        offsets = memoryview(bytes(8) + (row_ends + 1).tobytes()).cast("q")
+        return SizedRows(OpenBlock(tokens, offsets, decode_row), row_order)
 
 
-def open_token_block(block: Block, data: Buffer) -> tuple[OpenBlock, bool]:
-    """Return the block's tokens and row offsets, and whether it has a bad row."""
-    layout = load_token_layout(block.file.context)
-    tokens, stops, has_bad_rows = layout.parse_block(block, data)
-    decode_row = layout.decode_checked_row if has_bad_rows else layout.decode_row
-    offsets = memoryview(bytes(8) + stops.tobytes()).cast("q")
-    return OpenBlock(tokens, offsets, decode_row), has_bad_rows
+def load_token_block(block: Block, payload: Payload) -> TokenBlock:
+    """Parse a fetched block. The result replaces the bytes in `payload`, for the next call."""
+    if not isinstance(content := payload[0], TokenBlock):
+        content = payload[0] = load_token_layout(block.file.context).parse_block(block, content)
+    return content

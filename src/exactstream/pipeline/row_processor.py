@@ -24,6 +24,7 @@ from exactstream.pipeline.row_batch import NO_TOKENS, ObjectRows, TokenRows, cre
 from exactstream.pipeline.row_cache.worker import RowCopies, WorkerRowCache
 from exactstream.pipeline.scheduler import RowTask, Scheduler, TaskResult
 from exactstream.pipeline.source_rows import SourceRow, describe_row
+from exactstream.pipeline.token_reader import LocatedTokens, TokenReader
 from exactstream.pipeline.transform import RowContext, TransformResult
 from exactstream.pipeline.transform_pool import RowKeys, TransformPool, TransformTask
 from exactstream.pipeline.verdicts import VerdictResolver, create_row_context
@@ -43,6 +44,7 @@ class _StartedTask:
     seconds: float = 0.0
     cached_tokens: dict[int, Any] = field(default_factory=dict)  # By offset, not in `offsets`.
     copies: RowCopies | None = None
+    located: LocatedTokens | None = None  # Rows of token files, not in `offsets`.
     # For consecutive parts of `offsets`.
     results: list[TransformResult | Future[TransformResult]] = field(default_factory=list)
 
@@ -77,6 +79,10 @@ class RowProcessor:
         self._settings = settings
         self._recorder = recorder
         self._row_cache = row_cache
+        self._token_reader: TokenReader | None = None
+        if settings.packing and any(index.has_token_rows for index in self._indexes.values()):
+            separator = settings.packing.separator_token_id
+            self._token_reader = TokenReader(scheduler.cache, self._indexes, separator)
         self._started_tasks: deque[_StartedTask] = deque()
         self._source_row_counts = np.zeros(len(names), np.int64)
         # By source and row ID, the results of rows that a tail has divided among several queues.
@@ -143,14 +149,18 @@ class RowProcessor:
             self._divided_rows.setdefault(key, None)
         if repeats:
             offsets = np.delete(offsets, repeats)
+        located = None
+        if self._token_reader and self._pool is None:
+            located, offsets = self._token_reader.locate_rows(task, offsets, sources)
+        if len(offsets) < len(entry_ids):
             entry_ids, row_indices = entry_ids[offsets], row_indices[offsets]
-        rows, errors = self.reader.decode_rows(entry_ids, row_indices)
+        rows, errors = self.reader.decode_rows(entry_ids, row_indices) if len(offsets) else ([], {})
         decode_errors = {offsets.item(index): error for index, error in errors.items()}
         if errors:
             offsets = np.delete(offsets, list(errors))
             for index in sorted(errors, reverse=True):
                 del rows[index]
-        return _StartedTask(task, sources, offsets, decode_errors), rows
+        return _StartedTask(task, sources, offsets, decode_errors, located=located), rows
 
     def _remove_cached_tokens(self, started: _StartedTask, rows: list[Any]) -> list[Any]:
         """Return the `rows` to transform. When packing, the row cache holds results instead."""
@@ -216,11 +226,17 @@ class RowProcessor:
             return TaskResult(ObjectRows(values), bad_rows, row_bytes, started.seconds)
         for offset in bad_rows:
             values[offset] = NO_TOKENS
+        if self._token_reader:
+            self._token_reader.convert_rows(values, started.offsets, started.row_sources)
         for offset in task.divided_offsets.tolist():
             key = (started.row_sources.item(offset), task.row_ids.item(offset))
             if values[offset] is None:
                 values[offset] = self._divided_rows[key]
             self._divided_rows[key] = values[offset]
+        if started.located:
+            rows = started.located.merge_rows(values)
+            row_bytes = NO_TOKENS.itemsize * int(rows.lengths.sum()) / max(1, len(values))
+            return TaskResult(rows, bad_rows, row_bytes, started.seconds)
         return TaskResult(
             TokenRows.from_list(values.tolist()), bad_rows, row_bytes, started.seconds
         )

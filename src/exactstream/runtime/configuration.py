@@ -161,12 +161,20 @@ def _sum_block_bytes(indexes: Iterable[Index]) -> int:
     return sum(index.decoded_byte_count // index.block_count for index in indexes)
 
 
+def check_token_sources(indexes: Iterable[Index]) -> None:
+    """Raise `ConfigurationError` unless `indexes` can be packed without a transform."""
+    for index in indexes:
+        if not index.has_token_rows:
+            raise ConfigurationError(
+                "packing needs a transform that returns a row's token IDs, because the files of "
+                f"{index.location} are neither Megatron files nor flat token arrays"
+            )
+
+
 def create_transform_caller(
     transform: Callable[..., Any] | None, packing: PackingOptions | None, options: TransformOptions
 ) -> TransformCaller | None:
     if transform is None:
-        if packing:
-            raise ConfigurationError("packing needs a transform that returns a row's token IDs")
         return None
     if not callable(transform):
         raise ConfigurationError(f"transform must be callable, got {transform!r}")

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from exactstream.formats.registry import TOKEN_FORMATS
 from exactstream.formats.token_options import TokenFileOptions
 from exactstream.importing import import_transform
 from exactstream.pipeline.failures import FailureKind, classify_error, reclassify_quotation
@@ -17,7 +18,12 @@ from exactstream.pipeline.verdicts import create_row_context
 from exactstream.storage import Location, ObjectInfo, StorageOptions, open_store
 from exactstream.testing.digests import compute_row_digest, compute_token_digest
 from exactstream.testing.events import LoggedSettings, LoggedSource
-from exactstream.testing.verification.data_files import Row, iterate_file_rows, list_data_files
+from exactstream.testing.verification.data_files import (
+    Row,
+    find_named_format,
+    iterate_file_rows,
+    list_data_files,
+)
 from exactstream.testing.verification.log_reader import Column
 from exactstream.testing.verification.parallel import map_files
 
@@ -82,9 +88,10 @@ def _read_expected_columns(
     data: DataFiles, source: LoggedSource, settings: LoggedSettings, task: tuple[ObjectInfo, int]
 ) -> tuple[Column, Column, Column]:
     file, first_row_id = task
-    builder = _ExpectedRowBuilder(source.name, settings)
     results = array("I")
     with closing(open_store(data.location, data.storage_options)) as store:
+        has_token_rows = find_named_format(store, file.name, data.token_files) in TOKEN_FORMATS
+        builder = _ExpectedRowBuilder(source.name, settings, has_token_rows)
         rows = iterate_file_rows(store, file, source.columns, data.token_files)
         for row_id, row in enumerate(islice(rows, data.row_limits.get(file.name)), first_row_id):
             results.extend(builder.build_row(row, row_id))
@@ -94,7 +101,8 @@ def _read_expected_columns(
 
 
 class _ExpectedRowBuilder:
-    def __init__(self, source_name: str, settings: LoggedSettings) -> None:
+    def __init__(self, source_name: str, settings: LoggedSettings, has_token_rows: bool) -> None:
+        self._has_token_rows = has_token_rows
         self._source_name = source_name
         self._settings = settings
         self._transform = import_transform(settings.transform) if settings.transform else None
@@ -124,9 +132,12 @@ class _ExpectedRowBuilder:
         return transform(*arguments)
 
     def _convert_tokens(self, value: Any) -> Column:
+        if self._has_token_rows and not self._transform:
+            value = value["token_ids"]
         if not isinstance(value, list | tuple | range):
             value = value.tolist()
         tokens = array("i", value)
-        if self._settings.separator_token_id is not None:
-            tokens.append(self._settings.separator_token_id)
+        separator = self._settings.separator_token_id
+        if separator is not None and not (self._has_token_rows and separator in tokens[-1:]):
+            tokens.append(separator)
         return np.frombuffer(tokens, np.int32)

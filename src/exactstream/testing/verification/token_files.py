@@ -34,8 +34,7 @@ def iterate_megatron_rows(stream: IO[bytes], table: bytes, options: TokenFileOpt
     dtype = np.dtype(_MEGATRON_DTYPES[code])
     lengths = np.frombuffer(table, "<i4", sequence_count, 34)
     boundaries = np.frombuffer(table, "<i8", boundary_count, 34 + 12 * sequence_count)
-    open_sequences = np.arange(boundaries[-1] + 1 if boundary_count else 0, sequence_count + 1)
-    for start, stop in pairwise(np.append(boundaries, open_sequences)):
+    for start, stop in pairwise(boundaries):
         data = stream.read(int(lengths[start:stop].sum()) * dtype.itemsize)
         yield _create_token_row(np.frombuffer(data, dtype), options)
 

@@ -1,0 +1,1 @@
+"""Token and sample formats, compared with their own libraries."""
