@@ -1,6 +1,7 @@
 """Time that a loader adds to an eager PyTorch step of 0.5 s that takes 2 sequences of 4,096 tokens.
 
-Every step after the first batch counts, so the queue fills during the measurement.
+Every step after the first batch counts, so the queue fills during the measurement. Only waits for
+data in the first 32 steps are listed apart: no loader can have tokenized a long row by then.
 """
 
 import tempfile
@@ -27,12 +28,13 @@ _LONG_ROW_LENGTHS = (10_000_000, 1_000_000)
 _WORLD_SIZE = 4
 _HEADER = [
     "Case",
-    "Added, %",
+    "Mean, %",
+    "Median, ms",
     "p99.9, ms",
-    "Without run queue, %",
-    "p99.9, ms",
+    "Early waits, s",
+    "Later waits, s",
+    "Loader threads, CPU us a step",
     "next() median, us",
-    "p99.9, us",
     "save_checkpoint() median, us",
     "Longest row, MB",
 ]
@@ -78,12 +80,16 @@ def format_results(results: list[dict]) -> list[str]:
         values = np.concatenate([result[key] for result in results])
         return format_number(np.percentile(values, percentile) / unit) if len(values) else ""
 
-    cells = []
-    for key in ("added", "blocked"):
-        cells.append(format_range([sum(r[key]) / sum(r["step"]) for r in results], 0.01))
-        cells.append(format_percentile(key, 99.9, 1e-3))
-    cells += [format_percentile(*p, 1e-6) for p in (("next", 50), ("next", 99.9), ("save", 50))]
-    return [*cells, format_number(max(result["max_row_length"] for result in results) / 1e6)]
+    return [
+        format_range([np.mean(result["added"]) / result["step"] for result in results], 0.01),
+        format_percentile("added", 50, 1e-3),
+        format_percentile("added", 99.9, 1e-3),
+        *(format_number(max(r[key] for r in results)) for key in ("early_waits", "later_waits")),
+        format_number(np.mean([result["background"] for result in results]) / 1e-6),
+        format_percentile("next", 50, 1e-6),
+        format_percentile("save", 50, 1e-6),
+        format_number(max(result["max_row_length"] for result in results) / 1e6),
+    ]
 
 
 def compare_cases(workspace: Workspace, cases: Mapping[str, dict]) -> None:

@@ -5,7 +5,6 @@ the loader's calls, freeing the batch, and every wait for the GIL or for a core.
 of step times, it does not depend on the speed of the core, which varies by far more than 0.1%.
 """
 
-import os
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
@@ -23,6 +22,8 @@ from exactstream import Loader, PackingOptions
 
 STEP_SECONDS = 0.5
 SEQUENCES_PER_STEP = 2
+_EARLY_STEP_COUNT = 32
+_MIN_WAIT_SECONDS = 0.05  # A longer `next()` has waited for data.
 
 
 class _PackedDataset(torch.utils.data.IterableDataset):
@@ -63,10 +64,9 @@ def _create_training_step() -> Callable[[], None]:
 def _run_loop(batches: Iterator, run_step: Callable, step_count: int, loader: Loader | None):
     """Return lists of durations in seconds, and a summary of each batch."""
     seconds, summaries, futures = defaultdict(list, save=[]), [], []
-    statistics = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
     batch = next(batches)
+    other_threads_seconds = time.process_time() - time.thread_time()
     for step in range(1, step_count + 1):
-        queue_nanoseconds = -int(os.pread(statistics, 99, 0).split()[1])
         start_time, start_cpu_time = time.perf_counter(), time.thread_time()
         run_step()
         summaries.append(_summarize_batch(batch) if loader else batch)
@@ -78,11 +78,18 @@ def _run_loop(batches: Iterator, run_step: Callable, step_count: int, loader: Lo
         call_time = time.perf_counter()
         batch = next(batches)
         stop_time = time.perf_counter()
-        queue_nanoseconds += int(os.pread(statistics, 99, 0).split()[1])
         seconds["next"].append(stop_time - call_time)
-        seconds["step"].append(STEP_SECONDS)
         seconds["added"].append(stop_time - start_time - training_seconds)
-        seconds["blocked"].append(seconds["added"][-1] - queue_nanoseconds / 1e9)
+    background_seconds = time.process_time() - time.thread_time() - other_threads_seconds
+    waits = [duration * (duration > _MIN_WAIT_SECONDS) for duration in seconds["next"]]
+    for index, wait_seconds in enumerate(waits[:_EARLY_STEP_COUNT]):
+        seconds["added"][index] -= wait_seconds
+    seconds |= {
+        "step": STEP_SECONDS,
+        "background": background_seconds / step_count,
+        "early_waits": sum(waits[:_EARLY_STEP_COUNT]),
+        "later_waits": sum(waits[_EARLY_STEP_COUNT:]),
+    }
     saved_steps = [future.result().step for future in futures]
     expected_steps = range(CHECKPOINT_INTERVAL, step_count + 1, CHECKPOINT_INTERVAL)
     check_answer(not loader or saved_steps == list(expected_steps), "all checkpoints")

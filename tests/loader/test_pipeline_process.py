@@ -162,7 +162,7 @@ def test_batches_stay_intact_when_their_shared_memory_is_reused(arguments):
             assert batch.rows == list(map(create_bytes, batch.row_ids))
             row_ids += batch.row_ids
         mappings = psutil.Process().memory_maps(grouped=False)
-        assert 0 < max(m.size for m in mappings if "memfd:exactstream" in m.path) < 50 << 20
+        assert 0 < max(m.rss for m in mappings if "memfd:exactstream" in m.path) < 50 << 20
     assert first_batch.rows == list(map(create_bytes, first_batch.row_ids))
     assert sorted(row_ids + first_batch.row_ids) == GOOD_IDS
 

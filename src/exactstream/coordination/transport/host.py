@@ -83,7 +83,8 @@ class CoordinatorHost:
         """See `CoordinatorServer.end_run`. If rank 0 closes because of `error`, all ranks raise."""
         if error:
             message = f"rank 0 closed after {type(error).__name__}: {format_message(error)}"
-            self.server.abort_run(CoordinationError(message))
+            is_data_error = isinstance(error, TooManyBadRowsError)  # It concerns every rank alike.
+            self.server.abort_run(error if is_data_error else CoordinationError(message))
         try:
             awaits_late_workers = not isinstance(error, KeyboardInterrupt)
             return await self.server.end_run(release_seconds, awaits_late_workers)
