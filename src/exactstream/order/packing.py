@@ -2,6 +2,7 @@
 
 from array import array
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Any, Protocol
@@ -53,13 +54,23 @@ class PackedSequence:
         return self.token_offsets[0]
 
 
+def _convert_integers(values: list[int] | tuple[int, ...]) -> TokenArray:
+    if isinstance(values, list):
+        # `array` converts to unsigned integers in 8 ns each, and to signed ones in 30 ns.
+        with suppress(OverflowError):
+            (unsigned := array("I")).fromlist(values)
+            if (tokens := np.frombuffer(unsigned, np.int32)).min(initial=0) == 0:
+                return tokens
+    return np.frombuffer(array("i", values), np.int32)
+
+
 def convert_token_ids(value: Any) -> TokenArray:
     """Convert a transform's result, or raise if it is not a sequence of 32-bit integers.
 
     A dict of equally long sequences gives a structured array. See `order.token_fields`.
     """
     if isinstance(value, list | tuple):
-        return np.frombuffer(array("i", value), np.int32)
+        return _convert_integers(value)
     if isinstance(value, Mapping):
         fields = dict(value)
         token_ids = convert_token_ids(fields.pop(find_token_key(value)))

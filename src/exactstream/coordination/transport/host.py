@@ -17,7 +17,12 @@ from exactstream.coordination.transport.framing import CloseHandler, FrameHandle
 from exactstream.coordination.transport.relay_process import choose_relay_count
 from exactstream.coordination.transport.rendezvous import Rendezvous
 from exactstream.coordination.transport.server import CoordinatorServer, ServerSettings
-from exactstream.errors import ConfigurationError, CoordinationError, format_message
+from exactstream.errors import (
+    ConfigurationError,
+    CoordinationError,
+    TooManyBadRowsError,
+    format_message,
+)
 from exactstream.options import LoaderOptions
 
 _WITHDRAWAL_SECONDS = 0.3
