@@ -1,4 +1,4 @@
-"""Shuffled rows/s on one core, beside the peers and the roofline."""
+"""Shuffled rows per CPU second of all processes, beside the peers and the roofline."""
 
 import sys
 from functools import partial
@@ -119,7 +119,7 @@ def run_benchmark(workspace: Workspace) -> None:
     workspace.map_over_cores(lambda case, _: prepare_locations(workspace, case), distinct_files)
     if workspace.repeat_count:
         print_table(
-            "Thousand rows/s on one core",
+            "Thousand rows per CPU second, on one core",
             ["Files", *_OWN_SETTINGS, "Roofline", "Shares", "Fastest peer", "Ratios"],
             workspace.map_over_cores(partial(run_case, workspace), cases),
         )

@@ -61,7 +61,8 @@ class Corpus:
         shards = [range(*bounds) for bounds in pairwise(offsets)]
         process_count = min(len(os.sched_getaffinity(0)), len(shards), 24)
         with ProcessPoolExecutor(process_count, get_context("spawn")) as pool:
-            expected = pool.map(partial(self._write_shard, format_name, output_directory), shards)
+            map_shards = pool.map if process_count > 1 else map
+            expected = map_shards(partial(self._write_shard, format_name, output_directory), shards)
             np.save(self.expected_path, np.concatenate(list(expected)))
 
     def _write_shard(self, format_name: str, output_directory: Path, uids: range) -> np.ndarray:

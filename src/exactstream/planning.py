@@ -1,4 +1,4 @@
-"""Estimates what a job will need from its index, without running it or reading data files."""
+"""Estimates what a job will need from its indexes, without running it or reading data files."""
 
 import math
 from collections.abc import Sequence
@@ -7,31 +7,46 @@ from statistics import fmean
 
 import numpy as np
 
+from exactstream.errors import ConfigurationError
 from exactstream.index import Index
 from exactstream.index.layout import ROOT_NAME
 from exactstream.index.reader import read_root
 from exactstream.options import PrefetchOptions, Source
 from exactstream.order.balance import MIN_UTILIZATION, compute_balance
-from exactstream.order.defaults import choose_split_count
-from exactstream.order.state import DEFAULT_SOURCE_NAME
+from exactstream.order.defaults import choose_lane_counts, choose_split_count
+from exactstream.order.state import JobSettings, PackingSettings
+from exactstream.pipeline.memory import WorkerLoad, predict_memory
 from exactstream.runtime.configuration import describe_source
 from exactstream.threads import map_requests
 
 _SAMPLED_BLOCK_COUNT = 64
-_BYTES_PER_SEGMENT = 32  # The index and the shuffle each hold two 64-bit arrays.
-_BYTES_PER_BLOCK_ROW = 48  # An open block's row order and line objects.
+_BYTES_PER_SEGMENT = 40  # The index and the layout hold five 64-bit arrays.
+_BYTES_PER_PAGE_BLOCK = 40  # Besides its record.
+_BYTES_PER_BLOCK_ROW = 24  # An open block's row offsets.
+_TOKEN_BYTES = 4  # Of a packed token, and of the text that one comes from.
 
 
 @dataclass(frozen=True, kw_only=True)
 class PlanRequest:
-    """The arguments of `Loader` that a plan depends on, and the expected share of bad rows."""
+    """The arguments of `Loader` that a plan depends on, and what to expect of the job.
+
+    Attributes:
+        weights: One for each index of a mixture. By default they are equal.
+        sequence_length: That of `PackingOptions`, or None without packing.
+        result_bytes: The memory of one transformed row, or None without a transform.
+        step_seconds: The duration of a training step, which sets the default prefetch depth.
+    """
 
     global_batch_size: int
     world_sizes: Sequence[int]
     split_count: int | None = None
     bad_row_fraction: float = 0.0
     drop_last: bool = False
-    prefetch_rows: int = 20_000
+    weights: Sequence[float] | None = None
+    sequence_length: int | None = None
+    result_bytes: int | None = None
+    step_seconds: float = 0.5
+    prefetch_rows: int | None = None
     prefetch_max_bytes: int = PrefetchOptions.max_bytes
 
 
@@ -42,7 +57,8 @@ class WorldPlan:
     Attributes:
         utilization: The mean rows per rank, over the mean rows of each step's largest batch.
         memory_bytes: The index, open blocks and full prefetch queue of the rank with most splits.
-        resume_bytes: What all workers read before the first step.
+        read_amplification: The reads per block. Above 1, open blocks exceed the memory budget.
+        resume_bytes: What all workers read before the first step, without a row cache.
     """
 
     world_size: int
@@ -51,6 +67,7 @@ class WorldPlan:
     max_rank_row_count: int
     utilization: float
     memory_bytes: int
+    read_amplification: float
     resume_bytes: int
 
 
@@ -69,23 +86,33 @@ class JobPlan:
 
 
 @dataclass(frozen=True)
-class _ReadSizes:
+class _SourceSizes:
+    """What the plan knows of one source. Block sizes are those at a random row."""
+
+    index: Index
+    share: float  # Of the job's items.
+    lane_count: int
+    item_count: float
     root_bytes: int
-    block_table_bytes: float
+    page_count: int
+    stored_page_bytes: float
+    loaded_page_bytes: float
     stored_block_bytes: float
     open_block_bytes: float
 
 
-def compute_plan(index: Index, request: PlanRequest) -> JobPlan:
-    """Plan a job with one source and no packing."""
-    batch_size = request.global_batch_size
-    source = describe_source(DEFAULT_SOURCE_NAME, Source(index.location), index)
-    split_count = request.split_count or choose_split_count(batch_size, [source])
-    good_row_count = round(index.row_count * (1 - request.bad_row_fraction))
-    step_count, remainder = divmod(good_row_count, batch_size)
+def compute_plan(index: Index | Sequence[Index], request: PlanRequest) -> JobPlan:
+    """Plan a job with one source, or a mixture with one epoch of each.
+
+    Raises:
+        ConfigurationError: `request.weights` does not have one weight per index.
+    """
+    indexes = [index] if isinstance(index, Index) else list(index)
+    sources, split_count = _measure_sources(indexes, request)
+    item_count = sum(source.item_count for source in sources) * (1 - request.bad_row_fraction)
+    step_count, remainder = divmod(round(item_count), request.global_batch_size)
     step_count += bool(remainder and not request.drop_last)
-    sizes = _sample_read_sizes(index)
-    worlds = [_plan_world(index, request, sizes, split_count, w) for w in request.world_sizes]
+    worlds = [_plan_world(sources, request, split_count, w) for w in request.world_sizes]
     warnings = [] if step_count else ["an epoch yields no step, so the loader raises"]
     for world in worlds:
         if world.idle_rank_count:
@@ -98,11 +125,17 @@ def compute_plan(index: Index, request: PlanRequest) -> JobPlan:
                 f"batches are uneven with {world.world_size} workers; they are even if "
                 "global_batch_size and split_count are multiples of the worker count"
             )
+        if world.read_amplification > 1:
+            warnings.append(
+                f"with {world.world_size} workers, blocks are read {world.read_amplification:.1f} "
+                f"times, because they exceed max_bytes={request.prefetch_max_bytes}"
+            )
+    row_count = sum(index.row_count for index in indexes)
     return JobPlan(
-        row_count=index.row_count,
-        file_count=index.file_count,
-        stored_bytes=index.stored_byte_count,
-        mean_row_bytes=index.decoded_byte_count // index.row_count,
+        row_count=row_count,
+        file_count=sum(index.file_count for index in indexes),
+        stored_bytes=sum(index.stored_byte_count for index in indexes),
+        mean_row_bytes=sum(index.decoded_byte_count for index in indexes) // row_count,
         split_count=split_count,
         steps_per_epoch=step_count,
         worlds=worlds,
@@ -111,45 +144,109 @@ def compute_plan(index: Index, request: PlanRequest) -> JobPlan:
 
 
 def _plan_world(
-    index: Index, request: PlanRequest, sizes: _ReadSizes, split_count: int, world_size: int
+    sources: list[_SourceSizes], request: PlanRequest, split_count: int, world_size: int
 ) -> WorldPlan:
-    batch_size, row_bytes = request.global_batch_size, index.decoded_byte_count / index.row_count
+    batch_size = request.global_batch_size
     min_row_count, max_row_count, utilization = compute_balance(batch_size, split_count, world_size)
-    owned_split_count = math.ceil(split_count / world_size)
-    prefetch_bytes = min(
-        request.prefetch_rows * row_bytes,
-        request.prefetch_max_bytes,
-        index.decoded_byte_count * owned_split_count / split_count,
-    )
-    memory_bytes = (
-        _BYTES_PER_SEGMENT * len(index.segment_row_counts)
-        + owned_split_count * sizes.open_block_bytes
-        + max(prefetch_bytes, 2 * max_row_count * row_bytes)
-    )
-    # A step is final once the row after it is known, and every split takes part in a round.
-    round_count = math.ceil((batch_size + 1) / split_count)
-    blocks_per_split = 1 + (round_count - 1) * index.block_count / index.row_count
-    split_bytes = sizes.block_table_bytes + blocks_per_split * sizes.stored_block_bytes
+    load = _describe_load(sources, request, split_count, math.ceil(split_count / world_size))
+    memory = predict_memory(load, request.prefetch_max_bytes, request.prefetch_rows)
+    resume_bytes = 0.0
+    for source in sources:
+        index, queue_count = source.index, source.share * split_count
+        row_count = math.ceil(batch_size / split_count) * index.row_count / source.item_count
+        lane_count = min(math.ceil(row_count), source.lane_count)
+        block_count = (
+            lane_count + max(0, row_count - lane_count) * index.block_count / index.row_count
+        )
+        page_count = min(queue_count * lane_count, world_size * source.page_count)
+        resume_bytes += world_size * source.root_bytes + page_count * source.stored_page_bytes
+        resume_bytes += queue_count * block_count * source.stored_block_bytes
     return WorldPlan(
         world_size=world_size,
         idle_rank_count=max(0, world_size - split_count),
         min_rank_row_count=min_row_count,
         max_rank_row_count=max_row_count,
         utilization=utilization,
-        memory_bytes=round(memory_bytes),
-        resume_bytes=round(world_size * sizes.root_bytes + split_count * split_bytes),
+        memory_bytes=round(memory.byte_count),
+        read_amplification=memory.read_amplification,
+        resume_bytes=round(resume_bytes),
     )
 
 
-def _sample_read_sizes(index: Index) -> _ReadSizes:
+def _describe_load(
+    sources: list[_SourceSizes], request: PlanRequest, split_count: int, owned_split_count: int
+) -> WorkerLoad:
+    rank_share = owned_split_count / split_count
+    lane_bytes = page_bytes = stored_bytes = decoded_bytes = 0.0
+    for source in sources:
+        index = source.index
+        # In a mixture, a source shares its first and last split with others.
+        queue_count = source.share * split_count + (len(sources) > 1)
+        lane_count = queue_count * rank_share * source.lane_count
+        lane_bytes += min(lane_count, index.block_count) * source.open_block_bytes
+        page_bytes += min(2 * lane_count, source.page_count) * source.loaded_page_bytes
+        page_bytes += _BYTES_PER_SEGMENT * len(index.segment_row_counts)
+        stored_bytes += source.share * index.stored_byte_count / source.item_count
+        decoded_bytes += source.share * index.decoded_byte_count / source.item_count
+    return WorkerLoad(
+        lane_bytes,
+        page_bytes,
+        step_item_count=request.global_batch_size * rank_share,
+        round_item_count=owned_split_count,
+        max_item_count=sum(source.item_count for source in sources) * rank_share,
+        stored_item_bytes=stored_bytes,
+        result_item_bytes=(not request.sequence_length and request.result_bytes) or decoded_bytes,
+        steps_per_second=1 / request.step_seconds,
+        has_transform=bool(request.result_bytes or request.sequence_length),
+        has_high_latency=any(source.index.has_high_latency for source in sources),
+    )
+
+
+def _measure_sources(indexes: list[Index], request: PlanRequest) -> tuple[list[_SourceSizes], int]:
+    """Return each source's sizes, and the job's split count."""
+    weights = request.weights or [1.0] * len(indexes)
+    if len(weights) != len(indexes) or min(weights) <= 0:
+        raise ConfigurationError(
+            f"weights must be {len(indexes)} numbers above 0, one per index, got {list(weights)}"
+        )
+    settings = tuple(
+        describe_source(str(number), Source(index.location, weight), index)
+        for number, (index, weight) in enumerate(zip(indexes, weights, strict=True))
+    )
+    batch_size, length = request.global_batch_size, request.sequence_length
+    packing = PackingSettings(length, None) if length else None
+    split_count = request.split_count or choose_split_count(batch_size, settings, packing)
+    job = JobSettings(
+        settings, batch_size, split_count, is_mixture=len(indexes) > 1, packing=packing
+    )
+    lane_counts = choose_lane_counts(job, split_count)
+    return [
+        _measure_source(index, source.weight / sum(weights), lane_counts[source.name], length)
+        for index, source in zip(indexes, settings, strict=True)
+    ], split_count
+
+
+def _measure_source(
+    index: Index, share: float, lane_count: int, sequence_length: int | None
+) -> _SourceSizes:
     """Sample by row, not by block, because a cursor is equally likely to be at any row."""
     row_ids = np.random.default_rng(0).integers(index.row_count, size=_SAMPLED_BLOCK_COUNT)
     blocks = map_requests(index.find_block, row_ids.tolist(), is_concurrent=index.has_high_latency)
     root = read_root(index.stores[0])
     page_count = math.ceil(len(index.segment_row_counts) / root.segments_per_page)
-    return _ReadSizes(
+    table_bytes = root.table_byte_count + _BYTES_PER_PAGE_BLOCK * index.block_count
+    item_count = float(index.row_count)
+    if sequence_length:
+        item_count = index.decoded_byte_count / (_TOKEN_BYTES * sequence_length)
+    return _SourceSizes(
+        index,
+        share,
+        lane_count,
+        item_count,
         root_bytes=index.stores[0].get_object_size(ROOT_NAME),
-        block_table_bytes=0 if root.inline_table else root.table_byte_count / page_count,
+        page_count=page_count,
+        stored_page_bytes=0 if root.inline_table else root.table_byte_count / page_count,
+        loaded_page_bytes=table_bytes / page_count,
         stored_block_bytes=fmean(block.stored_byte_count for block in blocks),
         open_block_bytes=fmean(
             block.decoded_byte_count + _BYTES_PER_BLOCK_ROW * block.row_count for block in blocks

@@ -5,6 +5,7 @@ import pytest
 
 from exactstream.order.balance import compute_balance
 from tests.support.consume_job import ConsumeJob
+from tests.support.loader_jobs import create_corpus
 
 
 def test_balance_equals_a_count_of_every_step():
@@ -38,3 +39,16 @@ def test_plan_warns_of_idle_ranks_and_uneven_batches(tmp_path, cli):
     output = cli.get_text("plan", index_location, "--global-batch-size=64", "--workers", 60, 100)
     assert "8 steps per epoch, 64 splits" in output
     assert "uneven with 60 workers" in output and "36 of 100 ranks never get a row" in output
+
+
+def test_plan_covers_packed_mixtures_and_warns_of_rereads(tmp_path, cli):
+    locations = [
+        create_corpus(tmp_path / name, 1000, create_row=lambda _: {"text": "x" * 1000})
+        for name in "ab"
+    ]
+    options = ["--global-batch-size=8", "--workers=1", "--sequence-length=1024"]
+    plan = cli.get_json("plan", *locations, *options, "--weights", 3, 1)
+    assert (plan["row_count"], plan["steps_per_epoch"], plan["warnings"]) == (2000, 63, [])
+    output = cli.get_text("plan", *locations, *options, "--prefetch-max-bytes=100000")
+    assert "because they exceed max_bytes=100000" in output
+    assert "one per index" in cli.get_error("plan", *locations, *options, "--weights", 1)

@@ -102,13 +102,11 @@ MUTATIONS = [
     Mutation(
         "treat_read_error_as_bad_row",
         "pipeline/reader.py",
-        "            if cache.states[entry_id] == ABSENT:\n",
-        "            try:\n"
-        "                self._indexes[0].fetch_block(cache.blocks[entry_id])\n"
-        "            except OSError:\n"
-        "                cache.contents[entry_id] = [b'unreadable']\n"
-        "                continue\n"
-        "            if cache.states[entry_id] == ABSENT:\n",
+        "                cache.contents[entry_id] = index.fetch_block(block)\n",
+        "                try:\n"
+        "                    cache.contents[entry_id] = index.fetch_block(block)\n"
+        "                except OSError:\n"
+        "                    cache.contents[entry_id] = [b'unreadable']\n",
         f"{_LOADER_TESTS}::test_read_error_makes_no_row_bad",
         "rows were lost or repeated",
     ),

@@ -1,10 +1,11 @@
-"""Estimate steps per epoch, balance, memory and bytes per resume, from the index alone.
+"""Estimate steps per epoch, balance, memory, rereads and bytes per resume, from indexes alone.
 
-The plan is for one source without packing. Memory excludes the interpreter, its libraries and
-any growth of a row in the transform.
+Several indexes form a mixture. Memory excludes the interpreters, their libraries and the
+transform's own state. With packing, a token is taken to come from four decoded bytes.
 """
 
 import argparse
+from contextlib import ExitStack
 
 from exactstream.cli.arguments import (
     add_storage_options,
@@ -28,12 +29,16 @@ from exactstream.validation import check_number, check_optional_count
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("index_location", help="path or URL")
+    add("index_location", nargs="+", help="path or URL")
     add("--global-batch-size", type=parse_count, required=True, metavar="COUNT")
     add("--workers", type=parse_count, nargs="+", required=True, metavar="COUNT")
     add("--split-count", type=parse_count, metavar="COUNT", help="default: as Loader chooses it")
     add("--bad-row-fraction", type=parse_number, default=0.0, metavar="FRACTION", help="expected")
     add("--drop-last", action="store_true")
+    add("--weights", type=parse_number, nargs="+", metavar="WEIGHT", help="default: equal")
+    add("--sequence-length", type=parse_count, metavar="COUNT", help="plan for packing")
+    add("--result-bytes", type=parse_count, metavar="COUNT", help="memory of a transformed row")
+    add("--step-seconds", type=parse_number, default=PlanRequest.step_seconds, metavar="SECONDS")
     add("--prefetch-rows", type=parse_index, default=PlanRequest.prefetch_rows, metavar="COUNT")
     add(
         "--prefetch-max-bytes",
@@ -54,13 +59,18 @@ def run_command(arguments: argparse.Namespace) -> int:
         split_count=arguments.split_count,
         bad_row_fraction=check_number("bad_row_fraction", arguments.bad_row_fraction, 0, 1),
         drop_last=arguments.drop_last,
+        weights=arguments.weights,
+        sequence_length=arguments.sequence_length,
+        result_bytes=arguments.result_bytes,
+        step_seconds=check_number("step_seconds", arguments.step_seconds, 1e-6),
         prefetch_rows=arguments.prefetch_rows,
         prefetch_max_bytes=arguments.prefetch_max_bytes,
     )
     options = LoaderOptions(storage=create_storage_options(arguments))
-    (index,) = open_sources({"": Source(arguments.index_location)}, options).values()
-    with index:
-        plan = compute_plan(index, request)
+    sources = {str(i): Source(location) for i, location in enumerate(arguments.index_location)}
+    with ExitStack() as stack:
+        indexes = map(stack.enter_context, open_sources(sources, options).values())
+        plan = compute_plan(list(indexes), request)
     if arguments.json:
         print_json(plan)
     else:

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable, Sequence
 from io import BytesIO
 from itertools import pairwise
+from operator import getitem
 from typing import Any
 
 import msgspec
@@ -13,6 +14,7 @@ from jiter import from_json
 
 from exactstream.errors import DataError
 from exactstream.formats.base import Block, BlockRows, Extent, IntArray, Payload, ReadOptions
+from exactstream.formats.row_table import DecodedRows, RowTable, TableRows
 
 MAX_NESTING_DEPTH = 200  # jiter's fixed limit, which does not depend on the caller's stack.
 # A decoded value takes up to 70 times the memory of its text. These keep a row below about 2 GiB.
@@ -128,7 +130,7 @@ def _is_too_deep(line: bytes) -> bool:
 
 
 class JsonLinesDecoder:
-    """Implements `BlockDecoder` for plain and compressed JSON Lines."""
+    """Implements `BlockDecoder` and `RowCodec` for plain and compressed JSON Lines."""
 
     def __init__(self, options: ReadOptions, extract_text: ExtractText | None = None) -> None:
         self._options = None if options == ReadOptions() else options
@@ -138,10 +140,38 @@ class JsonLinesDecoder:
         return block.extents
 
     def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> BlockRows:
+        return TableRows(self.open_table(block, payload), row_order)
+
+    def open_table(self, block: Block, payload: Payload) -> RowTable:
+        """Return the block's text, with the start and the stop of each line."""
         if not isinstance(payload[-1], np.ndarray):
             payload[:] = self._locate_lines(block, payload)  # Releases any compressed bytes.
         text, offsets = payload
-        return _JsonRows(text, offsets[row_order].data, offsets[1:][row_order].data, self._options)
+        return RowTable(self, text, offsets.repeat(2)[1:-1].reshape(-1, 2), len(text))
+
+    def decode_rows(self, contents: Sequence[bytes], records: IntArray) -> DecodedRows:
+        """Copy each line only just before decoding it, so that it is in the CPU cache."""
+        starts, stops = records.T.tolist()
+        errors: dict[int, Exception] = {}
+        has_long_line = (records[:, 1] - records[:, 0]).max(initial=0) > _MAX_UNCHECKED_LINE_BYTES
+        lines: Any = map(getitem, contents, map(slice, starts, stops))
+        values = map(decode_line if has_long_line else from_json, lines)
+        rows: list[Any] = []
+        while len(rows) < len(starts):
+            try:
+                rows += values
+            except ValueError:  # `rows` keeps the values before this line.
+                rows.append(None)
+        if not _ROW_TYPES.issuperset(map(type, rows)):
+            for index in [index for index, row in enumerate(rows) if type(row) is not dict]:
+                try:
+                    rows[index] = decode_line(contents[index][starts[index] : stops[index]])
+                except ValueError as error:
+                    error.__context__ = None  # Frames would keep the block alive in a cycle.
+                    rows[index], errors[index] = None, error.with_traceback(None)
+        if self._options:
+            _apply_options(rows, errors, self._options)
+        return rows, errors
 
     def extract_lines(self, block: Block, payload: Payload) -> list[bytes]:
         """Return the bytes of each row of a payload that has not been opened."""
@@ -173,47 +203,6 @@ def _find_line_offsets(text: bytes, expected_line_count: int) -> IntArray:
         offsets.append(offset)
     offsets.append(len(text))
     return np.array(offsets)
-
-
-class _JsonRows:
-    """Copies a line only just before decoding it, so that the decoder finds it in the CPU cache."""
-
-    __slots__ = ("_has_long_line", "_options", "_starts", "_stops", "_text")
-
-    def __init__(
-        self, text: bytes, starts: memoryview, stops: memoryview, options: ReadOptions | None
-    ) -> None:
-        self._text = text
-        self._starts = starts
-        self._stops = stops
-        self._has_long_line = (
-            len(text) > _MAX_UNCHECKED_LINE_BYTES
-            and np.subtract(stops, starts).max(initial=0) > _MAX_UNCHECKED_LINE_BYTES
-        )
-        self._options = options
-
-    def decode_rows(self, start: int, stop: int) -> tuple[list[Any], dict[int, Exception]]:
-        text, starts, stops = self._text, self._starts[start:stop], self._stops[start:stop]
-        errors: dict[int, Exception] = {}
-        is_clean = False
-        if not self._has_long_line:
-            try:
-                bounds = zip(starts.tolist(), stops.tolist(), strict=True)
-                rows = [from_json(text[first:last]) for first, last in bounds]
-                is_clean = _ROW_TYPES.issuperset(map(type, rows))
-            except ValueError:
-                pass
-        if not is_clean:
-            rows = [None] * len(starts)
-            for index in range(len(starts)):
-                try:
-                    rows[index] = decode_line(text[starts[index] : stops[index]])
-                except ValueError as error:
-                    error.__context__ = None  # Frames would keep the block alive in a cycle.
-                    errors[index] = error.with_traceback(None)
-        if self._options:
-            _apply_options(rows, errors, self._options)
-        return rows, errors
 
 
 def _apply_options(rows: list[Any], errors: dict[int, Exception], options: ReadOptions) -> None:

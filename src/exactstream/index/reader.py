@@ -7,7 +7,7 @@ from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from contextlib import closing
 from functools import cached_property, partial
-from itertools import accumulate
+from itertools import accumulate, chain, groupby
 from typing import Any, NamedTuple, Self
 
 import numpy as np
@@ -16,6 +16,7 @@ import zstandard
 from exactstream.errors import ConfigurationError
 from exactstream.formats.base import Block, BlockDecoder, BlockRows, IntArray, Payload, ReadOptions
 from exactstream.formats.registry import load_format
+from exactstream.formats.row_table import RowTable
 from exactstream.index import layout
 from exactstream.index.fetch import ExtentFetcher
 from exactstream.index.file_table import IndexedFile, decode_file_table
@@ -232,6 +233,26 @@ class Index:
         file = block.file
         extents = self._decoders[file.format_name].select_extents(block)
         return self._fetcher.fetch_extents(file, extents)
+
+    def fetch_blocks(self, blocks: Sequence[Block]) -> list[Payload]:
+        """Like `fetch_block` for each of `blocks`, with one request for adjacent bytes."""
+        if len(blocks) == 1:
+            return [self.fetch_block(blocks[0])]
+        payloads: list[Payload] = []
+        for _, group in groupby(blocks, lambda block: block.path):
+            file = (file_blocks := list(group))[0].file
+            selections = list(map(self._decoders[file.format_name].select_extents, file_blocks))
+            extents = list(dict.fromkeys(chain.from_iterable(selections)))
+            # Copies let each block release its memory alone.
+            buffers = map(bytes, self._fetcher.fetch_extents(file, extents))
+            buffer_by_extent = dict(zip(extents, buffers, strict=True))
+            payloads += [[buffer_by_extent[e] for e in selection] for selection in selections]
+        return payloads
+
+    def open_table(self, block: Block, payload: Payload) -> RowTable | None:
+        """Open a fetched block without I/O, or return None if its format has only `open_block`."""
+        open_table = getattr(self._decoders[block.file.format_name], "open_table", None)
+        return open_table(block, payload) if open_table else None
 
     def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> BlockRows:
         """Prepare to decode the rows of a fetched block in `row_order`, without I/O."""

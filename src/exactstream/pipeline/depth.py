@@ -5,14 +5,17 @@ import math
 _INITIAL_STEPS_PER_SECOND = 2.0
 _RATE_STEP_COUNT = 16
 _RATE_SECONDS = 1.0
-# Transformed steps outlast a slow row, and the first reads of a source's next epoch.
-_RESULT_SECONDS = 15.0
-_PLAIN_RESULT_SECONDS = 2.0  # With a local store and without a transform.
+# Transformed steps outlast a slow row: tokenizing a document of 10 MB can take 15 s. Without a
+# transform they outlast the first reads of a source's next epoch.
+_TRANSFORM_RESULT_SECONDS = 60.0
+_REMOTE_RESULT_SECONDS = 20.0
+_LOCAL_RESULT_SECONDS = 2.0
 _SLOW_TASK_FACTOR = 4
 _RESULT_STEP_COUNTS = (4, 1024)
 _RESULT_RAMP_STEPS = 8  # Per step consumed.
 _NEAR_SECONDS = 1.0
 _MIN_NEAR_STEP_COUNT = 2
+_UNPACED_SECONDS = 5.0
 _QUEUE_SECONDS = 600.0
 _QUEUE_RAMP_STEPS = 8
 _FILL_RATE_FACTOR = 3.0  # All reads together take this multiple of the consumed bandwidth.
@@ -51,9 +54,9 @@ class DepthController:
 
     def count_result_steps(self, has_high_latency: bool) -> float:
         """Count the steps to keep transformed, if memory allows."""
-        seconds = _PLAIN_RESULT_SECONDS
-        if self._has_transform or has_high_latency:
-            seconds = max(_RESULT_SECONDS, _SLOW_TASK_FACTOR * self._max_task_seconds)
+        seconds = _REMOTE_RESULT_SECONDS if has_high_latency else _LOCAL_RESULT_SECONDS
+        if self._has_transform:
+            seconds = max(_TRANSFORM_RESULT_SECONDS, _SLOW_TASK_FACTOR * self._max_task_seconds)
         lowest, highest = _RESULT_STEP_COUNTS
         step_count = max(lowest, min(highest, seconds * self.steps_per_second))
         return min(step_count, _RESULT_RAMP_STEPS * self.step_count)
@@ -62,6 +65,10 @@ class DepthController:
         """Count the steps after the slowest rank's whose reads start without delay."""
         step_count = min(_NEAR_SECONDS * self.steps_per_second, self.step_count)
         return max(_MIN_NEAR_STEP_COUNT, step_count)
+
+    def count_unpaced_steps(self) -> float:
+        """Count the steps after the consumer's beyond which every read waits for the pacer."""
+        return max(2 * _MIN_NEAR_STEP_COUNT, _UNPACED_SECONDS * self.steps_per_second)
 
     def count_queue_steps(self) -> float:
         """Count the steps to keep as stored blocks by default, if memory allows."""

@@ -5,6 +5,9 @@ import sys
 from itertools import islice
 from typing import Any, NamedTuple
 
+from exactstream.pipeline.depth import DepthController
+
+RESERVE_SHARE = 1 / 16  # Of the budget, for the blocks of the next task.
 _BLOCK_SHARE = 0.75  # Of the budget, for open blocks and the rows extracted from closed ones.
 _RESULT_SHARE = 0.125
 _EXTRACTION_MARGIN = 1.15  # Extracted rows are planned in increments, and have overhead.
@@ -44,6 +47,50 @@ def divide_budget(max_bytes: int, lane_bytes: float) -> MemoryLimits:
     return MemoryLimits(
         open_share * lane_bytes, result_bytes, lane_bytes / part_count, amplification
     )
+
+
+class WorkerLoad(NamedTuple):
+    """What one worker's memory depends on. Item counts are that worker's."""
+
+    lane_bytes: float  # Of one open block for each lane.
+    page_bytes: float  # Of the index pages that those lanes are in.
+    step_item_count: float
+    round_item_count: float
+    max_item_count: float  # Of an epoch.
+    stored_item_bytes: float
+    result_item_bytes: float
+    steps_per_second: float
+    has_transform: bool
+    has_high_latency: bool
+
+
+class MemoryPrediction(NamedTuple):
+    byte_count: float
+    read_amplification: float  # 1 if no block is read again.
+
+
+def predict_memory(load: WorkerLoad, max_bytes: int, prefetch_rows: int | None) -> MemoryPrediction:
+    """Predict the memory of blocks, index pages and rows once the scheduler's queues are full."""
+    limits, depth = divide_budget(max_bytes, load.lane_bytes), DepthController(load.has_transform)
+    depth.step_count, depth.steps_per_second = sys.maxsize, load.steps_per_second
+    result_count = depth.count_result_steps(load.has_high_latency) * load.step_item_count
+    result_count = min(result_count, limits.result_bytes / load.result_item_bytes)
+    result_count = max(result_count, load.round_item_count + 2 * load.step_item_count)
+    queue_count = depth.count_queue_steps() * load.step_item_count * load.has_high_latency
+    if prefetch_rows is not None:
+        queue_count = max(prefetch_rows, load.round_item_count, 2 * load.step_item_count)
+        result_count = min(result_count, queue_count)
+    result_count = min(result_count, load.max_item_count)
+    byte_count = load.page_bytes + result_count * load.result_item_bytes
+    if limits.extracted_bytes:
+        byte_count += (_BLOCK_SHARE + RESERVE_SHARE) * max_bytes
+    else:
+        byte_count += load.lane_bytes
+        queue_bytes = (
+            min(queue_count, load.max_item_count) - result_count
+        ) * load.stored_item_bytes
+        byte_count += max(0, min(queue_bytes, (1 - RESERVE_SHARE) * max_bytes - byte_count))
+    return MemoryPrediction(byte_count, limits.read_amplification)
 
 
 def estimate_object_bytes(value: Any, depth: int = _MAX_NESTING_DEPTH) -> float:

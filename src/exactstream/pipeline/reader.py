@@ -1,27 +1,52 @@
 """Performs the scheduler's reads, opens its blocks and decodes their rows."""
 
+import logging
 import pickle
+from collections import defaultdict
 from collections.abc import Callable, Mapping
-from contextlib import suppress
+from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
 import numpy as np
 
+from exactstream.formats.row_table import DecodedRows, RowCodec
 from exactstream.index import Block, Index
-from exactstream.order.shuffle import IntArray, group_indices
+from exactstream.order.ragged import EMPTY_INTEGERS, expand_ranges, extend_array
+from exactstream.order.shuffle import IntArray, compute_offsets, group_indices
 from exactstream.pipeline.block_cache import ABSENT, EXTRACTED, OPEN, BlockCache
 from exactstream.pipeline.read_queue import ReadRequest
+from exactstream.pipeline.row_batch import create_object_array
 
-DecodedRows = tuple[list[Any], dict[int, Exception]]  # A row with an error is None.
+_EXTRACTED_ROW_BYTES = 100  # A `bytes` header and a dict entry.
+
+logger = logging.getLogger(__name__)
 
 
 def _fetch_blocks(index: Index, blocks: list[Block]) -> list[Any]:
     """Return each block's payload, or the error to raise when a task needs the block."""
     try:
-        return [index.fetch_block(block) for block in blocks]
+        return index.fetch_blocks(blocks)
     except Exception as error:
         return [error] * len(blocks)
+
+
+class _ExtractedRows(dict[int, Any]):
+    """By row index, a pickled row, its error, or a function that reads it again."""
+
+    def __getitem__(self, row_index: int) -> Any:
+        """Return the row's error, or a function that returns a new copy of the row."""
+        value = super().__getitem__(row_index)
+        return partial(pickle.loads, value) if type(value) is bytes else value
+
+
+@dataclass(slots=True)
+class _CodecRecords:
+    """The row records of all open blocks with one codec, and of some that were closed since."""
+
+    codec: RowCodec
+    records: IntArray
+    count: int = 0
 
 
 class BlockReader:
@@ -31,6 +56,11 @@ class BlockReader:
         """The keys of `indexes` are source indices."""
         self._indexes = indexes
         self._cache = cache
+        self._has_warned = False
+        self._codec_ids: dict[RowCodec, int] = {}
+        self._codecs: list[_CodecRecords] = []
+        # By entry ID, for open blocks. The codec ID is -1 if the format has no `RowTable`.
+        self._entry_codec_ids = self._first_records = self._row_counts = EMPTY_INTEGERS
 
     def prepare_read(self, request: ReadRequest) -> Callable[[], Any]:
         """Return a function that any thread may call for the result of `request`."""
@@ -45,48 +75,102 @@ class BlockReader:
 
     def open_blocks(self, entry_ids: IntArray) -> None:
         """Open stored blocks, and read and open absent ones. Raises the error of a failed read."""
-        cache = self._cache
+        cache, byte_counts = self._cache, []
+        self._entry_codec_ids = extend_array(self._entry_codec_ids, len(cache.states))
+        self._first_records = extend_array(self._first_records, len(cache.states))
+        self._row_counts = extend_array(self._row_counts, len(cache.states))
+        self._entry_codec_ids[entry_ids] = -1
+        records: defaultdict[RowCodec, dict[int, IntArray]] = defaultdict(dict)
         for entry_id in entry_ids.tolist():
+            index, block = self._indexes[cache.get_source_index(entry_id)], cache.blocks[entry_id]
             if cache.states[entry_id] == ABSENT:
-                index = self._indexes[cache.get_source_index(entry_id)]
-                cache.contents[entry_id] = index.fetch_block(cache.blocks[entry_id])
+                cache.contents[entry_id] = index.fetch_block(block)
             elif isinstance(error := cache.contents[entry_id], Exception):
                 raise error
-        cache.set_state(entry_ids, OPEN, cache.decoded_sizes[entry_ids])
+            if table := index.open_table(block, cache.contents[entry_id]):
+                cache.contents[entry_id] = table.content
+                records[table.codec][entry_id] = table.records
+                byte_counts.append(table.byte_count + 3 * table.records.nbytes // 2)
+            else:
+                byte_counts.append(block.decoded_byte_count)
+        for codec, entry_records in records.items():
+            self._add_records(codec, entry_records)
+        cache.set_state(entry_ids, OPEN, np.array(byte_counts, np.int64))
 
     def decode_rows(self, entry_ids: IntArray, row_indices: IntArray) -> DecodedRows:
         """Return new objects for rows of open blocks, and for planned rows of extracted ones."""
-        cache, errors = self._cache, {}
-        rows: list[Any] = [None] * len(entry_ids)
-        for offsets in group_indices(entry_ids):
-            entry_id = entry_ids.item(offsets[0])
-            content, indices = cache.contents[entry_id], row_indices[offsets]
-            if cache.states[entry_id] == EXTRACTED:
-                values = [content[row_index] for row_index in indices.tolist()]
-                failed = {
-                    i: value for i, value in enumerate(values) if isinstance(value, Exception)
-                }
-                values = [None if i in failed else value() for i, value in enumerate(values)]
-            else:
-                index = self._indexes[cache.get_source_index(entry_id)]
-                block_rows = index.open_block(cache.blocks[entry_id], content, indices)
-                values, failed = block_rows.decode_rows(0, len(indices))
-            for offset, row in zip(offsets.tolist(), values, strict=True):
-                rows[offset] = row
+        states = self._cache.states
+        self._entry_codec_ids = extend_array(self._entry_codec_ids, len(states))
+        codec_ids = self._entry_codec_ids[entry_ids]
+        groups = np.where((states[entry_ids] == OPEN) & (codec_ids >= 0), codec_ids, ~entry_ids)
+        if len(groups) and (groups == groups[0]).all():
+            return self._decode_group(groups.item(0), entry_ids, row_indices)
+        rows, errors = np.empty(len(groups), object), {}
+        for offsets in group_indices(groups):
+            group = groups.item(offsets[0])
+            values, failed = self._decode_group(group, entry_ids[offsets], row_indices[offsets])
+            rows[offsets] = create_object_array(values)
             errors.update({offsets.item(i): error for i, error in failed.items()})
-        return rows, errors
+        return rows.tolist(), errors
 
     def extract_block(self, entry_id: int, row_indices: IntArray) -> None:
         """Close a block, and keep the rows at `row_indices` in pickled form."""
+        if not self._has_warned:
+            self._has_warned = True
+            logger.warning(
+                "This worker's open blocks exceed PrefetchOptions.max_bytes, so some are read more "
+                "than once. Raise it, use more workers, or index with a smaller block_bytes"
+            )
         row_indices, block = np.unique(row_indices), self.get_block(entry_id)
         index = self._indexes[self._cache.get_source_index(entry_id)]
         rows, errors = self.decode_rows(np.full(len(row_indices), entry_id), row_indices)
-        loaders: dict[int, Callable[[], Any] | Exception] = {}
-        byte_count = 0
-        for offset, (row_index, row) in enumerate(zip(row_indices.tolist(), rows, strict=True)):
-            load_row = partial(index.read_row, block.first_row_id + row_index)
-            with suppress(RecursionError):
-                load_row = partial(pickle.loads, data := pickle.dumps(row, protocol=5))
+        extracted, byte_count = _ExtractedRows(), _EXTRACTED_ROW_BYTES * len(rows)
+        for row_index, row in zip(row_indices.tolist(), rows, strict=True):
+            try:
+                extracted[row_index] = data = pickle.dumps(row, protocol=5)
                 byte_count += len(data)
-            loaders[row_index] = errors.get(offset) or load_row
-        self._cache.extract_block(entry_id, loaders, byte_count)
+            except RecursionError:
+                extracted[row_index] = partial(index.read_row, block.first_row_id + row_index)
+        extracted.update({row_indices.item(offset): error for offset, error in errors.items()})
+        self._cache.extract_block(entry_id, extracted, byte_count)
+
+    def _decode_group(self, group: int, entry_ids: IntArray, row_indices: IntArray) -> DecodedRows:
+        """Decode rows of the codec with ID `group`, or, if that is negative, of entry `~group`."""
+        cache = self._cache
+        if group >= 0:
+            table = self._codecs[group]
+            records = table.records.take(self._first_records[entry_ids] + row_indices, axis=0)
+            return table.codec.decode_rows(cache.contents.take(entry_ids).tolist(), records)
+        block, content = cache.blocks[~group], cache.contents[~group]
+        if cache.states[~group] != EXTRACTED:
+            index = self._indexes[cache.get_source_index(~group)]
+            return index.open_block(block, content, row_indices).decode_rows(0, len(row_indices))
+        values = [content[row_index] for row_index in row_indices.tolist()]
+        errors = {i: value for i, value in enumerate(values) if isinstance(value, Exception)}
+        return [None if i in errors else load_row() for i, load_row in enumerate(values)], errors
+
+    def _add_records(self, codec: RowCodec, entry_records: dict[int, IntArray]) -> None:
+        entry_ids, parts = list(entry_records), list(entry_records.values())
+        if (codec_id := self._codec_ids.setdefault(codec, len(self._codecs))) == len(self._codecs):
+            self._codecs.append(_CodecRecords(codec, parts[0][:0].copy()))
+        table, offsets = self._codecs[codec_id], compute_offsets(np.array(list(map(len, parts))))
+        if table.count + offsets[-1] > len(table.records):
+            self._compact_records(codec_id, offsets.item(-1))
+        offsets += table.count
+        np.concatenate(parts, out=table.records[table.count : offsets[-1]])
+        table.count, self._entry_codec_ids[entry_ids] = offsets.item(-1), codec_id
+        self._first_records[entry_ids], self._row_counts[entry_ids] = offsets[:-1], np.diff(offsets)
+
+    def _compact_records(self, codec_id: int, added_count: int) -> None:
+        """Drop the records of closed blocks, and make room for at least `added_count` more."""
+        table = self._codecs[codec_id]
+        entry_ids = ((self._cache.states == OPEN) & (self._entry_codec_ids == codec_id)).nonzero()[
+            0
+        ]
+        row_counts = self._row_counts[entry_ids]
+        kept = table.records.take(expand_ranges(self._first_records[entry_ids], row_counts), axis=0)
+        table.records, table.count = (
+            extend_array(kept, 3 * (len(kept) + added_count) // 2),
+            len(kept),
+        )
+        self._first_records[entry_ids] = compute_offsets(row_counts)[:-1]

@@ -7,7 +7,6 @@ from typing import TYPE_CHECKING
 
 import cramjam
 import msgspec
-import numpy as np
 
 from exactstream.errors import ConfigurationError
 from exactstream.formats.base import Block, Extent, IntArray, Payload, ReadOptions
@@ -20,14 +19,14 @@ from exactstream.formats.columnar.layout import (
     StoredColumn,
 )
 from exactstream.formats.columnar.rows import (
-    ArrowColumn,
     Buffers,
     Column,
-    ColumnarRows,
-    NumberColumn,
-    SequenceColumn,
+    create_row_table,
+    open_arrow_column,
+    open_buffer_column,
 )
 from exactstream.formats.columnar.snappy import decompress_elements
+from exactstream.formats.row_table import RowTable, TableRows
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -99,7 +98,10 @@ class ColumnarDecoder:
         indices = self._select_columns(block, _load_shard_reader(block.file.context))
         return [extent for i in indices for extent in block.extents[bounds[i] : bounds[i + 1]]]
 
-    def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> ColumnarRows:
+    def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> TableRows:
+        return TableRows(self.open_table(block, payload), row_order)
+
+    def open_table(self, block: Block, payload: Payload) -> RowTable:
         shard = _load_shard_reader(block.file.context)
         stored_columns = _decode_columns(block.context)
         indices = self._select_columns(block, shard)
@@ -121,9 +123,7 @@ class ColumnarDecoder:
             arrays = shard.decode_pages(page_indices, chunks, pages, block.row_count)
             for index, array in zip(page_indices, arrays, strict=True):
                 columns[index] = self._open_array(shard.columns[index], array)
-        named_columns = {shard.columns[index].name: columns[index] for index in indices}
-        row_order = np.ascontiguousarray(row_order, np.int64)
-        return ColumnarRows(named_columns, row_order, block.decoded_byte_count)
+        return create_row_table([columns[index] for index in indices], block.row_count)
 
     def _select_columns(self, block: Block, shard: _ShardReader) -> Sequence[int]:
         if self._options.columns is None:
@@ -145,16 +145,15 @@ class ColumnarDecoder:
         from exactstream.formats.columnar.arrays import build_array
 
         data_type = shard.fields[index].type
-        return ArrowColumn(build_array(data_type, iter(stored.node_lengths), iter(buffers)))
+        array = build_array(data_type, iter(stored.node_lengths), iter(buffers))
+        return open_arrow_column(shard.columns[index].name, array)
 
     def _open_array(self, schema: ColumnSchema, array: "pa.Array") -> Column:
         from exactstream.formats.columnar.arrays import get_buffers
 
         if schema.kind is ColumnKind.OTHER:
-            return ArrowColumn(array)
+            return open_arrow_column(schema.name, array)
         return self._create_column(schema, get_buffers(array), 0)
 
     def _create_column(self, schema: ColumnSchema, buffers: Buffers, prefix_size: int) -> Column:
-        if schema.kind is ColumnKind.NUMBER:
-            return NumberColumn(schema, buffers)
-        return SequenceColumn(schema, buffers, prefix_size, self._options.lists_as_numpy)
+        return open_buffer_column(schema, buffers, prefix_size, self._options.lists_as_numpy)

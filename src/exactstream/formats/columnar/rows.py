@@ -1,17 +1,21 @@
-"""Turns a block's columns into Python rows, in shuffled order and a few rows at a time.
+"""Turns columns into Python rows, with one call for the rows of many blocks.
 
 Numbers, strings, bytes and lists of numbers are read from their Arrow buffers with NumPy alone.
 That saves the import of pyarrow at resume, and the copy that `Array.take` would make.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
-from typing import TYPE_CHECKING, Any, Protocol, TypeAlias
+from functools import lru_cache
+from operator import itemgetter
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
 from exactstream.formats.base import IntArray
 from exactstream.formats.columnar.layout import ColumnKind, ColumnSchema
+from exactstream.formats.row_table import DecodedRows, RowTable
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -19,14 +23,24 @@ if TYPE_CHECKING:
 Buffers: TypeAlias = Sequence[memoryview]
 """An array's buffers in the order of `pyarrow.Array.buffers`. An absent buffer is empty."""
 
-# Converting one row per call is several times slower than converting this many bytes of rows.
-_MIN_CONVERSION_BYTES = 64 << 10
-_MAX_READ_AHEAD_ROW_COUNT = 128
+_WIDE_DTYPES = {"i": "i8", "u": "u8", "f": "f8"}
 
 
-class Column(Protocol):
-    def convert_values(self, indices: IntArray, errors: dict[int, Exception]) -> list[Any]:
-        """Return the values at `indices`, and add each failure to `errors` by list index."""
+class ColumnForm(NamedTuple):
+    """How a column's values follow from its content and from its fields of a row's record."""
+
+    name: str
+    kind: ColumnKind
+    has_nulls: bool = False  # If so, the last field is 0 for a null.
+    number_dtype: str = ""
+    lists_as_numpy: bool = False
+
+
+class Column(NamedTuple):
+    form: ColumnForm
+    content: Any
+    fields: list[NDArray[Any]]  # Each has at least one integer per row.
+    byte_count: int = 0
 
 
 def _unpack_validity(bitmap: memoryview) -> NDArray[np.bool_] | None:
@@ -45,102 +59,110 @@ def _view_numbers(buffer: memoryview, dtype: str) -> NDArray[Any]:
     return np.frombuffer(buffer, dtype, len(buffer) // int(dtype[2:]))
 
 
-class NumberColumn:
-    def __init__(self, schema: ColumnSchema, buffers: Buffers) -> None:
-        self._validity = _unpack_validity(buffers[0])
-        self._numbers = _view_numbers(buffers[1], schema.value_dtype)
+def open_buffer_column(
+    schema: ColumnSchema, buffers: Buffers, prefix_size: int, lists_as_numpy: bool
+) -> Column:
+    """Describe numbers by their bits, and strings, bytes or lists by a range of the last buffer."""
+    validity = _unpack_validity(buffers[0])
+    null_fields = [] if validity is None else [validity]
+    if schema.kind is ColumnKind.NUMBER:
+        numbers = _view_numbers(buffers[1], schema.value_dtype)
+        dtype = _WIDE_DTYPES[numbers.dtype.kind]
+        form = ColumnForm(schema.name, schema.kind, bool(null_fields), dtype)
+        with np.errstate(invalid="ignore"):  # A signaling NaN.
+            return Column(form, None, [numbers.astype(dtype).view(np.int64), *null_fields])
+    content: Any = buffers[-1]
+    if schema.kind is ColumnKind.NUMBER_LIST:
+        content = (_view_numbers(content, schema.value_dtype), _unpack_validity(buffers[-2]))
+    if schema.list_size:
+        offsets = np.arange(0, len(content[0]) + 1, schema.list_size)
+    else:
+        offsets = _view_numbers(buffers[1], schema.offset_dtype)
+    form = ColumnForm(schema.name, schema.kind, bool(null_fields), "", lists_as_numpy)
+    fields = [offsets + prefix_size if prefix_size else offsets, offsets[1:], *null_fields]
+    return Column(form, content, fields, len(buffers[-1]))
 
-    def convert_values(self, indices: IntArray, errors: dict[int, Exception]) -> list[Any]:
-        values: list[Any] = self._numbers[indices].tolist()
-        return values if self._validity is None else _insert_nulls(values, self._validity[indices])
+
+def open_arrow_column(name: str, array: "pa.Array") -> Column:
+    """Describe values of any other type by their index. pyarrow converts them."""
+    byte_count = array.get_total_buffer_size()
+    return Column(ColumnForm(name, ColumnKind.OTHER), array, [np.arange(len(array))], byte_count)
 
 
-class SequenceColumn:
-    """Strings, bytes or lists of numbers: each value is a range of the last buffer."""
+def create_row_table(columns: Sequence[Column], row_count: int) -> RowTable:
+    forms, contents, column_fields, byte_counts = zip(*columns, strict=True)
+    fields = [field[:row_count] for fields in column_fields for field in fields]
+    return RowTable(_get_codec(forms), contents, np.array(fields, np.int64).T, sum(byte_counts))
 
-    def __init__(
-        self, schema: ColumnSchema, buffers: Buffers, prefix_size: int, lists_as_numpy: bool
-    ) -> None:
-        self._schema = schema
-        self._lists_as_numpy = lists_as_numpy
-        self._validity = _unpack_validity(buffers[0])
-        self._data = buffers[-1]
-        if schema.kind is ColumnKind.NUMBER_LIST:
-            self._element_validity = _unpack_validity(buffers[-2])
-            self._elements = _view_numbers(self._data, schema.value_dtype)
-        if schema.list_size:
-            offsets = np.arange(0, len(self._elements) + 1, schema.list_size)
-        else:
-            offsets = _view_numbers(buffers[1], schema.offset_dtype)
-        self._starts = offsets + prefix_size if prefix_size else offsets
-        self._stops = offsets[1:]
 
-    def convert_values(self, indices: IntArray, errors: dict[int, Exception]) -> list[Any]:
-        starts, stops = self._starts[indices], self._stops[indices]
-        if self._validity is None:
-            return self._convert_ranges(starts.tolist(), stops.tolist(), errors)
-        # The range of a null may hold arbitrary bytes, so it is read as an empty range.
-        validity = self._validity[indices]
-        values = self._convert_ranges(starts.tolist(), (stops * validity).tolist(), errors)
-        return _insert_nulls(values, validity)
-
-    def _convert_ranges(
-        self, starts: list[int], stops: list[int], errors: dict[int, Exception]
-    ) -> list[Any]:
-        data, ranges = self._data, zip(starts, stops, strict=True)
-        if self._schema.kind is ColumnKind.STRING:
-            try:
-                return [str(data[start:stop], "utf-8") for start, stop in ranges]
-            except UnicodeDecodeError:
-                pass
-            return self._decode_each_string(starts, stops, errors)
-        if self._schema.kind is ColumnKind.BINARY:
-            return [data[start:stop].tobytes() for start, stop in ranges]
-        return [self._convert_list(start, stop) for start, stop in ranges]
-
-    def _decode_each_string(
-        self, starts: list[int], stops: list[int], errors: dict[int, Exception]
-    ) -> list[str | None]:
+def _decode_strings(
+    name: str, ranges: list[list[Any]], errors: dict[int, Exception]
+) -> list[str | None]:
+    try:
+        return [str(data[start:stop], "utf-8") for data, start, stop in zip(*ranges, strict=True)]
+    except UnicodeDecodeError:
         values: list[str | None] = []
-        for start, stop in zip(starts, stops, strict=True):
-            try:
-                values.append(str(self._data[start:stop], "utf-8"))
-            except UnicodeDecodeError as error:
-                error.reason += f" (column {self._schema.name!r})"
-                errors.setdefault(len(values), error.with_traceback(None))
-                values.append(None)
-        return values
-
-    def _convert_list(self, start: int, stop: int) -> Any:
-        elements = self._elements[start:stop]
-        if self._element_validity is not None and not self._element_validity[start:stop].all():
-            return _insert_nulls(elements.tolist(), self._element_validity[start:stop])
-        # A copy is writable, and does not keep the whole block in memory as a view would.
-        return elements.copy() if self._lists_as_numpy else elements.tolist()
-
-
-class ArrowColumn:
-    """Any other type, converted by pyarrow."""
-
-    def __init__(self, array: "pa.Array") -> None:
-        self._array = array
-
-    def convert_values(self, indices: IntArray, errors: dict[int, Exception]) -> list[Any]:
-        import pyarrow as pa
-
-        # `pa.array(indices)` would import pandas wherever that is installed.
-        selection = pa.Array.from_buffers(pa.int64(), len(indices), [None, pa.py_buffer(indices)])
+    for data, start, stop in zip(*ranges, strict=True):
         try:
-            return list(self._array.take(selection).to_pylist())
+            values.append(str(data[start:stop], "utf-8"))
+        except UnicodeDecodeError as error:
+            error.reason += f" (column {name!r})"
+            errors.setdefault(len(values), error.with_traceback(None))
+            values.append(None)
+    return values
+
+
+def _convert_lists(ranges: list[list[Any]], lists_as_numpy: bool) -> list[Any]:
+    values = []
+    for (elements, validity), start, stop in zip(*ranges, strict=True):
+        if validity is not None and not validity[start:stop].all():
+            values.append(_insert_nulls(elements[start:stop].tolist(), validity[start:stop]))
+        elif lists_as_numpy:  # A copy is writable, and does not keep the block in memory.
+            values.append(elements[start:stop].copy())
+        else:
+            values.append(elements[start:stop].tolist())
+    return values
+
+
+def _convert_arrow_values(
+    arrays: "list[pa.Array]", indices: IntArray, errors: dict[int, Exception]
+) -> list[Any]:
+    import pyarrow as pa
+
+    values: list[Any] = [None] * len(arrays)
+    groups = defaultdict(list)
+    for offset, array in enumerate(arrays):
+        groups[id(array)].append(offset)
+    for offsets in groups.values():
+        # `pa.array(indices)` would import pandas wherever that is installed.
+        array, buffers = arrays[offsets[0]], [None, pa.py_buffer(indices[offsets])]
+        try:
+            taken = array.take(pa.Array.from_buffers(pa.int64(), len(offsets), buffers))
+            for offset, value in zip(offsets, taken.to_pylist(), strict=True):
+                values[offset] = value
         except (ValueError, ArithmeticError, NotImplementedError):  # `take` lacks a few types.
-            values: list[Any] = []
-        for list_index, row_index in enumerate(indices.tolist()):
-            try:
-                values += self._array.slice(row_index, 1).to_pylist()
-            except (ValueError, ArithmeticError) as error:
-                errors.setdefault(list_index, error.with_traceback(None))
-                values.append(None)
-        return values
+            for offset in offsets:
+                try:
+                    (values[offset],) = array.slice(indices.item(offset), 1).to_pylist()
+                except (ValueError, ArithmeticError) as error:
+                    error.__context__ = None
+                    errors.setdefault(offset, error.with_traceback(None))
+    return values
+
+
+def _convert_values(
+    form: ColumnForm, contents: list[Any], fields: IntArray, errors: dict[int, Exception]
+) -> list[Any]:
+    if form.kind is ColumnKind.OTHER:
+        return _convert_arrow_values(contents, fields[0], errors)
+    # The range of a null may hold arbitrary bytes, so it is read as an empty range.
+    stops = fields[1] * fields[2] if form.has_nulls else fields[1]
+    ranges = [contents, fields[0].tolist(), stops.tolist()]
+    if form.kind is ColumnKind.STRING:
+        return _decode_strings(form.name, ranges, errors)
+    if form.kind is ColumnKind.BINARY:
+        return [data[start:stop].tobytes() for data, start, stop in zip(*ranges, strict=True)]
+    return _convert_lists(ranges, form.lists_as_numpy)
 
 
 def _create_dicts(names: list[str], columns: list[list[Any]]) -> list[Any]:
@@ -156,40 +178,28 @@ def _create_dicts(names: list[str], columns: list[list[Any]]) -> list[Any]:
     return rows
 
 
-class ColumnarRows:
-    """The rows of one open block."""
+class _ColumnarCodec:
+    """Implements `RowCodec` for the blocks whose columns have the same forms."""
 
-    def __init__(self, columns: dict[str, Column], row_order: IntArray, decoded_size: int) -> None:
-        self._columns = columns
-        self._row_order = row_order
-        self._read_ahead_row_count = min(
-            _MAX_READ_AHEAD_ROW_COUNT, len(row_order) * _MIN_CONVERSION_BYTES // (decoded_size + 1)
-        )
-        self._position = 0
-        self._rows: list[Any] = []  # The converted rows from `_position` on.
-        self._errors: dict[int, Exception] = {}  # Their failures, by position.
+    def __init__(self, forms: tuple[ColumnForm, ...]) -> None:
+        self._forms = forms
 
-    def decode_rows(self, start: int, stop: int) -> tuple[list[Any], dict[int, Exception]]:
-        """Return the rows `row_order[start:stop]`, and the failed ones' errors by list index."""
-        if start != self._position:
-            self._rows, self._errors = [], {}
-        converted_stop = start + len(self._rows)
-        if converted_stop < stop:
-            self._convert_rows(converted_stop, max(stop, start + self._read_ahead_row_count))
-        rows = self._rows[: stop - start]
-        del self._rows[: stop - start]
-        self._position = stop
-        if not self._errors:
-            return rows, {}
-        positions = sorted(position for position in self._errors if position < stop)
-        return rows, {position - start: self._errors.pop(position) for position in positions}
-
-    def _convert_rows(self, start: int, stop: int) -> None:
-        indices = self._row_order[start:stop]
+    def decode_rows(self, contents: Sequence[Any], records: IntArray) -> DecodedRows:
+        fields, columns = records.T, []
         errors: dict[int, Exception] = {}
-        columns = [column.convert_values(indices, errors) for column in self._columns.values()]
-        rows = _create_dicts(list(self._columns), columns)
-        for list_index, error in errors.items():
-            rows[list_index] = None
-            self._errors[start + list_index] = error
-        self._rows += rows
+        for index, form in enumerate(self._forms):
+            if form.kind is ColumnKind.NUMBER:
+                values = fields[0].view(form.number_dtype).tolist()
+            else:
+                column_contents = list(map(itemgetter(index), contents))
+                values = _convert_values(form, column_contents, fields, errors)
+            count = 1 if form.kind in (ColumnKind.NUMBER, ColumnKind.OTHER) else 2
+            columns.append(_insert_nulls(values, fields[count]) if form.has_nulls else values)
+            fields = fields[count + form.has_nulls :]
+        rows = _create_dicts([form.name for form in self._forms], columns)
+        for index in errors:
+            rows[index] = None
+        return rows, errors
+
+
+_get_codec = lru_cache(maxsize=1024)(_ColumnarCodec)

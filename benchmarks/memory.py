@@ -1,0 +1,86 @@
+"""A worker's memory beside the prediction of `plan`, by worker count, format and source count.
+
+Each case is a single worker with the splits and rows of one rank of a job with 2,048 rows a step.
+"""
+
+from typing import NamedTuple
+
+from benchmarks.harness.corpus import Corpus, create_once
+from benchmarks.harness.processes import run_trial
+from benchmarks.harness.report import print_table
+from benchmarks.harness.workspace import Workspace
+from benchmarks.readers.common import link_shards
+from exactstream import build_index
+
+_GLOBAL_BATCH_SIZE = 2048
+_CORPUS_ROW_COUNT = 2_000_000
+_SHARD_ROW_COUNT = 2000
+_ROWS_PER_SECOND = 2500  # Faster than a real job, so that the queues fill within the trial.
+_TRIAL_SECONDS = 20
+
+
+class Case(NamedTuple):
+    world_size: int
+    format_name: str = "jsonl"
+    source_count: int = 1
+    result: str = "rows"
+    prefetch_rows: int | None = None
+
+    @property
+    def name(self) -> str:
+        depth = f", prefetch_rows={self.prefetch_rows}" if self.prefetch_rows else ""
+        sources = f"{self.source_count} x {self.format_name}"
+        return f"1 of {self.world_size}, {sources}, {self.result}{depth}"
+
+
+def list_cases() -> list[Case]:
+    cases = [Case(size, prefetch_rows=rows) for size in (8, 64, 1024) for rows in (None, 20_000)]
+    cases += [Case(8, name) for name in ("jsonl.gz", "jsonl.zst", "parquet", "arrow")]
+    cases += [Case(size, result=result) for size in (8, 1024) for result in ("lists", "packed")]
+    cases += [Case(size, source_count=count) for size in (8, 1024) for count in (6, 500)]
+    return [*cases, Case(8, source_count=6, result="packed")]
+
+
+def build_source(workspace: Workspace, case: Case, number: int) -> str:
+    """Index hard links to one shard, which differs from that of every other source."""
+    row_count, extension = max(40, _SHARD_ROW_COUNT // case.source_count), case.format_name
+    template = Corpus(workspace.directory / "memory", row_count, 1, 16_000 + number)
+    location = workspace.index_directory / f"memory-{template.directory.name}-{extension}"
+    if not location.exists():
+        (path,) = template.write_files(extension).iterdir()
+        link_count = _CORPUS_ROW_COUNT // case.source_count // row_count
+        names = [f"{number}-{link:05d}.{extension}" for link in range(link_count)]
+        directory = template.directory / f"linked-{extension}"
+        create_once(directory, lambda output: link_shards(path, output, names))
+        build_index(directory, location, pattern=f"*.{extension}", process_count=1)
+    return str(location)
+
+
+def run_case(case: Case, locations: list[str], cores: list[int]) -> list[str]:
+    batch_size = _GLOBAL_BATCH_SIZE // case.world_size
+    arguments = {
+        "locations": locations,
+        "batch_size": batch_size,
+        "result": case.result,
+        "prefetch_rows": case.prefetch_rows,
+        "step_seconds": batch_size / _ROWS_PER_SECOND,
+        "seconds": _TRIAL_SECONDS,
+    }
+    result = run_trial("trials.memory:run_worker", arguments, cores=cores)
+    sizes = [f"{result[key] / 2**20:.0f}" for key in ("peak", "used", "planned", "retained")]
+    reads = [f"{result[key]:.2f}" for key in ("amplification", "planned_amplification")]
+    return [case.name, *sizes, *reads]
+
+
+def run_benchmark(workspace: Workspace) -> None:
+    locations = {
+        case: [build_source(workspace, case, number) for number in range(case.source_count)]
+        for case in list_cases()
+        if workspace.is_selected(case.name)
+    }
+    if workspace.repeat_count:
+        print_table(
+            "MiB of a worker with its children",
+            ["Case", "Peak", "Less libraries", "Planned", "After close", "Reads", "Planned reads"],
+            workspace.map_over_cores(lambda c, cores: run_case(c, locations[c], cores), locations),
+        )
