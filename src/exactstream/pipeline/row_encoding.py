@@ -25,16 +25,22 @@ def decode_value(data: bytes) -> Any:
 
 
 def _describe_array(array: Any) -> list[Any]:
+    if array.ndim == 1 and (names := array.dtype.names):  # Tokens with further fields.
+        return [array.flags.writeable, {name: array[name] for name in names}]
     if array.ndim != 1 or array.dtype.kind not in "biuf":
         raise TypeError(f"an array of dtype {array.dtype} and shape {array.shape} has no encoding")
     stored = array
     if array.dtype.kind == "i" and array.itemsize > 2 and not (array >> 16).any():
         stored = array.astype("<u2")  # Most token IDs.
-    return [array.dtype.str, array.flags.writeable, stored.dtype.str, stored.tobytes()]
+    return [array.flags.writeable, stored.tobytes(), stored.dtype.str, array.dtype.str]
 
 
-def _create_array(dtype: str, is_writeable: bool, stored_dtype: str, data: bytes) -> Any:
-    array = np.frombuffer(data, stored_dtype).astype(dtype)
+def _create_array(is_writeable: bool, data: Any, stored_dtype: str = "", dtype: str = "") -> Any:
+    if isinstance(data, dict):
+        fields = [(name, values.dtype) for name, values in data.items()]
+        array = np.rec.fromarrays(list(data.values()), fields).view(fields, np.ndarray)
+    else:
+        array = np.frombuffer(data, stored_dtype).astype(dtype)
     array.flags.writeable = is_writeable
     return array
 

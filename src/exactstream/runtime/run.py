@@ -11,16 +11,19 @@ from functools import partial
 from queue import Empty
 
 from exactstream.checkpoint.records import Checkpoint, CheckpointEntry
+from exactstream.checkpoint.row_cache import CacheReport
 from exactstream.coordination.messages import CheckpointKey, CursorReport, Heartbeat, RunSettings
 from exactstream.coordination.transport.network import NetworkThread
 from exactstream.errors import ConfigurationError, TooManyBadRowsError
 from exactstream.metrics import ThreadTimer
-from exactstream.order.events import PlannerEvent
+from exactstream.order.events import PlannerEvent, SequencerEvent
 from exactstream.order.state import JobState
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.prefetcher import PrefetchedStep, Prefetcher
 from exactstream.pipeline.process.client import PipelineClient
+from exactstream.pipeline.row_cache.writer import CacheCommand, CacheEvent, CacheResult
 from exactstream.pipeline.transform_calls import CallMonitor
+from exactstream.runtime.cache_requests import CacheRequests
 from exactstream.runtime.configuration import warn_about_balance, warn_about_memory
 from exactstream.runtime.launch import RunConfiguration, create_rendezvous, create_run_log
 from exactstream.runtime.replaced_indexes import select_indexes
@@ -74,7 +77,10 @@ class Run:
         self.dropped_row_ids: dict[int, list[int]] = {}
         self.call_monitors: list[CallMonitor] = []
         self.thread_timer = ThreadTimer()
-        self.saver = CheckpointSaver(self._send_report, timeouts.commit_after_seconds)
+        self._cache_requests = CacheRequests(configuration, self.handle_event)
+        self.saver = CheckpointSaver(
+            self._send_report, self._request_cache, timeouts.commit_after_seconds
+        )
         self._configuration = configuration
         self._skip_filter = SkipFilter()
         self._process_id = os.getpid()
@@ -189,6 +195,8 @@ class Run:
             try:
                 timeout_seconds = self._choose_checkpoint_timeout(active_error)
                 checkpoint_error = self.saver.wait_for_outcomes(timeout_seconds)
+                if timeout_seconds is None and not self._error:
+                    self._cache_requests.wait_for_cache()
             except BaseException as interruption:
                 error = interruption
                 raise
@@ -250,19 +258,32 @@ class Run:
                 "drop_last dropped row IDs %s of epoch %d", step.dropped_row_ids, step.epoch
             )
 
+    def _request_cache(self, boundary: StepBoundary) -> None:
+        self._cache_requests.request_cache(self.run_number, boundary)
+
     def _send_report(self, report: CursorReport) -> None:
         self._network.call_soon(self._network.session.report_cursors, report)
+
+    def _send_event(self, generation: int, event: SequencerEvent | CacheEvent) -> None:
+        if isinstance(event, CacheResult):
+            self._cache_requests.finish_request(event.step)
+        elif isinstance(event, CacheReport):
+            self._network.call_soon(self._network.session.report_cache, event)
+        else:
+            self._network.call_soon(self._network.session.send_event, generation, event)
 
     # The methods of `WorkerListener`.
 
     def start_prefetch(self, state: JobState, generation: int) -> None:
         if self.split_count:
             self.prefetcher.close()
-        send_event = partial(self._network.call_soon, self._network.session.send_event, generation)
+        send_event = partial(self._send_event, generation)
         pipeline = select_indexes(self._configuration.pipeline, state)
+        pipeline = self._cache_requests.add_settings(pipeline, self._network.session.row_cache)
         self.prefetcher, self.call_monitors = self._configuration.launcher.start_pipeline(
             pipeline, state, self._network.session.token, send_event, self._fail_run
         )
+        self._network.session.row_cache.clear()
         self.split_count = state.split_count
 
     def start_run(self, checkpoint: CheckpointEntry | None, run_number: int) -> None:
@@ -279,10 +300,11 @@ class Run:
             )
         self._enter_state(RunState.RUNNING)
 
-    def handle_event(self, event: PlannerEvent) -> None:
+    def handle_event(self, event: PlannerEvent | CacheCommand) -> None:
         self.prefetcher.handle_event(event)
 
     def finish_checkpoint(self, key: CheckpointKey, result: CheckpointEntry | Exception) -> None:
+        self._cache_requests.finish_checkpoint(key[0], isinstance(result, CheckpointEntry))
         self.saver.finish_checkpoint(key, result)
 
     def finish_session(self, error: Exception | None) -> None:

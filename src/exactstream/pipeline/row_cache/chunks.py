@@ -12,8 +12,6 @@ from exactstream.order.state import SourcePhase
 from exactstream.storage import StorageOptions, Store, open_store
 
 MEMORY_SHARE = 1 / 8  # Of `PrefetchOptions.max_bytes`, for the copies of prefetched rows.
-_RETRY_TIMEOUT_SECONDS = 1.0  # The data files have the same rows.
-_REQUEST_TIMEOUT_SECONDS = 5.0
 _COMPRESSION_LEVEL = 1
 
 # A row's ID and the result of `encode_value`. None stands for a row that is not cached.
@@ -35,13 +33,7 @@ class RowCacheSettings:
     splits: list[SplitCache] = dataclasses.field(default_factory=list)
 
     def open_store(self) -> Store:
-        """Open the checkpoint location with short timeouts."""
-        options = dataclasses.replace(
-            self.storage or StorageOptions(),
-            retry_timeout_seconds=_RETRY_TIMEOUT_SECONDS,
-            request_timeout_seconds=_REQUEST_TIMEOUT_SECONDS,
-        )
-        return open_store(self.checkpoint_location, options)
+        return open_store(self.checkpoint_location, self.storage)
 
 
 class LayoutKeys:

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from exactstream.checkpoint.row_cache import CheckRow, RowChunk
+from exactstream.checkpoint.row_cache import CheckRow, RowChunk, read_with_timeout
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import SourcePhase
 from exactstream.pipeline.row_cache.chunks import (
@@ -84,7 +84,7 @@ class CachedRows:
         try:
             with self._store_lock:
                 self._store = store = self._store or self.settings.open_store()
-            data = store.read_range(name, start, chunks[-1].stop)
+            data = read_with_timeout(store, partial(store.read_range, name, start, chunks[-1].stop))
             for chunk in chunks:
                 rows = decode_chunk(chunk, data[chunk.start - start : chunk.stop - start])
                 page.append((chunk, rows))
