@@ -109,7 +109,7 @@ class WorkerSession:
         self._timeouts = timeouts
         self._listener = listener
         self._create_time = self._attach_time = self._receive_time = self._heartbeat_time = now
-        self._timer_time = now
+        self._timer_time = self._commit_time = now
         self._leave_time: float | None = None
         self._state: JobState | None = None
         self._generation = 0
@@ -238,6 +238,8 @@ class WorkerSession:
         elif isinstance(message, CheckpointOutcome) and message.key in self._report_times:
             if result := message.error.to_error() if message.error else message.entry:
                 self._finish_checkpoint(message.key, result)
+            if message.entry:
+                self._commit_time = self._receive_time
         elif isinstance(message, StopQuery):
             self.request_stop()
         elif isinstance(message, StopDecision):
@@ -307,6 +309,8 @@ class WorkerSession:
     def _abandon_stalled_commits(self, now: float) -> None:
         """A coordinator whose file system hangs still answers heartbeats."""
         limit = self._timeouts.checkpoint_seconds + self._timeouts.peer_seconds
+        if now - self._commit_time <= limit:  # A long queue of commits is making progress.
+            return
         self._abandon_checkpoints(
             f"rank 0 did not finish writing it within checkpoint_seconds + peer_seconds={limit:g}",
             now - limit,
