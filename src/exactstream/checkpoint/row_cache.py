@@ -209,14 +209,6 @@ def delete_earlier_caches(store: Store, run_number: int, kept_numbers: Iterable[
     )
 
 
-def read_with_timeout(store: Store, read: Callable[[], T]) -> T:
-    """Return `read()`, or raise `TimeoutError` long before `store` would stop retrying it."""
-    if not store.has_high_latency:
-        return read()
-    with closing(DaemonThreadPool(1, "row-cache")) as pool:
-        return pool.submit_task(read).result(_READ_TIMEOUT_SECONDS)
-
-
 def _read_part(store: Store, name: str) -> SplitCaches:
     data = memoryview(store.read_object(name))
     if xxhash.xxh3_128_digest(data[_CHECKSUM_BYTES:]) != data[:_CHECKSUM_BYTES]:
@@ -227,7 +219,10 @@ def _read_part(store: Store, name: str) -> SplitCaches:
 def _try_reading(store: Store, read: Callable[[], T]) -> T | None:
     """Return `read()`, or None after an error or a timeout."""
     try:
-        return read_with_timeout(store, read)
+        if not store.has_high_latency:
+            return read()
+        with closing(DaemonThreadPool(1, "row-cache")) as pool:
+            return pool.submit_task(read).result(_READ_TIMEOUT_SECONDS)
     except Exception as error:
         logger.warning("Part of the row cache in %s is ignored: %r", store.location, error)
         return None

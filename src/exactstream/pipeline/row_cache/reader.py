@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from exactstream.checkpoint.row_cache import CheckRow, RowChunk, read_with_timeout
+from exactstream.checkpoint.row_cache import CheckRow, RowChunk
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import SourcePhase
 from exactstream.pipeline.row_cache.chunks import (
@@ -20,10 +20,12 @@ from exactstream.pipeline.row_cache.chunks import (
 )
 from exactstream.pipeline.row_encoding import decode_value
 from exactstream.storage import Store
+from exactstream.storage.timeout import read_with_timeout
 
 NOT_CACHED = -1
 FIRST_PAGE_ID = 1 << 40  # Above those of any index, whose pages are scheduled in the same way.
 _MAX_PAGE_BYTES = 1 << 20
+_READ_TIMEOUT_SECONDS = 10.0  # Giving up sooner would add the blocks' requests to an overload.
 
 CachePage = list[tuple[RowChunk, list[EncodedRow]]]
 
@@ -84,7 +86,8 @@ class CachedRows:
         try:
             with self._store_lock:
                 self._store = store = self._store or self.settings.open_store()
-            data = read_with_timeout(store, partial(store.read_range, name, start, chunks[-1].stop))
+            read = partial(store.read_range, name, start, chunks[-1].stop)
+            data = read_with_timeout(store, read, _READ_TIMEOUT_SECONDS)
             for chunk in chunks:
                 rows = decode_chunk(chunk, data[chunk.start - start : chunk.stop - start])
                 page.append((chunk, rows))
