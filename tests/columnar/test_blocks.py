@@ -193,3 +193,12 @@ def test_snappy_stream_with_a_reference_across_fragments_is_not_cut():
     decoded = bytes(cramjam.snappy.decompress_raw(stream))
     assert decoded == fragment + fragment[-64:]
     assert not SnappyPage(stream, memoryview(decoded)).find_fragments()
+
+
+@pytest.mark.parametrize("compression", ["snappy", "zstd"])
+def test_default_copies_large_row_groups(path, text_table, compression):
+    table = text_table.append_column("response", text_table["text"])
+    pq.write_table(table, path, compression=compression, row_group_size=500)
+    _, result = assert_round_trip(path, table.to_pylist(), prefer_in_place=False)
+    limit = BLOCK_BYTES + max(2 * len(row["text"].encode()) for row in result.rows)
+    assert max(block.decoded_byte_count for block in result.blocks) <= 1.1 * limit

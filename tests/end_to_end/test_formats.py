@@ -38,8 +38,8 @@ class StoredCorpus:
     def get_location(self, name):
         return f"{self.store.location}/{name}"
 
-    def build_index(self):
-        return build_index(self.get_location("data"), self.get_location("index"), **INDEX_OPTIONS)
+    def build_index(self, **options):
+        return build_index(*map(self.get_location, ["data", "index"]), **INDEX_OPTIONS, **options)
 
     def damage_object(self, name, damage):
         self.store.write_object(name, damage(self.store.read_object(name)))
@@ -134,11 +134,14 @@ def drop_last_byte(data):
 
 
 @pytest.mark.parametrize("damage", [flip_bit, drop_last_byte])
-def test_damage_after_indexing_is_reported(corpus, damage):
-    with open_index(corpus.build_index().index_location) as index:
-        file = index.find_block(0).file
+@pytest.mark.parametrize("prefer_in_place", [False, True])
+def test_damage_after_indexing_is_reported(corpus, damage, prefer_in_place):
+    with open_index(corpus.build_index(prefer_in_place=prefer_in_place).index_location) as index:
+        block = index.find_block(SHARDS[0].stop // 2)
+    file, is_copied = block.file, all(extent.is_in_sidecar for extent in block.extents)
+    assert not prefer_in_place or is_copied == (corpus.extension == COPIED_EXTENSION)
     corpus.damage_object(f"data/{file.path}", damage)
-    if corpus.extension == COPIED_EXTENSION and damage is flip_bit:
+    if is_copied and damage is flip_bit:
         # The rows come from the copy. The original's bytes are not read, and cannot alter a row.
         assert len(corpus.read_epoch()[0]) == len(TEXTS) - len(BAD_ROW_IDS)
         corpus.damage_object(f"index/{file.sidecar_name}", damage)

@@ -31,6 +31,18 @@ def list_blocks(directory):
 
 
 @pytest.mark.parametrize("name", ENCODERS)
+def test_default_copies_a_file_unless_it_has_small_blocks(tmp_path, rows, name):
+    contents = {name: ENCODERS[name](encode_rows(rows))}
+    summary = index_files(tmp_path, contents, block_bytes=BLOCK_BYTES, prefer_in_place=False)
+    assert read_all_rows(tmp_path / "index") == rows
+    for block in list_blocks(tmp_path):
+        assert block.decoded_byte_count <= 4 * BLOCK_BYTES
+        assert len(block.extents) == 1
+    if name.startswith(("plain", "member-per-row", "frame-per-row")):
+        assert summary.sidecar_byte_count == 0
+
+
+@pytest.mark.parametrize("name", ENCODERS)
 def test_large_file_is_read_in_place_unless_its_window_is_large(tmp_path, rows, name):
     content = ENCODERS[name](encode_rows(rows))
     summary = index_files(tmp_path, {name: content}, block_bytes=BLOCK_BYTES)

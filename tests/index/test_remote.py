@@ -33,7 +33,10 @@ def test_faulty_object_store_gives_the_same_index_as_a_disk(tmp_path, bucket, fa
     data_location, index_location = upload_files(bucket, contents)
     fault_proxy.set_faults(failure="short_body", failure_fraction=0.2, method="GET")
     summary = build_index(data_location, index_location, block_bytes=64 << 10)
-    assert summary.fingerprint == index_files(tmp_path, contents, block_bytes=64 << 10).fingerprint
+    assert (
+        summary.fingerprint
+        == index_files(tmp_path, contents, block_bytes=64 << 10, prefer_in_place=False).fingerprint
+    )
     assert read_all_rows(index_location) == rows * len(contents)
 
 

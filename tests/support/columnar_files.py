@@ -80,6 +80,7 @@ def read_index(index_location, **read_options):
 def index_file(path, **options):
     """Index one file into the directory `index` beside it."""
     options.setdefault("block_bytes", BLOCK_BYTES)
+    options.setdefault("prefer_in_place", not options.get("always_copy"))  # It has most paths.
     return build_index(path.parent, path.parent / "index", pattern=path.name, **options)
 
 

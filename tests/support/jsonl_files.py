@@ -110,6 +110,7 @@ def write_files(directory, contents):
 def index_files(directory, contents, **options):
     """Write `contents` to `directory`/data, and index them into `directory`/index."""
     write_files(directory / "data", contents)
+    options.setdefault("prefer_in_place", not options.get("always_copy"))  # It has most paths.
     return build_index(directory / "data", directory / "index", **options)
 
 

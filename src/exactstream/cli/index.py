@@ -49,15 +49,20 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--allow-damaged", action="store_true", help="keep the complete rows of damaged files"
     )
     parser.add_argument(
+        "--prefer-in-place",
+        action="store_true",
+        help="accept large blocks instead of a seekable copy, which is as large as the data",
+    )
+    parser.add_argument(
         "--always-copy",
         action="store_true",
-        help="store a seekable copy of every compressed file, for smaller and faster blocks",
+        help="also copy the compressed and columnar files that can be read in small blocks",
     )
     parser.add_argument(
         "--block-bytes",
         type=parse_count,
         metavar="COUNT",
-        help="target decoded size of a block (default: 262144, less for a small corpus)",
+        help="target decoded size of a block (default: 65536, less for a small corpus)",
     )
     parser.add_argument(
         "--processes",
@@ -98,6 +103,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             token_files=create_token_options(arguments),
             allow_damaged=arguments.allow_damaged,
             block_bytes=arguments.block_bytes,
+            prefer_in_place=arguments.prefer_in_place,
             always_copy=arguments.always_copy,
             process_count=arguments.processes,
             rank=rank,

@@ -23,8 +23,9 @@ IntArray: TypeAlias = "np.ndarray[Any, np.dtype[np.int64]]"
 Payload: TypeAlias = list[Any]
 """The verified bytes of each extent that `BlockDecoder.select_extents` returned, in that order."""
 
-CopyMode: TypeAlias = Literal["auto", "always"]
-"""Whether only files that cannot be read in small blocks get a seekable copy, or all do."""
+CopyMode: TypeAlias = Literal["minimal", "auto", "always"]
+"""Which rows get a seekable copy: those without any affordable block in the file, those without a
+small one, or all."""
 
 
 @dataclass(frozen=True)

@@ -59,7 +59,7 @@ class _BlockCutter:
         self._text_offset = 0
         self._data = bytearray()  # The compressed bytes before _data_stop that a block may need.
         self._data_stop = 0
-        self._start = _Start(SeekPoint(0), 0) if scan.copy_mode == "auto" else None
+        self._start = _Start(SeekPoint(0), 0) if scan.copy_mode != "always" else None
         self._next_start: _Start | None = None
         self._overhead_byte_count = 0
         self.verified_text_offset = 0
@@ -89,7 +89,7 @@ class _BlockCutter:
             if not self._text.endswith(b"\n"):  # Each cut inside a row costs an overlap.
                 min_size = min(self._codec.spacing_bytes, scan.max_block_bytes // 2) // 2
         size = point.text_offset - self._text_offset
-        if scan.copy_mode == "auto" and size >= (min_size if self._start else 0):
+        if scan.copy_mode != "always" and size >= (min_size if self._start else 0):
             self._next_start = _Start(point, self._data_stop)
             yield from self._cut_at_next_start(self._next_start)
 

@@ -222,7 +222,7 @@ class _FileReader:
             return
         distance = max(self._members.text_offset - start.text_offset, self._offset - start.offset)
         if distance > spacing_bytes // 4:
-            if self._scan.copy_mode == "auto" and spacing_bytes >= _MIN_SPACING_BYTES:
+            if self._scan.copy_mode == "minimal" and spacing_bytes >= _MIN_SPACING_BYTES:
                 data = self._read_bytes(start.offset, _SEARCH_BYTES)
                 self._boundaries.extend(_find_boundaries(data, start, spacing_bytes))
             self._search_start = None

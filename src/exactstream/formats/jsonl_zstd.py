@@ -175,7 +175,7 @@ def _read_frame(
 
     spacing_bytes = scan.max_block_bytes // 2
     max_window_size = min(1 << _WINDOW_LOG, spacing_bytes // _MIN_SPACING_IN_WINDOWS)
-    if scan.copy_mode == "always" or parameters.window_size > max_window_size:
+    if scan.copy_mode != "minimal" or parameters.window_size > max_window_size:
         return read_blocks()
     return _insert_seek_points(
         read_blocks(), text_offset, parameters.window_size, trailer_size, spacing_bytes

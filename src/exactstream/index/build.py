@@ -34,7 +34,8 @@ logger = logging.getLogger(__name__)
 # A small corpus gets small blocks, so that it still has enough of them to shuffle well.
 _TARGET_BLOCK_COUNT = 2048
 _MIN_BLOCK_BYTES = 1 << 10
-_DEFAULT_BLOCK_BYTES = 256 << 10
+_DEFAULT_BLOCK_BYTES = 64 << 10
+_SMALL_BLOCK_FACTOR = 4
 _IN_PLACE_BLOCK_FACTOR = 8
 _MAX_IN_PLACE_BLOCK_BYTES = 12 << 20
 _BLOCK_BYTES_LIMIT = 256 << 20
@@ -83,8 +84,12 @@ def build_index(
     token_files: TokenFileOptions | None = None,
     allow_damaged: bool = False,
     block_bytes: int | None = None,
-    # Gives smaller blocks that decompress faster. Off because the copy is as large as the corpus.
-    # Turn it on when one worker reads thousands of splits. See journal/compressed-jsonl.md.
+    # Saves the storage of a copy. Off because large blocks allow fewer lanes, which worsens the
+    # shuffle, and a resume reads each open block again. Turn it on if a second copy of the corpus
+    # is unaffordable. See journal/index-version-2.md.
+    prefer_in_place: bool = False,
+    # Makes each block one range of one object. Off because files that have small blocks gain
+    # little from it. Turn it on for Parquet on a store that limits requests. See the same entry.
     always_copy: bool = False,
     process_count: int | None = None,
     rank: int = 0,
@@ -108,9 +113,11 @@ def build_index(
         token_files: How to read flat token arrays: `.npy` files, `.bin` files without `.idx`, and
             files with an unknown extension that `pattern` or `paths` selects.
         allow_damaged: Whether to keep the complete rows of damaged files instead of raising.
-        block_bytes: The target decoded size of a block. The default is 256 KiB, or less for a
-            corpus under 512 MiB.
-        always_copy: Whether all compressed files get a seekable copy in the index.
+        block_bytes: The target decoded size of a block. The default is 64 KiB, or 256 KiB with
+            `prefer_in_place`, and less for a corpus of under 2,048 such blocks.
+        prefer_in_place: Whether to accept blocks of several megabytes instead of a seekable copy.
+            By default, the index holds such a copy of each file that has no small blocks.
+        always_copy: Whether compressed and columnar files with small blocks are copied too.
         process_count: The number of scanning processes. The default is one per available core.
         rank: This caller's number among the `world_size` callers that share the work. All of them
             return once rank 0 has published the index.
@@ -129,6 +136,8 @@ def build_index(
     check_optional_count("process_count", process_count)
     check_rank(rank, check_integer("world_size", world_size, 1))
     check_number("timeout_seconds", timeout_seconds, 0)
+    if prefer_in_place and always_copy:
+        raise ConfigurationError("set only one of prefer_in_place=True and always_copy=True")
     if token_files is not None:
         check_type("token_files", token_files, TokenFileOptions)
     locations = ScanLocations(data_location, index_location, storage_options)
@@ -146,7 +155,9 @@ def build_index(
         files, ignored_files = list_data_files(data_store, request, paths)
         if rank == 0:
             _log_ignored_files(ignored_files)
-        options = _choose_scan_options(files, block_bytes, always_copy, token_files)
+        options = _choose_scan_options(
+            files, block_bytes, always_copy, prefer_in_place, token_files
+        )
         key = compute_key(data_store.location, files, options, allow_damaged)
         tasks = plan_tasks(files, options)
         plan = BuildPlan(key, data_store.location, files, tasks, options, allow_damaged)
@@ -174,6 +185,7 @@ def _choose_scan_options(
     files: Sequence[DataFile],
     block_bytes: int | None,
     always_copy: bool,
+    prefer_in_place: bool,
     token_files: TokenFileOptions | None,
 ) -> ScanOptions:
     decoded_size = sum(
@@ -182,10 +194,13 @@ def _choose_scan_options(
     )
     # A power of two usually stays the same when a few files are added or repaired.
     scale_bytes = 1 << max(decoded_size // _TARGET_BLOCK_COUNT, _MIN_BLOCK_BYTES).bit_length() - 1
-    block_bytes = block_bytes or min(scale_bytes, _DEFAULT_BLOCK_BYTES)
-    max_block_bytes = max(scale_bytes, block_bytes) * _IN_PLACE_BLOCK_FACTOR
-    max_block_bytes = max(min(max_block_bytes, _MAX_IN_PLACE_BLOCK_BYTES), 2 * block_bytes)
-    return ScanOptions(block_bytes, max_block_bytes, always_copy, token_files)
+    default_bytes = _DEFAULT_BLOCK_BYTES * (_SMALL_BLOCK_FACTOR if prefer_in_place else 1)
+    block_bytes = block_bytes or min(scale_bytes, default_bytes)
+    max_block_bytes = _SMALL_BLOCK_FACTOR * block_bytes
+    if prefer_in_place:
+        max_block_bytes = max(scale_bytes, block_bytes) * _IN_PLACE_BLOCK_FACTOR
+        max_block_bytes = max(min(max_block_bytes, _MAX_IN_PLACE_BLOCK_BYTES), 2 * block_bytes)
+    return ScanOptions(block_bytes, max_block_bytes, always_copy, token_files, prefer_in_place)
 
 
 @dataclass

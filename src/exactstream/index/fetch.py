@@ -9,12 +9,16 @@ from operator import call
 from xxhash import xxh3_64_intdigest
 
 from exactstream.errors import DataError
-from exactstream.formats.base import Extent, FileRecord, Payload
+from exactstream.formats.base import Buffer, Extent, FileRecord, Payload
+from exactstream.index.pages import SHORT_CHECKSUM_MASK
 from exactstream.storage import Store
 from exactstream.threads import map_requests
 
 _READ_ATTEMPT_COUNT = 2
 _MAX_CONCURRENT_READS = 16
+# On a store with high latency, the original of a copy is checked only by the worker that reads one
+# of these offsets of the copy. A check by every worker would double the requests of a resume.
+_ORIGINAL_CHECK_INTERVAL_BYTES = 8 << 20
 
 
 class ExtentFetcher:
@@ -31,7 +35,9 @@ class ExtentFetcher:
 
     def fetch_extents(self, file: FileRecord, extents: Sequence[Extent]) -> Payload:
         """Return the bytes of each extent. Requests with high latency run concurrently."""
-        is_checked = file.path in self._checked_paths
+        is_checked = file.path in self._checked_paths or (
+            self._data_store.has_high_latency and not any(map(_includes_check_offset, extents))
+        )
         if len(extents) == 1 and (is_checked or not extents[0].is_in_sidecar):
             return self._fetch_adjacent_extents(file, extents)
         buffers: dict[Extent, bytes] = {}
@@ -77,17 +83,26 @@ class ExtentFetcher:
         for _ in range(_READ_ATTEMPT_COUNT):
             data = self._read_range(file, start, stop, first_extent.is_in_sidecar)
             if len(extents) == 1:
-                if xxh3_64_intdigest(data) == first_extent.checksum:
+                if _matches_checksum(data, first_extent):
                     return [data]
                 continue
             view = memoryview(data)
             payload = [view[extent.start - start : extent.stop - start] for extent in extents]
-            if list(map(xxh3_64_intdigest, payload)) == [extent.checksum for extent in extents]:
+            if all(map(_matches_checksum, payload, extents)):
                 return payload
         raise DataError(
             f"{self._describe_object(file, first_extent.is_in_sidecar)} has changed since it was "
             f"indexed: the checksum of bytes {start} to {stop} does not match"
         )
+
+
+def _matches_checksum(data: Buffer, extent: Extent) -> bool:
+    checksum = xxh3_64_intdigest(data)
+    return extent.checksum in (checksum, checksum & SHORT_CHECKSUM_MASK)
+
+
+def _includes_check_offset(extent: Extent) -> bool:
+    return -extent.start % _ORIGINAL_CHECK_INTERVAL_BYTES < extent.stop - extent.start
 
 
 def _group_adjacent_extents(extents: Sequence[Extent]) -> list[list[Extent]]:

@@ -7,6 +7,7 @@ from typing import Protocol
 import msgspec
 import zstandard
 
+from exactstream.formats.base import CopyMode
 from exactstream.formats.token_options import TokenFileOptions
 from exactstream.index.layout import decode_object, encode_object
 
@@ -30,6 +31,11 @@ class ScanOptions(msgspec.Struct, frozen=True, omit_defaults=True):
     max_block_bytes: int
     always_copy: bool
     token_files: TokenFileOptions | None = None
+    prefer_in_place: bool = False
+
+    @property
+    def copy_mode(self) -> CopyMode:
+        return "always" if self.always_copy else "minimal" if self.prefer_in_place else "auto"
 
 
 class FileTable(msgspec.Struct):

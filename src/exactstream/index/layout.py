@@ -15,7 +15,7 @@ from xxhash import xxh3_64_intdigest
 from exactstream.errors import DataError
 from exactstream.formats.base import Buffer, FileRecord, IntArray
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 ROOT_NAME = "exactstream-index"
 INDEX_OBJECT_PATH = re.compile(
     rf"(^|/)({ROOT_NAME}|(tables|sidecars|scans)/[0-9a-f]{{32}}(/files|/root|/blocks-\d+)?)\Z"
@@ -53,7 +53,11 @@ class Root(msgspec.Struct):
 
 
 class Page(msgspec.Struct, array_like=True, gc=False):
-    """The block records of consecutive segments."""
+    """The block records of consecutive segments.
+
+    Version 1 has `row_counts`, `record_sizes` and a record for every block. Version 2 replaces both
+    lists with `columns`, which `index/pages.py` describes.
+    """
 
     files: list[FileRecord] = []
     file_first_blocks: list[int] = []  # Indices into this page.
@@ -61,6 +65,7 @@ class Page(msgspec.Struct, array_like=True, gc=False):
     row_counts: list[int] = []
     record_sizes: list[int] = []
     records: bytes = b""  # Concatenated, so that only the records in use are decoded.
+    columns: list[bytes] = []
 
 
 def get_table_name(fingerprint: str, table_number: int) -> str:
@@ -91,10 +96,10 @@ def decode_object(data: Buffer, value_type: type[Value], path: str, seed: int = 
     if len(data) < _HEADER.size or data[: len(_MAGIC)] != _MAGIC:
         raise create_damage_error(path, "it has no valid header")
     _, version, body_size, checksum = _HEADER.unpack_from(data)
-    if version != FORMAT_VERSION:
+    if not 1 <= version <= FORMAT_VERSION:
         raise DataError(
-            f"the index object {path} has format version {version}, expected {FORMAT_VERSION}; "
-            "upgrade exactstream or build the index again"
+            f"the index object {path} has format version {version}, expected at most "
+            f"{FORMAT_VERSION}; upgrade exactstream or build the index again"
         )
     body = memoryview(data)[_HEADER.size : _HEADER.size + body_size]
     if len(body) != body_size or xxh3_64_intdigest(body, seed) != checksum:
@@ -109,9 +114,9 @@ def create_damage_error(path: str, reason: str) -> DataError:
     return DataError(f"the index object {path} is damaged: {reason}; build the index again")
 
 
-def pack_integers(values: Sequence[int]) -> bytes:
+def pack_integers(values: Sequence[int] | IntArray) -> bytes:
     """Compress non-negative integers, with the bytes of equal significance grouped."""
-    item_size = np.min_scalar_type(max(values, default=0)).itemsize
+    item_size = np.min_scalar_type(int(np.max(values, initial=0))).itemsize
     planes = np.array(values, f"<u{item_size}").view(np.uint8).reshape(-1, item_size).T
     return bytes([item_size]) + zstandard.compress(planes.tobytes(), 1)
 

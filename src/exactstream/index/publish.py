@@ -6,20 +6,22 @@ from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from typing import NamedTuple
 
+import numpy as np
 import zstandard
 
 from exactstream.errors import DataError
-from exactstream.formats.base import FileRecord
+from exactstream.formats.base import FileRecord, IntArray
 from exactstream.formats.registry import TOKEN_FORMATS
 from exactstream.index import layout
 from exactstream.index.file_table import FileTable, IndexedFile, ScanOptions, encode_file_table
 from exactstream.index.listing import DataFile
+from exactstream.index.pages import RECORD_SIZE, ROW_COUNT, pack_columns
 from exactstream.index.scan import ScannedFile, ScanTask, compute_key, read_task_result
 from exactstream.storage import Store
 from exactstream.threads import map_requests
 
 MAX_SEGMENT_COUNT = 1 << 18
-_MIN_BLOCKS_PER_PAGE = 32
+_MIN_BLOCKS_PER_PAGE = 256
 _MAX_INLINE_TABLE_BYTES = 512 << 10
 _TABLE_OBJECT_BYTES = 32 << 20
 _CONCURRENT_RESULT_COUNT = 32
@@ -42,11 +44,12 @@ def publish_index(plan: BuildPlan, store: Store) -> layout.Root:
     root = layout.Root(plan.key, plan.data_location, store.location, plan.files[0].path)
     files = []
     for file, scanned in _iterate_scanned_files(plan, store):
-        row_count = sum(scanned.row_counts)
+        blocks = scanned.get_blocks()
+        row_count = int(blocks[:, ROW_COUNT].sum())
         files.append(IndexedFile(file.path, file.size, row_count, scanned.checksum, scanned.damage))
         root.row_count += row_count
         root.token_row_count += row_count * (scanned.format_name in TOKEN_FORMATS)
-        root.block_count += len(scanned.row_counts)
+        root.block_count += len(blocks)
         root.stored_byte_count += scanned.stored_byte_count
         root.decoded_byte_count += scanned.decoded_byte_count
         if file.source_path == file.path:
@@ -60,7 +63,7 @@ def publish_index(plan: BuildPlan, store: Store) -> layout.Root:
     root.file_count = len(files)
     root.blocks_per_segment = -(-root.block_count // MAX_SEGMENT_COUNT)
     root.segments_per_page = -(-_MIN_BLOCKS_PER_PAGE // root.blocks_per_segment)
-    # Padding of about 1% leaves few distinct page sizes, which keeps the root small.
+    # Padding of about 5% leaves few distinct page sizes, which keeps the root small.
     root.page_alignment = root.blocks_per_segment
     contents = [(file.path, file.size, file.row_count, file.checksum) for file in files]
     root.fingerprint = compute_key(root.blocks_per_segment, contents)
@@ -124,35 +127,36 @@ def _iterate_task_results(tasks: Sequence[ScanTask], store: Store) -> Iterator[S
 
 def _iterate_pages(
     files: Iterable[tuple[DataFile, ScannedFile]], blocks_per_page: int
-) -> Iterator[layout.Page]:
-    page, records = layout.Page(), bytearray()
-    first_row_id = 0
+) -> Iterator[tuple[layout.Page, IntArray]]:
+    """Yield each page without its columns, and the matrix of its blocks."""
+    page, block_count, first_row_id = layout.Page(), 0, 0
+    parts: list[IntArray] = []
     for file, scanned in files:
         file_record = FileRecord(
             file.path, file.size, scanned.format_name, scanned.sidecar_name, scanned.context
         )
-        start = record_offset = 0
-        while start < len(scanned.row_counts):
-            if len(page.row_counts) == blocks_per_page:
-                page.records = bytes(records)
-                yield page
-                page, records = layout.Page(), bytearray()
-            stop = start + blocks_per_page - len(page.row_counts)
-            record_sizes = scanned.record_sizes[start:stop]
-            record_stop = record_offset + sum(record_sizes)
+        remaining = blocks = scanned.get_blocks()
+        record_offset = 0
+        while len(remaining):
+            if block_count == blocks_per_page:
+                yield page, np.concatenate(parts)
+                page, block_count, parts = layout.Page(), 0, []
+            part = remaining[: blocks_per_page - block_count]
+            record_stop = record_offset + int(part[:, RECORD_SIZE].sum())
             page.files.append(file_record)
-            page.file_first_blocks.append(len(page.row_counts))
+            page.file_first_blocks.append(block_count)
             page.file_first_row_ids.append(first_row_id)
-            page.row_counts += scanned.row_counts[start:stop]
-            page.record_sizes += record_sizes
-            records += scanned.records[record_offset:record_stop]
-            start, record_offset = stop, record_stop
-        first_row_id += sum(scanned.row_counts)
-    page.records = bytes(records)
-    yield page
+            page.records += scanned.records[record_offset:record_stop]
+            parts.append(part)
+            block_count += len(part)
+            remaining, record_offset = remaining[len(part) :], record_stop
+        first_row_id += int(blocks[:, ROW_COUNT].sum())
+    yield page, np.concatenate(parts)
 
 
-def _write_pages(pages: Iterable[layout.Page], root: layout.Root, store: Store) -> None:
+def _write_pages(
+    pages: Iterable[tuple[layout.Page, IntArray]], root: layout.Root, store: Store
+) -> None:
     """Store the pages, and set the fields of `root` that describe them."""
     segment_row_counts: list[int] = []
     page_sizes: list[int] = []
@@ -164,7 +168,8 @@ def _write_pages(pages: Iterable[layout.Page], root: layout.Root, store: Store) 
         table.clear()
 
     root.table_first_pages.append(0)
-    for page_number, page in enumerate(pages):
+    for page_number, (page, blocks) in enumerate(pages):
+        page.columns = pack_columns(blocks)
         if len(table) >= _TABLE_OBJECT_BYTES:
             write_table()
             root.table_first_pages.append(page_number)
@@ -173,8 +178,8 @@ def _write_pages(pages: Iterable[layout.Page], root: layout.Root, store: Store) 
         table += data
         root.table_byte_count += len(data)
         page_sizes.append(len(data) // root.page_alignment)
-        for start in range(0, len(page.row_counts), root.blocks_per_segment):
-            segment_row_counts.append(sum(page.row_counts[start : start + root.blocks_per_segment]))
+        starts = np.arange(0, len(blocks), root.blocks_per_segment)
+        segment_row_counts += np.add.reduceat(blocks[:, ROW_COUNT], starts).tolist()
     if root.table_byte_count <= _MAX_INLINE_TABLE_BYTES:
         root.inline_table = zstandard.compress(table)
     else:

@@ -10,15 +10,24 @@ from functools import partial
 from typing import IO, NamedTuple
 
 import msgspec
+import numpy as np
 import xxhash
 
 from exactstream.errors import DataError
-from exactstream.formats.base import Buffer, CompanionFile, DamagedFileError, Extent, FileScan
+from exactstream.formats.base import (
+    Buffer,
+    CompanionFile,
+    DamagedFileError,
+    Extent,
+    FileScan,
+    IntArray,
+)
 from exactstream.formats.failed_downloads import MAX_ERROR_BODY_BYTES, describe_failed_download
 from exactstream.formats.registry import detect_format, find_format_by_name, load_format
 from exactstream.index.file_table import ScanOptions
 from exactstream.index.layout import FORMAT_VERSION, decode_object, encode_object
 from exactstream.index.listing import DataFile
+from exactstream.index.pages import COLUMN_COUNT, describe_block
 from exactstream.storage import ObjectChangedError, Store, open_object
 
 SCAN_DIRECTORY = "scans"
@@ -51,14 +60,17 @@ class ScannedFile(msgspec.Struct, array_like=True, gc=False):
     format_name: str = ""
     sidecar_name: str = ""
     context: bytes = b""
-    row_counts: list[int] = []
-    record_sizes: list[int] = []
+    block_values: bytes = b""  # The matrix that `get_blocks` returns.
     records: bytes = b""
     stored_byte_count: int = 0
     decoded_byte_count: int = 0
     sidecar_byte_count: int = 0
     checksum: int = 0
     damage: str | None = None
+
+    def get_blocks(self) -> IntArray:
+        """Return a matrix with the values of `describe_block` for each block."""
+        return np.frombuffer(self.block_values, "<i8").reshape(-1, COLUMN_COUNT)
 
 
 def compute_key(*values: object) -> str:
@@ -150,7 +162,7 @@ def _scan_file(
             stream,
             file.size,
             options.block_bytes,
-            "always" if options.always_copy else "auto",
+            options.copy_mode,
             sidecar,
             max_block_bytes=options.max_block_bytes,
             read_range=stream.read_range,
@@ -210,17 +222,19 @@ def _collect_blocks(path: str, scan: FileScan) -> ScannedFile:
     format_name = find_format_by_name(path, bool(scan.companion), bool(scan.token_files))
     result = ScannedFile(format_name or detect_format(path, head))
     scan.stream.seek(0)
-    records = bytearray()
+    records, values = bytearray(), []
+    hashed = bytearray()  # Whole records, so that a file's checksum is the same in every version.
     try:
         for record in load_format(result.format_name).scan_file(scan):
-            encoded_record = msgspec.msgpack.encode(record)
+            block_values, encoded_record = describe_block(record)
             records += encoded_record
-            result.record_sizes.append(len(encoded_record))
-            result.row_counts.append(record.row_count)
+            values.append(block_values)
+            hashed += encoded_record or msgspec.msgpack.encode(record)
             result.stored_byte_count += sum(extent.stop - extent.start for extent in record.extents)
             result.decoded_byte_count += record.decoded_byte_count
     except DamagedFileError as error:
         result.damage = str(error)
     result.context, result.records = scan.file_context, bytes(records)
-    result.checksum = xxhash.xxh3_64_intdigest(records, xxhash.xxh3_64_intdigest(result.context))
+    result.block_values = np.array(values, "<i8").tobytes()
+    result.checksum = xxhash.xxh3_64_intdigest(hashed, xxhash.xxh3_64_intdigest(result.context))
     return result

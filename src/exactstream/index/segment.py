@@ -4,51 +4,63 @@ from __future__ import annotations
 
 from array import array
 from bisect import bisect_right
-from itertools import accumulate
+from collections.abc import Sequence
 
 import msgspec
+import numpy as np
+from msgspec.structs import replace
 
-from exactstream.formats.base import Block, BlockRecord
+from exactstream.formats.base import Block, BlockRecord, Extent
 from exactstream.index.layout import Page
+from exactstream.index.pages import unpack_columns
 
 _decode_record = msgspec.msgpack.Decoder(BlockRecord).decode
 
 
 class LoadedPage:
-    """A page with the offsets that give access to any of its blocks."""
+    """A page with the offsets that give access to any of its blocks.
 
-    __slots__ = ("_first_row_ids", "_page", "_record_offsets", "row_counts")
+    Attributes:
+        byte_count: The approximate memory of the page.
+    """
+
+    __slots__ = ("_first_row_id", "_page", "_table", "byte_count", "row_counts")
 
     def __init__(self, page: Page, first_row_id: int) -> None:
-        self._page = page
-        self._first_row_ids = array("q", accumulate(page.row_counts, initial=first_row_id))
-        self._record_offsets = array("q", accumulate(page.record_sizes, initial=0))
-        self.row_counts = page.row_counts
-
-    @property
-    def byte_count(self) -> int:
-        """The approximate memory of the page."""
-        return len(self._page.records) + 32 * len(self.row_counts)
+        row_counts, *columns = unpack_columns(page)
+        self._page = replace(page, row_counts=[], record_sizes=[], columns=[])
+        self._first_row_id = first_row_id
+        table = np.stack([row_counts.cumsum(), columns[0].cumsum(), *columns], axis=1)
+        self._table = table.astype(np.min_scalar_type(table.max()))
+        self.row_counts = array("q", row_counts.tobytes())
+        self.byte_count = len(page.records) + self._table.nbytes + row_counts.nbytes
 
     def get_block(self, index: int) -> Block:
-        page, offsets, first_row_id = self._page, self._record_offsets, self._first_row_ids[index]
-        record = _decode_record(page.records[offsets[index] : offsets[index + 1]])
+        page, row_count, values = self._page, self.row_counts[index], self._table[index].tolist()
+        row_stop, record_stop, record_size, decoded_size, start, size, checksum, is_copy = values
+        if record_size:
+            record = _decode_record(page.records[record_stop - record_size : record_stop])
+            decoded_size, extents = record.decoded_byte_count, record.extents
+            context = record.context
+        else:
+            extents, context = (Extent(start, start + size, checksum, is_copy > 0),), b""
+        first_row_id = self._first_row_id + row_stop - row_count
         file_index = bisect_right(page.file_first_blocks, index) - 1
         return Block(
             page.files[file_index],
             first_row_id,
             first_row_id - page.file_first_row_ids[file_index],
-            record.row_count,
-            record.decoded_byte_count,
-            record.extents,
-            record.context,
+            row_count,
+            decoded_size,
+            extents,
+            context,
         )
 
 
 class Segment(msgspec.Struct, gc=False):
     """Consecutive blocks, each with at least one row."""
 
-    block_row_counts: list[int]
+    block_row_counts: Sequence[int]
     page: LoadedPage
     first_block: int
 

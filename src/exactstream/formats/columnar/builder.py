@@ -43,8 +43,8 @@ class BlockBuilder:
 
     Attributes:
         small_block_bytes: A row group or record batch up to this size need not be cut.
-        max_block_bytes: The largest block that is accepted to avoid a copy: 32 MiB by default,
-            which holds the usual 1,024 rows of a page at 16 KB a row.
+        max_block_bytes: The largest block that is accepted to avoid a copy: only a small one, or
+            with `prefer_in_place` 32 MiB, which holds the usual 1,024 rows of a page of 16 KB rows.
     """
 
     def __init__(
@@ -53,7 +53,7 @@ class BlockBuilder:
         self._sidecar = scan.sidecar
         self.block_bytes = scan.block_bytes
         self.small_block_bytes = 4 * scan.block_bytes
-        self.max_block_bytes = 128 * scan.block_bytes
+        self.max_block_bytes = (128 if scan.copy_mode == "minimal" else 4) * scan.block_bytes
         self.min_block_bytes = scan.block_bytes // 16
         self.schema = arrays.normalize_schema(schema)
         self.columns = [arrays.describe_column(field) for field in self.schema]
