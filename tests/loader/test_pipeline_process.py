@@ -285,3 +285,23 @@ def test_arrays_keep_their_layout_and_are_writable(arguments, process_count):
     for row_id, arrays in rows.items():
         assert all(map(np.array_equal, arrays, create_arrays(row_id)))
         assert all(array.flags.writeable for array in arrays)
+
+
+@pytest.mark.parametrize("batch_size", [None, 5])
+def test_a_transform_can_need_an_installed_packages_state(arguments, monkeypatch, batch_size):
+    monkeypatch.setattr(psutil, "job_offset", 1000, raising=False)
+
+    def add_offset(row):
+        return row.pop("id") + psutil.job_offset
+
+    transform = (lambda rows: list(map(add_offset, rows))) if batch_size else add_offset
+    assert read_rows(arguments, transform, batch_size=batch_size) == {i: i + 1000 for i in GOOD_IDS}
+
+
+def test_a_memory_map_is_opened_again_instead_of_copied(arguments, tmp_path):
+    with (path := tmp_path / "table").open("wb") as file:
+        file.write(np.arange(-1, 600).tobytes())
+        file.truncate(1 << 30)
+    table = np.memmap(path, np.int64, "r", offset=8)
+    rows = read_rows(arguments, lambda row: (int(table[row["id"]]), os.getppid()))
+    assert rows == {row_id: (row_id, os.getpid()) for row_id in GOOD_IDS}

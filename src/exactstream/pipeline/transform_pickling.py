@@ -8,17 +8,21 @@ would import the whole training framework.
 import dis
 import functools
 import io
+import mmap
 import pickle
+import sys
 import threading
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import cloudpickle  # type: ignore[import-untyped]
+import numpy as np
 
 from exactstream.pipeline.transform import TransformCaller
 from exactstream.pipeline.transform_code import find_program_module, is_native_class, iterate_code
 from exactstream.pipeline.transform_results import Definitions, name_definitions
 
+_MAX_BYTES = 512 << 20  # A larger transform would delay the start, and is in memory four times.
 _CACHE_WRAPPER_TYPE = type(functools.cache(len))
 _registry_lock = threading.Lock()  # cloudpickle's list of by-value modules is global.
 
@@ -46,6 +50,27 @@ def _create_cached_function(function: Any, parameters: dict[str, Any]) -> Any:
     return functools.lru_cache(**parameters)(function)
 
 
+def _reduce_memory_map(array: np.memmap[Any, Any]) -> tuple[Any, ...]:
+    """Open the file again in the child. NumPy would copy all of it into the pickle."""
+    if not isinstance(array.base, mmap.mmap) or array.mode not in ("r", "r+"):
+        raise pickle.PicklingError("it holds a new, private or partial numpy.memmap")
+    order = "C" if array.flags.c_contiguous else "F"
+    return np.memmap, (array.filename, array.dtype, array.mode, array.offset, array.shape, order)
+
+
+def _check_tensor(value: Any) -> None:
+    is_tensor = isinstance(value, getattr(sys.modules.get("torch"), "Tensor", ()))
+    if is_tensor and (not value.is_cpu or value.is_shared()):
+        raise pickle.PicklingError("it holds a tensor on an accelerator or in shared memory")
+
+
+class _LimitedStream(io.BytesIO):
+    def write(self, data: Any) -> int:
+        if self.tell() + memoryview(data).nbytes > _MAX_BYTES:
+            raise pickle.PicklingError(f"it holds over {_MAX_BYTES >> 20} MiB")
+        return super().write(data)
+
+
 class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, stream: io.BytesIO, copies_program: bool) -> None:
         super().__init__(stream, protocol=5)
@@ -70,6 +95,10 @@ class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
             if (reduction := super().reducer_override(value)) is not NotImplemented:
                 self.definitions.append(value)
             return reduction
+        elif self._copies_program:
+            if isinstance(value, np.memmap):
+                return _reduce_memory_map(value)
+            _check_tensor(value)
         return super().reducer_override(value)
 
     def _register_module(self, name: str) -> bool:
@@ -84,9 +113,11 @@ class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
 def pickle_transform(caller: TransformCaller, *, copies_program: bool = True) -> PickledTransform:
     """Pickle `caller` for `load_transform`. An unpicklable part can raise any exception.
 
-    Without `copies_program`, the child imports each of the program's modules except `__main__`.
+    Without `copies_program`, this follows cloudpickle's rules and has no limit: the child imports
+    each of the program's modules except `__main__`.
     """
-    pickler = _TransformPickler(stream := io.BytesIO(), copies_program)
+    stream = _LimitedStream() if copies_program else io.BytesIO()
+    pickler = _TransformPickler(stream, copies_program)
     with _registry_lock:
         try:
             pickler.dump(caller)

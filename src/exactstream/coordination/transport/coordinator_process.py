@@ -1,7 +1,6 @@
 """Rank 0's side of a coordinator that runs in a process of its own, away from the trainer's GIL."""
 
 import asyncio
-import logging
 import socket
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -21,6 +20,7 @@ from exactstream.coordination.transport.event_loop import SupervisedLoop
 from exactstream.coordination.transport.remote_calls import RemoteCalls, pickle_with_references
 from exactstream.coordination.transport.server import ServerSettings
 from exactstream.errors import CoordinationError
+from exactstream.processes import handle_log_record
 from exactstream.storage import StorageOptions
 from exactstream.threads import DaemonThreadPool
 
@@ -136,14 +136,9 @@ class CoordinatorProcess:
         self._loop.call_soon(self._set_problem, "exited" if has_exited else f"failed: {error!r}")
 
     def _start_call(self, name: str, arguments: tuple[Any, ...]) -> Future[Any]:
-        functions = {"fail_run": self._fail_run, "handle_log_record": _handle_log_record}
+        functions = {"fail_run": self._fail_run, "handle_log_record": handle_log_record}
         function: Any = functions.get(name) or getattr(self._log_service, name)
         return self._thread_pool.submit_task(partial(function, *arguments))
 
     def _fail_run(self, cause: str) -> None:
         self._loop.call_soon(self._set_problem, f"failed: {cause}")
-
-
-def _handle_log_record(record: logging.LogRecord) -> None:
-    if (logger := logging.getLogger(record.name)).isEnabledFor(record.levelno):
-        logger.handle(record)

@@ -1,12 +1,14 @@
 """Moves a transform back to the trainer's process, at any point of a run.
 
-That is needed if the pipeline process cannot unpickle the transform, or a result cannot be pickled.
-The pipeline process goes on reading and ordering rows. It sends each task to the trainers, which
-keep the results, and its steps then hold a `ResultReference` for each row.
+That is needed if the pipeline process cannot unpickle the transform, if the transform works only in
+the trainer, or if a result cannot be pickled. The pipeline process goes on reading and ordering
+rows. It sends each task to the trainers, which keep the results, and its steps then hold a
+`ResultReference` for each row.
 """
 
 import itertools
 import logging
+import pickle
 import threading
 from collections import deque
 from collections.abc import Callable, Mapping
@@ -15,12 +17,15 @@ from dataclasses import replace
 from functools import partial
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from exactstream.errors import TransformError
 from exactstream.index import Index
 from exactstream.options import TransformOptions
 from exactstream.order.state import JobSettings
 from exactstream.order.steps import Step
 from exactstream.pipeline.digests import compute_value_digest
+from exactstream.pipeline.failures import Failure, FailureKind
 from exactstream.pipeline.memory import estimate_object_bytes
 from exactstream.pipeline.process.records import describe_error
 from exactstream.pipeline.source_rows import SourceRow
@@ -83,6 +88,15 @@ class ResultReference:
         return ResultKey, (self._lease.task_id, self._row_index)
 
 
+def _select_sources(task: TransformTask, failures: Mapping[int, Failure]) -> set[str]:
+    """Return the sources that have a row in `task` on which no exception was raised."""
+    if (keys := task.row_keys) is None:
+        return set()
+    failed = [i for i, f in failures.items() if f.error_type or f.kind is FailureKind.BATCH]
+    source_indices = np.delete(keys.source_indices, failed) if failed else keys.source_indices
+    return {keys.source_names[int(i)] for i in np.bincount(source_indices).nonzero()[0]}
+
+
 class MovablePool(TransformPool):
     """The pool of the pipeline process. It unpickles the transform in the background.
 
@@ -100,6 +114,8 @@ class MovablePool(TransformPool):
         self.is_moved = False
         self._send_to_trainers = send_to_trainers
         self._task_ids = itertools.count()
+        self._failed_task_numbers = itertools.count(1)
+        self._working_sources: set[str] = set()
         self._replies: dict[int, Future[TaskReply | Exception]] = {}
         self._reply_lock = threading.Lock()
         self._released_ids: deque[int] = deque()
@@ -128,7 +144,37 @@ class MovablePool(TransformPool):
     def _run_in_this_thread(self, task: TransformTask) -> TransformResult:
         if not self.is_moved:
             self._wait_for_transform()
-        return self._run_in_trainers(task) if self.is_moved else super()._run_in_this_thread(task)
+        if self.is_moved:
+            return self._run_in_trainers(task)
+        if self.options.process_count or _select_sources(task, {}) <= self._working_sources:
+            return super()._run_in_this_thread(task)
+        return self._run_first_rows(task)
+
+    def _run_first_rows(self, task: TransformTask) -> TransformResult:
+        """Move the transform if it fails here on all rows of a source, but not in the trainers.
+
+        It can need a global of an installed package that only the trainer has initialized.
+        """
+        try:
+            pickled_rows = pickle.dumps(task.rows, protocol=5)  # A call may modify its row.
+        except RecursionError:
+            return super()._run_in_this_thread(task)
+        result = super()._run_in_this_thread(task)
+        self._working_sources |= _select_sources(task, result[1])
+        if not (failing_sources := _select_sources(task, {}) - self._working_sources):
+            return result
+        if next(self._failed_task_numbers).bit_count() > 1:
+            return result
+        trainer_result = self._run_in_trainers(task._replace(rows=pickle.loads(pickled_rows)))
+        if sources := failing_sources & _select_sources(task, trainer_result[1]):
+            # A fault of the host may have ended meanwhile.
+            result = super()._run_in_this_thread(task._replace(rows=pickle.loads(pickled_rows)))
+            if sources - _select_sources(task, result[1]):
+                example = next(iter(result[1].values()))
+                cause = f"{example.error_type}: {example.message}"
+                self.move_to_trainers(f"it fails in a child process ({cause})")
+                return trainer_result
+        return result
 
     def _wait_for_transform(self) -> None:
         try:

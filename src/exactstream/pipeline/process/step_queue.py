@@ -11,8 +11,8 @@ from exactstream.errors import ConfigurationError
 from exactstream.pipeline.prefetcher import PrefetchedStep
 from exactstream.pipeline.process.handle import PipelineHandle
 
-_POLL_SECONDS = 1.0
-_MIN_DEPTH = 6
+_POLL_SECONDS = 2.0  # A refill costs about 0.4 ms in cache misses, however few its steps.
+_MIN_DEPTH = 10
 _MAX_DEPTH = 256
 _MAX_BYTES = 4 << 20  # Pickled. A list of token IDs takes about 13 times as much in memory.
 _REQUIRED_STEP_COUNT = 2  # Queued whatever their size.
