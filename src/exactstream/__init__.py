@@ -18,6 +18,7 @@ _LAZY_MODULES = {
     "checkpoint.records": ("Checkpoint",),
     "formats.token_options": ("TokenFileOptions",),
     "index.build": ("build_index",),
+    "index.exclusions": ("compile_excluded_row_ids",),
     "loader": ("Loader",),
     "metrics": ("LoaderMetrics",),
     "options": (
@@ -47,6 +48,7 @@ if TYPE_CHECKING:
     from exactstream.checkpoint.records import Checkpoint
     from exactstream.formats.token_options import TokenFileOptions
     from exactstream.index.build import build_index
+    from exactstream.index.exclusions import compile_excluded_row_ids
     from exactstream.loader import Loader
     from exactstream.metrics import LoaderMetrics
     from exactstream.options import (
@@ -100,6 +102,7 @@ __all__ = [
     "TooManyBadRowsError",
     "TransformOptions",
     "build_index",
+    "compile_excluded_row_ids",
     "fork_checkpoint",
     "iterate_bad_rows",
     "list_checkpoints",

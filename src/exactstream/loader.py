@@ -26,7 +26,7 @@ from exactstream.order.state import JobSettings
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.prefetcher import PipelineSettings
 from exactstream.pipeline.process.launcher import PipelineLauncher
-from exactstream.runtime import configuration, misuse
+from exactstream.runtime import configuration, exclusions, misuse
 from exactstream.runtime.launch import RunConfiguration, prepare_coordinator
 from exactstream.runtime.metrics import collect_metrics
 from exactstream.runtime.run import OTHER_PROCESS_MESSAGE, Run, is_failure
@@ -51,6 +51,8 @@ class Loader:
         transform: Maps a row's dict to any value. An exception makes the row bad. By default, a
             copy of it runs in a child process, so this process does not see its side effects.
         transform_version: Stored in checkpoints. A resume with another value is refused.
+        accepted_transform_versions: The other versions from which this loader resumes. The rest
+            of a partly delivered row whose tokens have changed is dropped and listed.
         collate: Maps the rows of a batch to `batch.collated`, in the background.
         checkpoint_location: Where checkpoints are saved. The loader resumes from the latest.
         rank, world_size: The data-parallel position. The default comes from the launcher.
@@ -76,6 +78,7 @@ class Loader:
         shuffle: bool = True,
         transform: Callable[..., Any] | None = None,
         transform_version: str | None = None,
+        accepted_transform_versions: Sequence[str | None] = (),
         collate: Callable[[list[Any]], Any] | None = None,
         checkpoint_location: Location | None = None,
         rank: int | None = None,
@@ -108,14 +111,22 @@ class Loader:
         batch_size, batch_size_changes = configuration.describe_batch_sizes(global_batch_size)
         sources = configuration.resolve_sources(index_location, epoch_count, columns, options)
         packing_settings = configuration.describe_packing(packing)
-        caller = configuration.create_transform_caller(transform, packing, options.transform)
+        caller = configuration.create_transform_caller(
+            transform, packing, options.transform, sources
+        )
         launcher = PipelineLauncher(caller, options, topology.replica_count)
         self._finalizer = weakref.finalize(self, launcher.close)  # If this constructor raises.
         indexes = configuration.open_sources(sources, options)
-        if packing and caller is None:
-            configuration.check_token_sources(indexes.values())
+        if packing and transform is None:
+            configuration.check_token_sources(
+                indexes[name] for name, source in sources.items() if source.transform is None
+            )
+        requests = exclusions.describe_exclusions(sources)
         source_settings = tuple(
-            map(configuration.describe_source, sources, sources.values(), indexes.values())
+            configuration.describe_source(
+                name, source, indexes[name], requests[name].compute_key(), transform is not None
+            )
+            for name, source in sources.items()
         )
         max_batch_size = max([batch_size, *(size for _, size in batch_size_changes)])
         job = JobSettings(
@@ -133,7 +144,12 @@ class Loader:
             max_bad_row_fraction=check_number("max_bad_row_fraction", max_bad_row_fraction, 0, 1),
             packing=packing_settings,
             transform_version=None if transform_version is None else str(transform_version),
+            accepted_transform_versions=configuration.describe_versions(
+                accepted_transform_versions
+            ),
         )
+        if checkpoint_location is None:
+            indexes = exclusions.apply_exclusions(job, indexes, requests)
         pipeline = PipelineSettings(
             job,
             self.rank,
@@ -149,7 +165,14 @@ class Loader:
         if checkpoint_location is not None:
             store = open_store(checkpoint_location, options.storage)
         self._configuration = RunConfiguration(
-            pipeline, launcher, topology, options, store, saves_checkpoints, bool(supersede)
+            pipeline,
+            launcher,
+            topology,
+            options,
+            store,
+            saves_checkpoints,
+            bool(supersede),
+            requests,
         )
         self._start_run(None)
 

@@ -18,6 +18,7 @@ class LoaderMetrics:
         step: The count of steps consumed, including those before the resume.
         row_count: The rows (or sequences) delivered.
         bad_row_count: The bad rows that consumed steps have passed.
+        filtered_row_count: The rows that they have passed because a `Source.filter` rejected them.
         startup_seconds: From construction to the first batch; None until then.
         stall_seconds: The time spent in `next()` after the first batch.
         queued_batch_count: The batches that `next()` can return without waiting.
@@ -37,6 +38,7 @@ class LoaderMetrics:
     step: int = 0
     row_count: int = 0
     bad_row_count: int = 0
+    filtered_row_count: int = 0
     startup_seconds: float | None = None
     stall_seconds: float = 0.0
     queued_batch_count: int = 0

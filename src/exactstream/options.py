@@ -1,7 +1,9 @@
 """The option groups of `Loader`."""
 
-from collections.abc import Mapping, Sequence
-from dataclasses import KW_ONLY, dataclass
+import os
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from dataclasses import KW_ONLY, dataclass, field
+from typing import Any
 
 from exactstream.errors import ConfigurationError
 from exactstream.storage import Location, StorageOptions
@@ -10,6 +12,7 @@ from exactstream.validation import (
     check_integer,
     check_number,
     check_optional_count,
+    check_subset,
     check_type,
     check_weight,
 )
@@ -31,6 +34,20 @@ class Source:
         columns: Replaces the loader's `columns` for this source.
         allow_repeated_rows: Whether a resume may start this source although the job has consumed
             rows of its files under another name.
+        subset: A range within 0 to 1 that selects that share of the rows by a hash of their path
+            and row index. Disjoint ranges share no row. It is fixed by the source's first run.
+        filter: Takes a row's dict before the transform. A row for which it returns a false value
+            is counted, but is neither delivered nor bad. An exception makes the row bad.
+        transform: Replaces the loader's `transform` for this source.
+        excluded_paths: Files that are never opened, relative to the data location.
+        excluded_row_ids: Rows that are never delivered, or the `output_location` of
+            `compile_excluded_row_ids`. A job keeps all exclusions that any of its runs had.
+
+    Raises:
+        ConfigurationError: An argument has the wrong type or is out of range.
+
+    Example:
+        Source("s3://data/web-index", {0: 3, 9000: 1}, excluded_paths=["shard-17.jsonl.zst"])
     """
 
     index_location: Location
@@ -41,10 +58,28 @@ class Source:
     data_location: Location | None = None
     columns: Sequence[str] | None = None
     allow_repeated_rows: bool = False
+    subset: tuple[float, float] = (0.0, 1.0)
+    filter: Callable[[dict[str, Any]], object] | None = None
+    transform: Callable[..., Any] | None = None
+    excluded_paths: Collection[Location] = field(default=(), hash=False)
+    excluded_row_ids: Collection[int] | Location = field(default=(), hash=False, repr=False)
 
     def __post_init__(self) -> None:
         check_weight(self.weight)
         check_epoch_count(self.epoch_count)
+        check_subset(self.subset)
+        for name in ("filter", "transform"):
+            if not ((function := getattr(self, name)) is None or callable(function)):
+                raise ConfigurationError(f"Source.{name} must be callable, got {function!r}")
+        for name in ("excluded_paths", "excluded_row_ids"):
+            if (values := getattr(self, name)) is None or isinstance(values, Iterator):
+                object.__setattr__(self, name, tuple(values or ()))  # Each loader iterates again.
+        paths: object = self.excluded_paths
+        is_collection = isinstance(paths, Iterable) and not isinstance(paths, str)
+        if not is_collection or not all(
+            isinstance(p, str | os.PathLike) for p in self.excluded_paths
+        ):
+            raise ConfigurationError(f"excluded_paths must be a list of paths, got {paths!r:.200}")
 
 
 @dataclass(frozen=True)

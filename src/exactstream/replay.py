@@ -11,6 +11,7 @@ from bisect import bisect_right
 from collections import defaultdict, deque
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 from operator import call
 from typing import NamedTuple
 
@@ -24,8 +25,8 @@ from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.errors import CheckpointError, ConfigurationError, TransformError
 from exactstream.index import Index
-from exactstream.options import PackingOptions, PrefetchOptions
-from exactstream.order.buffers import RowResults
+from exactstream.options import PrefetchOptions
+from exactstream.order.buffers import RowResults, SkippedRows
 from exactstream.order.events import PlannerEvent, SequencerEvent
 from exactstream.order.layout import LayoutCache
 from exactstream.order.layout_base import Layout
@@ -60,6 +61,7 @@ class StepItem(msgspec.Struct, omit_defaults=True):
     row_index: int | None = None
     packed_row_ids: list[int] | None = None
     first_token_offset: int | None = None
+    token_offsets: list[int] | None = None
 
 
 class ReplayedStep(msgspec.Struct):
@@ -78,6 +80,9 @@ class _Interval(NamedTuple):
     start: JobState
     stop: JobState | None
 
+    def select_steps(self, steps: range) -> range:
+        return range(steps.start, min(steps.stop, self.stop.step)) if self.stop else steps
+
 
 class StepReplayer:
     """Replays the history that leads to the latest checkpoint in `store`."""
@@ -89,11 +94,17 @@ class StepReplayer:
         self._retained = [e for e in self._lineage if e.checkpoint_id not in history.expired_ids]
         if not self._retained:
             raise CheckpointError(f"{store.location} has no saved checkpoint")
-        latest = read_manifest(store, self._retained[-1])
-        # What a caller needs to open the indexes and the transform as the job did.
-        self.columns = {s.settings.name: s.settings.columns for s in latest.state.phase.sources}
-        packing = latest.settings_changes[-1].settings.packing
-        self.packing = PackingOptions(**msgspec.structs.asdict(packing)) if packing else None
+        self._get_interval = lru_cache(maxsize=1)(self._find_interval)
+
+    def divide_steps(self, steps: range) -> Iterator[tuple[range, JobSettings]]:
+        """Yield consecutive parts of `steps`, each with the settings that it ran with.
+
+        `replay_steps` needs indexes with the columns and subsets of those settings.
+        """
+        while steps:
+            interval = self._get_interval(steps.start)
+            yield (part := interval.select_steps(steps)), interval.settings
+            steps = steps[len(part) :]
 
     def replay_steps(
         self,
@@ -106,7 +117,7 @@ class StepReplayer:
         """Yield `steps`. Packing, and steps after the latest checkpoint, need `reads_data`."""
         skipped = [range(*bounds) for bounds in self._lineage[-1].skipped_steps]
         while steps:
-            interval = self._find_interval(steps.start)
+            interval = self._get_interval(steps.start)
             builds = _select_builds(indexes, interval.start)
             replay = _IntervalReplay(interval, builds, steps)
             if reads_data:
@@ -135,6 +146,7 @@ class StepReplayer:
         else:
             saved_settings = previous.settings_changes[-1].settings
             start = create_resumed_state(change.settings, saved_settings, previous.state)
+        start = msgspec.structs.replace(start, exclusions=following.state.exclusions)
         return _Interval(
             change.settings, start, following.state if step < following.state.step else None
         )
@@ -143,6 +155,8 @@ class StepReplayer:
         settings, start, stop = replay.interval
         if settings.packing:
             reason = "checkpoints do not store the token counts of packed rows"
+        elif any(source.has_filter for source in settings.sources):
+            reason = "checkpoints count the rows that a filter rejects, but do not list them"
         elif stop is None:
             reason = f"the latest checkpoint has consumed only {start.step} steps"
         else:
@@ -324,15 +338,21 @@ class _ListedJob(_SingleRankJob):
             is_bad = np.isin(row_ids, list(self._bad_row_ids.get((name, epoch), ())))
             bad_rows = dict.fromkeys(is_bad.nonzero()[0].tolist(), _LISTED_BAD_ROW)
             values = ObjectRows(np.empty(len(row_ids), object))
-            sequencer.buffer.add_rows(RowResults(queue_ids, counts, row_ids, values, bad_rows))
+            results = RowResults(queue_ids, counts, row_ids, values, bad_rows)
+            if excluded := index.selection.excluded:
+                offsets = excluded.contains_rows(row_ids).nonzero()[0]
+                results = results._replace(skipped=SkippedRows(offsets))
+            sequencer.buffer.add_rows(results)
         sequencer.advance_rounds(stop_slot)
 
 
 def _select_builds(indexes: Mapping[str, Index], state: JobState) -> dict[str, Index]:
-    """Replace each index with the build that `state` names, if its location has that build."""
+    """Return the builds that `state` names, where the locations have them, with its exclusions."""
     fingerprints = {s.settings.name: s.settings.fingerprint for s in state.phase.sources}
     return {
-        name: index.find_build(fingerprints.get(name, index.fingerprint)) or index
+        name: (index.find_build(fingerprints.get(name, index.fingerprint)) or index).exclude_rows(
+            state.exclusions.get(name)
+        )
         for name, index in indexes.items()
     }
 
@@ -354,6 +374,7 @@ def _list_items(step: Step, indexes: Mapping[str, Index]) -> list[StepItem]:
     for item, value in zip(items, step.items, strict=True):
         if isinstance(value, PackedSequence):
             item.packed_row_ids, item.first_token_offset = value.row_ids, value.first_token_offset
+            item.token_offsets = value.token_offsets
     for name, index in indexes.items():
         source_items = [item for item in items if item.source == name]
         paths, row_indices = index.locate_rows([item.row_id for item in source_items])

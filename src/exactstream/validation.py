@@ -68,6 +68,17 @@ def check_weight(value: object) -> tuple[float, tuple[tuple[int, float], ...]]:
     return check_schedule("weight", value, lambda name, weight: check_number(name, weight, 0))
 
 
+def check_subset(value: object) -> tuple[float, float]:
+    """Return the start and the stop of a non-empty range within 0 to 1."""
+    if isinstance(value, tuple | list) and len(value) == 2:
+        start, stop = (check_number(f"subset[{i}]", bound, 0, 1) for i, bound in enumerate(value))
+        if start < stop:
+            return start, stop
+    raise ConfigurationError(
+        f"subset must be a pair (start, stop) with start < stop, such as (0.99, 1.0), got {value!r}"
+    )
+
+
 def check_rank(rank: object, world_size: int) -> int:
     if (value := check_integer("rank", rank, 0)) >= world_size:
         raise ConfigurationError(

@@ -11,6 +11,7 @@ from types import SimpleNamespace
 import numpy as np
 from msgspec.structs import replace
 
+from exactstream.index.row_selection import RowSelection
 from exactstream.options import PrefetchOptions
 from exactstream.order.events import PhaseChange
 from exactstream.order.steps import compute_release_round
@@ -28,6 +29,7 @@ class SimulatedSource:
 
     def __init__(self, row_count, block_row_count, has_high_latency):
         self.row_count = row_count
+        self.selection = RowSelection(row_count)
         self.has_high_latency = has_high_latency
         self.stored_byte_count = self.decoded_byte_count = _ROW_BYTES * row_count
         self.blocks_per_segment, self.segments_per_page = 2, 4

@@ -12,7 +12,7 @@ import numpy as np
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.coordination.collector import CheckpointCollector
 from exactstream.coordination.messages import CursorReport, RunSettings
-from exactstream.order.buffers import RowResults
+from exactstream.order.buffers import RowResults, SkippedRows
 from exactstream.order.events import ProbeReport, ProbeRequest
 from exactstream.order.invariants import check_state
 from exactstream.order.planner import Planner
@@ -47,7 +47,9 @@ def create_results(sequencer, is_packed, queue_ids, counts, row_ids, get_lengths
     batch = (TokenRows if is_packed else ObjectRows).from_list(values)
     skipped = (np.flatnonzero([n is kind for n in lengths]) for kind in (EXCLUDED, FILTERED))
     create_dropped_row = partial(create_bad_row, "dropped")
-    return RowResults(queue_ids, counts, row_ids, batch, bad_rows, *skipped, create_dropped_row)
+    return RowResults(
+        queue_ids, counts, row_ids, batch, bad_rows, SkippedRows(*skipped, create_dropped_row)
+    )
 
 
 def create_probe_report(request, lengths):

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from exactstream.checkpoint.names import get_file_table_name
 from exactstream.errors import ConfigurationError
-from exactstream.order.state import JobSettings, JobState, SourceSettings
+from exactstream.order.state import Exclusions, JobSettings, JobState, SourceSettings
 from exactstream.storage import Store
 from exactstream.threads import map_requests
 
@@ -22,12 +22,15 @@ class CorpusFiles(NamedTuple):
         list_shared_files: Takes a stored table and the index's, and returns their common files.
         pin_source: Takes the source's settings and a checkpoint's. Returns the former with the
             checkpoint's index, if a later build in the same location has replaced it.
+        extend_exclusions: Takes the pinned settings and the recorded exclusions, if any. Returns
+            them together with those of the loader's arguments.
     """
 
     encode_table: Callable[[], bytes]
     describe_difference: Callable[[bytes], str]
     list_shared_files: Callable[[bytes, bytes], list[str]]
     pin_source: Callable[[SourceSettings, SourceSettings], SourceSettings]
+    extend_exclusions: Callable[[SourceSettings, Exclusions | None], Exclusions]
 
 
 def pin_sources(

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from exactstream.checkpoint import names
 from exactstream.checkpoint.bad_rows import iterate_chunks
 from exactstream.checkpoint.encoding import PendingObjects
+from exactstream.checkpoint.exclusions import read_exclusions, write_exclusions
 from exactstream.checkpoint.history import History, read_checkpoint
 from exactstream.checkpoint.log import (
     append_record,
@@ -34,7 +35,8 @@ def fork_checkpoint(
 
     The copy has the checkpoint's ID, metadata, skipped steps and bad rows, so a model's
     `state_dict` loads in either location. `checkpoint_location` is only read, and a live job there
-    continues. Repeating the call changes nothing, so a launcher may do so at every restart.
+    continues. Repeating the call changes nothing, so a launcher may do so at every restart. The
+    fork also has all exclusions of the job, including those added after the checkpoint.
 
     Args:
         checkpoint_id: As `list_checkpoints` returns it.
@@ -56,7 +58,9 @@ def fork_checkpoint(
         if find_record(target, 1) is None and not _has_objects_of_a_run(target):
             writer_id = secrets.token_hex(16)
             entry = _copy_checkpoint(source, checkpoint_id, target, writer_id)
-            record = ForkRecord(1, writer_id, time.time(), entry)
+            exclusions = read_exclusions(source, read_last_record(source))
+            reference = write_exclusions(target, None, exclusions)
+            record = ForkRecord(1, writer_id, time.time(), entry, exclusions=reference)
             if append_record(target, record):
                 write_hint(target, record)
         first = find_record(target, 1)

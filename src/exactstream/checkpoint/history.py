@@ -156,7 +156,12 @@ def append_rollback(store: Store, checkpoint_id: str, skip_steps: range | None) 
             saved_settings = manifest.settings_changes[-1].settings
             entry = add_skipped_steps(entry, skip_steps, saved_settings, starts)
         record = RollbackRecord(
-            last.number + 1, secrets.token_hex(16), time.time(), entry, last.snapshot_number
+            last.number + 1,
+            secrets.token_hex(16),
+            time.time(),
+            entry,
+            last.snapshot_number,
+            last.exclusions,
         )
         if append_record(store, record):
             write_hint(store, record)

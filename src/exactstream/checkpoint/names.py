@@ -7,6 +7,7 @@ MANIFEST_DIRECTORY = "manifests"
 BAD_ROW_DIRECTORY = "bad-rows"
 SETTINGS_DIRECTORY = "settings"
 FILE_TABLE_DIRECTORY = "corpora"
+EXCLUSION_DIRECTORY = "exclusions"
 STATUS_DIRECTORY = "status"
 # Holds the number of some record. It saves a listing, and reveals a deleted end of the log.
 HINT_NAME = "log-hint"

@@ -89,6 +89,7 @@ class _Record(Struct, frozen=True):
     time: float
     latest: CheckpointEntry | None  # What a resume reads while this record is the last.
     snapshot_number: int = 0  # The last `ExpiryRecord` with `retained_numbers`, up to this record.
+    exclusions: ObjectReference | None = None  # Those of all runs so far.
 
 
 class StartRecord(_Record, frozen=True, tag="start"):

@@ -111,7 +111,14 @@ class ResumedCache(NamedTuple):
 def compute_content_key(settings: JobSettings, state: JobState) -> int:
     """Hash all settings, except those that are known to change no row at any position."""
     sources = tuple(
-        replace(source, weight=0.0, weight_changes=(), epoch_count=None, ends_job=False)
+        replace(
+            source,
+            weight=0.0,
+            weight_changes=(),
+            epoch_count=None,
+            ends_job=False,
+            exclusion_key="",
+        )
         for source in settings.sources
     )
     relevant = replace(
@@ -122,10 +129,12 @@ def compute_content_key(settings: JobSettings, state: JobState) -> int:
         default_split_count=0,
         split_count=state.split_count,
         drop_last=False,
+        accepted_transform_versions=(),
         max_bad_row_fraction=0.0,
         packing=settings.packing and replace(settings.packing, sequence_length=0),
     )
-    fingerprints = [source.settings.fingerprint for source in state.phase.sources]
+    # Only `state` has the indexes and the exclusions that the job inherits from earlier runs.
+    fingerprints = [(s.settings.fingerprint, s.settings.exclusion_key) for s in state.phase.sources]
     return xxhash.xxh3_64_intdigest(msgspec.json.encode((_CACHE_VERSION, relevant, fingerprints)))
 
 

@@ -7,6 +7,8 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from exactstream.checkpoint.bad_rows import BadRowChunk
 from exactstream.checkpoint.corpora import (
     CorpusFiles,
@@ -14,7 +16,14 @@ from exactstream.checkpoint.corpora import (
     pin_sources,
     write_file_tables,
 )
-from exactstream.checkpoint.encoding import PendingObjects, encode_object
+from exactstream.checkpoint.encoding import ObjectReference, PendingObjects, encode_object
+from exactstream.checkpoint.exclusions import (
+    JobExclusions,
+    extend_exclusions,
+    list_extended_sources,
+    read_exclusions,
+    write_exclusions,
+)
 from exactstream.checkpoint.history import RetainedCheckpoints, read_entry, read_retained
 from exactstream.checkpoint.log import (
     append_record,
@@ -43,6 +52,7 @@ from exactstream.checkpoint.retention import list_unused_manifests, select_expir
 from exactstream.checkpoint.rollback_guard import check_rollback_holds
 from exactstream.checkpoint.row_cache import CachePart, ResumedCache, list_parts, read_cache
 from exactstream.checkpoint.skips import (
+    check_added_exclusions,
     check_pending_skips,
     describe_step_settings,
     list_pending_skips,
@@ -91,6 +101,7 @@ class RunLog:
         # A record whose append raised. It may exist, so it precedes any further record.
         self._unresolved: LogRecord | None = None
         self._changes: list[SettingsChange] = []
+        self._exclusions: JobExclusions = {}
         self._uncommitted_chunks: list[BadRowChunk] = []
         self._attempt_count = 0
         self._retained: RetainedCheckpoints | None = None
@@ -122,6 +133,7 @@ class RunLog:
                 self._run.launch_time,
                 point.entry,
                 self._snapshot_number,
+                write_exclusions(self.store, self._last, self._exclusions),
                 describe_step_settings(self._run.settings),
             )
             if append_record(self.store, record):
@@ -160,6 +172,7 @@ class RunLog:
                     time.time(),
                     entry,
                     self._snapshot_number,
+                    self._exclusion_reference,
                 )
             )
         except (RunSupersededError, CheckpointLocationLostError):
@@ -197,6 +210,10 @@ class RunLog:
     def _snapshot_number(self) -> int:
         return self._last.snapshot_number if self._last else 0
 
+    @property
+    def _exclusion_reference(self) -> ObjectReference | None:
+        return self._last.exclusions if self._last else None
+
     def _write_hint(self) -> None:
         if self._last:
             write_hint(self.store, self._last)
@@ -216,6 +233,7 @@ class RunLog:
                     time.time(),
                     commit.latest,
                     snapshot_number=self._next_number,
+                    exclusions=commit.exclusions,
                     expired_ids=list(ids),
                     retained_numbers=numbers,
                 )
@@ -287,8 +305,14 @@ class RunLog:
                 self._pass_record(record, is_starting=is_starting)
             else:
                 return ResumePoint(entry, self._resume_manifest(entry, manifest))
-        self._changes = [SettingsChange(0, self._run.settings)]
-        return ResumePoint(None, create_initial_state(self._run.settings))
+        recorded = read_exclusions(self.store, self._last)
+        settings, self._exclusions = extend_exclusions(
+            self._run.settings, recorded, self._run.corpora
+        )
+        self._changes = [SettingsChange(0, settings)]
+        return ResumePoint(
+            None, replace(create_initial_state(settings), exclusions=self._exclusions)
+        )
 
     def _select_entry(self) -> CheckpointEntry | None:
         requested_id = self._run.requested_checkpoint_id
@@ -302,6 +326,9 @@ class RunLog:
         settings, saved = self._run.settings, manifest.settings_changes[-1].settings
         settings = pin_sources(settings, manifest.state, self._run.corpora)
         check_corpora(self.store, settings, saved, manifest.state, self._run.corpora)
+        recorded = read_exclusions(self.store, self._last, manifest.state.exclusions)
+        settings, self._exclusions = extend_exclusions(settings, recorded, self._run.corpora)
+        check_added_exclusions(entry, list_extended_sources(recorded, self._exclusions))
         check_pending_skips(entry, saved, settings)
         self._changes = manifest.settings_changes
         if settings != saved:
@@ -309,7 +336,8 @@ class RunLog:
                 history = {c.step: c.settings for c in read_settings_changes(self.store, manifest)}
                 check_consumed_steps(settings, history, manifest.state.step)
             self._changes = [*self._changes, SettingsChange(manifest.state.step, settings)]
-        return create_resumed_state(settings, saved, manifest.state)
+        state = create_resumed_state(settings, saved, manifest.state)
+        return replace(state, exclusions=self._exclusions)
 
     def _write_checkpoint_objects(self, state: JobState, metadata_json: str) -> CheckpointEntry:
         # No other run or attempt uses these names, so a delayed write cannot replace an object.
@@ -321,6 +349,7 @@ class RunLog:
         )
         if chunks:
             segment = objects.add_object(f"{BAD_ROW_DIRECTORY}/{checkpoint_id}", chunks)
+        state = replace(state, exclusions=self._exclusions)
         manifest = Manifest(state.phase.order_version, run.world_size, self._changes, state)
         reference, last_change = add_manifest(objects, checkpoint_id, manifest)
         try:
@@ -330,7 +359,7 @@ class RunLog:
             raise
         self._changes = [last_change]
         parent = self._last.latest if self._last else None
-        new_bad_row_count = sum(chunk.row_count for chunk in chunks)
+        new_bad_row_count = sum(chunk.row_count + chunk.dropped_row_count for chunk in chunks)
         return CheckpointEntry(
             checkpoint_id=checkpoint_id,
             step=state.step,

@@ -22,7 +22,13 @@ def describe_step_settings(settings: JobSettings) -> StepSettings:
         "drop_last": str(settings.drop_last),
         "sequence_length": str(settings.packing and settings.packing.sequence_length),
         "sources": _describe_sources(settings, 0),
+        "transform_version": repr(settings.transform_version),
     }
+    for source in settings.sources:
+        if source.columns:
+            described[f"columns of source {source.name!r}"] = repr(list(source.columns))
+        if source.has_filter:
+            described[f"filter of source {source.name!r}"] = "a filter"
     for step, batch_size in settings.batch_size_changes:
         described[f"global_batch_size{_STEP_SEPARATOR}{step}"] = str(batch_size)
     for step in sorted({step for source in settings.sources for step, _ in source.weight_changes}):
@@ -47,7 +53,8 @@ def _describe_sources(settings: JobSettings, step: int) -> str:
 def _find_difference(first: StepSettings, second: StepSettings, stop_step: int) -> str | None:
     """Return the key of a setting that differs and applies before `stop_step`."""
     for key in first | second:
-        first_step = int(key.partition(_STEP_SEPARATOR)[2] or 0)
+        suffix = key.rpartition(_STEP_SEPARATOR)[2]
+        first_step = int(suffix) if suffix.isdecimal() else 0
         if first_step < stop_step and first.get(key) != second.get(key):
             return key
     return None
@@ -71,6 +78,17 @@ def check_pending_skips(entry: CheckpointEntry, saved: JobSettings, settings: Jo
             f"the change from step {stop_step} on, with a schedule such as {{0: old, {stop_step}: "
             "new} or at a later resume, or remove the skips with `exactstream rollback "
             "--cancel-skips`"
+        )
+
+
+def check_added_exclusions(entry: CheckpointEntry, source_names: list[str]) -> None:
+    """Raise if a run that resumes `entry` excludes further rows while skips are pending."""
+    if source_names and (pending := list_pending_skips(entry)):
+        steps = ",".join(f"{start}:{stop}" for start, stop in pending)
+        raise ConfigurationError(
+            f"source {source_names[0]!r}: further exclusions would put other rows in skip_steps "
+            f"{steps}. Add them after those steps; or run `exactstream rollback --cancel-skips`, "
+            "start with the exclusions, and then roll back with the steps to skip"
         )
 
 

@@ -6,7 +6,7 @@ from typing import Any
 from exactstream.cli.output import print_table
 from exactstream.errors import ExactStreamError, TransformError, format_message
 from exactstream.index import Index
-from exactstream.pipeline.failures import FailureKind, reclassify_quotation
+from exactstream.pipeline.failures import FILTERED, Failure, FailureKind, reclassify_quotation
 from exactstream.pipeline.transform import RowContext
 from exactstream.pipeline.transform_pool import TransformPool, TransformTask
 
@@ -29,6 +29,7 @@ class InspectedRow:
     path: str
     row_index: int
     is_transformed: bool = False
+    is_filtered: bool = False
     failure: RowFailure | None = None
     row: dict[str, Any] | None = None
     line: str | None = None
@@ -49,31 +50,41 @@ def inspect_row(index: Index, context: RowContext, pool: TransformPool | None) -
         result.line = None if line is None else line.decode(errors="backslashreplace")
         return result
     if pool is not None:
-        result.is_transformed, result.failure = True, _transform_row(pool, index, context)
+        failure = _transform_row(pool, index, context)
+        result.is_filtered = failure == FILTERED
+        result.is_transformed = not result.is_filtered
+        if failure and not result.is_filtered:
+            result.failure = RowFailure(
+                "transform", failure.error_type, failure.message, failure.traceback
+            )
     return result
 
 
-def _transform_row(pool: TransformPool, index: Index, context: RowContext) -> RowFailure | None:
+def _transform_row(pool: TransformPool, index: Index, context: RowContext) -> Failure | None:
     row = index.read_row(context.row_id)  # The transform may modify its copy.
     contexts = [context] if pool.options.with_context else None
     _, failures = pool.run_task(
-        TransformTask([row], contexts, lambda _: f"row ID {context.row_id}")
+        TransformTask(
+            [row], contexts, lambda _: f"row ID {context.row_id}", source_runs=[(context.source, 1)]
+        )
     )
     if (failure := failures.get(0)) is None:
         return None
     failure = reclassify_quotation(failure, index.read_row(context.row_id))
-    if failure.kind is not FailureKind.BAD_ROW:
+    if failure.kind not in (FailureKind.BAD_ROW, FailureKind.FILTERED):
         raise TransformError(
             f"the transform raised {failure.error_type}, which never makes a row bad: "
             f"{failure.message}"
         )
-    return RowFailure("transform", failure.error_type, failure.message, failure.traceback)
+    return failure
 
 
 def print_row(row: InspectedRow) -> None:
     """Print the row's location, its result and the start of each value."""
     result = "good" if row.is_transformed else "decodes; pass --transform to test the transform too"
-    if failure := row.failure:
+    if row.is_filtered:
+        result = "rejected by the filter"
+    elif failure := row.failure:
         result = f"bad: {failure.stage} failed: {failure.error_type}: {failure.message}"
     lines = [
         ("Row ID", str(row.row_id)),

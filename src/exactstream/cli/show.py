@@ -1,7 +1,9 @@
 """Show one row and whether it fails now, or the rows that were in given steps."""
 
 import argparse
+from collections.abc import Iterator
 from contextlib import ExitStack
+from functools import cache, partial
 from operator import attrgetter
 
 from exactstream.cli.arguments import (
@@ -19,7 +21,7 @@ from exactstream.errors import ConfigurationError
 from exactstream.formats import ReadOptions
 from exactstream.importing import import_transform
 from exactstream.index import Index, open_index
-from exactstream.options import PackingOptions, TransformOptions
+from exactstream.options import PackingOptions, Source, TransformOptions
 from exactstream.order.state import DEFAULT_SOURCE_NAME
 from exactstream.pipeline.transform_pool import TransformPool
 from exactstream.pipeline.verdicts import create_row_context
@@ -55,7 +57,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="decode and transform all rows between the surrounding checkpoints; needed with "
         "packing, and after the latest checkpoint",
     )
-    add_transform_arguments(parser).add_argument("--lists-as-numpy", action="store_true")
+    add = add_transform_arguments(parser).add_argument
+    add("--lists-as-numpy", action="store_true")
+    add("--filter", metavar="MODULE:FUNCTION")
+    for option in ("--source-filter", "--source-transform"):
+        add(option, action="append", default=[], nargs=2, metavar=("NAME", "MODULE:FUNCTION"))
     add_storage_options(parser)
 
 
@@ -82,14 +88,38 @@ def _open_index(
     )
 
 
+def _list_filters(arguments: argparse.Namespace) -> dict[str, str]:
+    only_filter = {DEFAULT_SOURCE_NAME: arguments.filter} if arguments.filter else {}
+    return only_filter | dict(arguments.source_filter)
+
+
 def _create_pool(
-    arguments: argparse.Namespace, packing: PackingOptions | None, resources: ExitStack
+    arguments: argparse.Namespace,
+    resources: ExitStack,
+    is_packed: bool,
+    filtered_names: frozenset[str],
 ) -> TransformPool | None:
+    """`filtered_names` are the sources that have a filter in the steps to replay."""
+    filters, transforms = _list_filters(arguments), dict(arguments.source_transform)
+    if missing_names := filtered_names - filters.keys():
+        raise ConfigurationError(
+            f"source {min(missing_names)!r} had a filter in these steps; pass --filter, or "
+            "--source-filter in a mixture"
+        )
+    sources = {
+        name: Source(
+            name,
+            filter=import_transform(filters[name]) if name in filtered_names else None,
+            transform=import_transform(transforms[name]) if name in transforms else None,
+        )
+        for name in filtered_names.union(transforms)
+    }
+    packing = PackingOptions(1, None) if is_packed else None  # The caller ignores its values.
     options = TransformOptions(
         batch_size=arguments.transform_batch_size, with_context=arguments.transform_with_context
     )
     transform = import_transform(arguments.transform) if arguments.transform else None
-    if (caller := create_transform_caller(transform, packing, options)) is None:
+    if (caller := create_transform_caller(transform, packing, options, sources)) is None:
         return None
     pool = TransformPool(caller, options)
     resources.callback(pool.close)
@@ -102,7 +132,11 @@ def _show_row(
     ((source, location),) = locations.items()
     index = resources.enter_context(_open_index(arguments, location, arguments.columns))
     context = create_row_context(arguments.seed, source, arguments.epoch, arguments.row)
-    row = inspect_row(index, context, _create_pool(arguments, None, resources))
+    row = inspect_row(
+        index,
+        context,
+        _create_pool(arguments, resources, False, frozenset(_list_filters(arguments))),
+    )
     if arguments.json:
         print_json(row)
     else:
@@ -115,21 +149,42 @@ def _show_steps(
     if arguments.checkpoint_location is None:
         raise ConfigurationError("--step needs --checkpoint-location")
     replayer = StepReplayer(resources.enter_context(open_location(arguments))[0])
-    indexes = {
-        name: resources.enter_context(_open_index(arguments, location, replayer.columns.get(name)))
-        for name, location in locations.items()
-    }
-    pool = _create_pool(arguments, replayer.packing, resources) if arguments.read_data else None
-    if arguments.read_data and replayer.packing and pool is None:
-        check_token_sources(indexes.values())
-    steps = replayer.replay_steps(
-        arguments.step, indexes, reads_data=arguments.read_data, transform_pool=pool
-    )
+    steps = _replay_steps(arguments, replayer, locations, resources)
     if arguments.json:
         print_json(list(steps))
     else:
         for step in steps:
             _print_step(step)
+
+
+def _replay_steps(
+    arguments: argparse.Namespace,
+    replayer: StepReplayer,
+    locations: dict[str, str],
+    resources: ExitStack,
+) -> Iterator[ReplayedStep]:
+    @cache
+    def open_source(
+        name: str, columns: tuple[str, ...] | None, subset: tuple[float, float]
+    ) -> Index:
+        index = resources.enter_context(_open_index(arguments, locations[name], columns))
+        index.set_subset(subset)
+        return index
+
+    create_pool = cache(partial(_create_pool, arguments, resources))
+    for steps, job in replayer.divide_steps(arguments.step):
+        sources, pool = [source for source in job.sources if source.name in locations], None
+        indexes = {s.name: open_source(s.name, s.columns, s.subset) for s in sources}
+        if arguments.read_data:
+            pool = create_pool(
+                bool(job.packing), frozenset(s.name for s in sources if s.has_filter)
+            )
+            if job.packing and not arguments.transform:
+                names = indexes.keys() - dict(arguments.source_transform)
+                check_token_sources(indexes[name] for name in names)
+        yield from replayer.replay_steps(
+            steps, indexes, reads_data=arguments.read_data, transform_pool=pool
+        )
 
 
 def _print_step(step: ReplayedStep) -> None:
@@ -138,9 +193,9 @@ def _print_step(step: ReplayedStep) -> None:
         f"Step {step.step}, epoch {step.epoch}: {len(step.items):,} "
         f"{'sequences' if is_packed else 'rows'}{', skipped by a rollback' * step.is_skipped}"
     )
-    headers = ["split", "source", "row ID", "path", "row index", "token offset", "all row IDs"]
+    headers = ["split", "source", "row ID", "path", "row index", "token offsets", "all row IDs"]
     headers = headers if is_packed else headers[:-2]
     get_cells = attrgetter(
-        "split_id", "source", "row_id", "path", "row_index", "first_token_offset", "packed_row_ids"
+        "split_id", "source", "row_id", "path", "row_index", "token_offsets", "packed_row_ids"
     )
     print_table(headers, [get_cells(item)[: len(headers)] for item in step.items])

@@ -211,6 +211,10 @@ class CheckpointCollector:
         self._bad_row_counts = self._count_bad_rows(key)
         chunks = self._take_chunks(key)
         counts = [self._bad_row_counts[s.settings.name, s.epoch] for s in phase.sources]
+        filtered_counts = Counter(self._planner.start.filtered_row_counts)
+        for rank in range(self._settings.world_size):
+            if rank_counts := reports[rank].filtered_row_counts:
+                filtered_counts.update(rank_counts)
         state = JobState(
             split_count,
             key[0],
@@ -221,6 +225,7 @@ class CheckpointCollector:
             counts,
             self._planner.auditor.samples,
             token_ranges,
+            filtered_row_counts=dict(filtered_counts),
         )
         return MergedCheckpoint(key, state, reports[0].metadata_json, chunks)
 

@@ -102,6 +102,7 @@ class CursorReport(Message, frozen=True):
     bad_row_chunks: list[BadRowChunk]  # Consumed since the worker's previous report.
     metadata_json: str = "null"
     refusal: str | None = None  # Why the checkpoint must not be committed.
+    filtered_row_counts: dict[str, int] = msgspec.field(default_factory=dict)  # In this run.
 
 
 class Leave(Message, frozen=True):

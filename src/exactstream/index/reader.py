@@ -6,6 +6,7 @@ import threading
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from contextlib import closing
+from copy import copy
 from functools import cached_property, partial
 from itertools import accumulate, chain, groupby
 from typing import Any, NamedTuple, Self
@@ -20,7 +21,11 @@ from exactstream.formats.row_table import RowTable
 from exactstream.index import layout
 from exactstream.index.fetch import ExtentFetcher
 from exactstream.index.file_table import IndexedFile, decode_file_table
+from exactstream.index.row_selection import ExcludedRows, RowSelection
 from exactstream.index.segment import LoadedPage, Segment
+from exactstream.index.subsets import select_subset
+from exactstream.order.row_ranges import RowRanges
+from exactstream.order.state import WHOLE_SUBSET, Exclusions
 from exactstream.storage import Location, ObjectChangedError, StorageOptions, Store, open_store
 
 # Up to this total size, pages stay in memory once read. A larger index rarely needs one twice.
@@ -45,7 +50,14 @@ def open_index(
     except BaseException:
         index_store.close()
         raise
-    return Index(root, index_store, data_store, read_options or ReadOptions(), open_data_store)
+    return Index(
+        root,
+        index_store,
+        data_store,
+        read_options or ReadOptions(),
+        open_data_store,
+        storage_options,
+    )
 
 
 def _open_data_store(
@@ -66,11 +78,15 @@ class IndexSnapshot(NamedTuple):
     location: str
     data_location: str
     read_options: ReadOptions
+    subset: RowRanges | None
+    exclusions: Exclusions | None
 
     def open_index(self, options: StorageOptions | None) -> Index:
         open_data_store = partial(_open_data_store, self.location, self.data_location, options)
         stores = open_store(self.location, options), open_data_store(self.root)
-        return Index(self.root, *stores, self.read_options, open_data_store)
+        index = Index(self.root, *stores, self.read_options, open_data_store, options)
+        index.selection = RowSelection(index.row_count, self.subset)
+        return index.exclude_rows(self.exclusions)
 
 
 def read_root(store: Store) -> layout.Root:
@@ -132,6 +148,7 @@ class Index:
         has_token_rows: Whether the files are Megatron files or flat token arrays.
         segment_row_counts: The row count of each segment, all above 0.
         segment_row_offsets: The first row ID of each segment, followed by `row_count`.
+        selection: The rows that a job's source may read. All others keep their row IDs.
     """
 
     def __init__(
@@ -141,6 +158,7 @@ class Index:
         data_store: Store,
         read_options: ReadOptions,
         open_data_store: Callable[[layout.Root], Store],
+        storage_options: StorageOptions | None,
     ) -> None:
         self.location = index_store.location
         self.data_location = data_store.location
@@ -156,6 +174,10 @@ class Index:
         self.segment_row_offsets = _compute_offsets(self.segment_row_counts)
         self.blocks_per_segment = root.blocks_per_segment
         self.segments_per_page = root.segments_per_page
+        self.selection = RowSelection(root.row_count)
+        self._subset = WHOLE_SUBSET
+        self._exclusions: Exclusions | None = None
+        self._storage_options = storage_options
         self._root = root
         self._index_store = index_store
         self._data_store = data_store
@@ -186,7 +208,34 @@ class Index:
             store.close()
 
     def create_snapshot(self) -> IndexSnapshot:
-        return IndexSnapshot(self._root, self.location, self.data_location, self._read_options)
+        return IndexSnapshot(
+            self._root,
+            self.location,
+            self.data_location,
+            self._read_options,
+            self.selection.subset,
+            self._exclusions,
+        )
+
+    def open_location(self, location: Location) -> Store:
+        """Open another store with this index's options. It is closed together with the index."""
+        self.stores.append(store := open_store(location, self._storage_options))
+        return store
+
+    def set_subset(self, subset: tuple[float, float]) -> None:
+        """Limit `selection`, also in `find_build`. Call it first. It reads the list of files."""
+        if subset != WHOLE_SUBSET and self.row_count:
+            self._subset = subset
+            self.selection = RowSelection(self.row_count, select_subset(self.list_files(), subset))
+
+    def exclude_rows(self, exclusions: Exclusions | None) -> Index:
+        """Return a view whose `selection` has `exclusions`. It shares this index's stores."""
+        if exclusions is None:
+            return self
+        view, excluded = copy(self), ExcludedRows(exclusions, self.open_location)
+        view.selection = RowSelection(self.row_count, self.selection.subset, excluded)
+        view._exclusions = exclusions
+        return view
 
     def find_build(self, fingerprint: str) -> Index | None:
         """Return the index with `fingerprint` that was built in this location, or None.
@@ -214,10 +263,25 @@ class Index:
             # Otherwise the corpus has moved, and was indexed again in its new location.
             if _has_object(recorded_store, root.first_path):
                 data_store = recorded_store
-        return Index(root, self._index_store, data_store, self._read_options, self._open_data_store)
+        index = Index(
+            root,
+            self._index_store,
+            data_store,
+            self._read_options,
+            self._open_data_store,
+            self._storage_options,
+        )
+        index.set_subset(self._subset)
+        return index
 
     def read_page(self, page_number: int) -> LoadedPage:
-        """Return the block records of `segments_per_page` segments, with at most one read."""
+        """Return the block records of `segments_per_page` segments, with at most one read.
+
+        This also loads the part of each compiled exclusion list that covers their rows.
+        """
+        if excluded := self.selection.excluded:
+            offsets = self.segment_row_offsets[page_number * self.segments_per_page :]
+            excluded.load_pages(offsets.item(0), offsets[: self.segments_per_page + 1].item(-1))
         return self._pages.get(page_number) or self._read_page(page_number)
 
     def read_segment(self, segment_id: int) -> Segment:

@@ -27,7 +27,11 @@ _LOCK_COUNT = 256
 
 
 def _get_pages_name(checksum: str) -> str:
-    return f"{HEADER_NAME}-{checksum}"
+    return f"{HEADER_NAME}-{checksum}-pages"
+
+
+def _get_header_name(checksum: str | None) -> str:
+    return f"{HEADER_NAME}-{checksum}" if checksum else HEADER_NAME
 
 
 def write_row_id_list(
@@ -46,20 +50,21 @@ def write_row_id_list(
     page_offsets = encode_ascending(compute_offsets(np.array(list(map(len, pages)))))
     header = CompiledRowIds("", fingerprint, checksum, len(row_ids), rows_per_page, page_offsets)
     store.write_object(_get_pages_name(checksum), b"".join(pages))
-    store.write_object(HEADER_NAME, encode_object(header))
+    for name in (_get_header_name(checksum), HEADER_NAME):
+        store.write_object(name, encode_object(header))
     return replace(header, location=store.location)
 
 
-def read_list_header(store: Store) -> CompiledRowIds:
-    """Describe the latest list in `store`, or raise `ConfigurationError` if it has none."""
+def read_list_header(store: Store, checksum: str | None = None) -> CompiledRowIds:
+    """Describe a list in `store`, by default the latest. Raises `ConfigurationError` if absent."""
     try:
-        data = store.read_object(HEADER_NAME)
+        data = store.read_object(name := _get_header_name(checksum))
     except FileNotFoundError:
         raise ConfigurationError(
             f"excluded_row_ids: no compiled list is at {store.location}; create it with "
             "`exactstream compile-exclusions INDEX_LOCATION ROW_ID_FILE OUTPUT_LOCATION`"
         ) from None
-    header = decode_object(data, CompiledRowIds, f"{store.location}/{HEADER_NAME}")
+    header = decode_object(data, CompiledRowIds, f"{store.location}/{name}")
     return replace(header, location=store.location)
 
 

@@ -51,6 +51,17 @@ class RowBatch(Protocol):
     def list_rows(self, indices: IntArray) -> list[Any]: ...
 
 
+class SkippedRows(NamedTuple):
+    """The rows of a `RowResults` that are neither delivered nor bad."""
+
+    excluded_offsets: IntArray = EMPTY_INTEGERS
+    filtered_offsets: IntArray = EMPTY_INTEGERS
+    create_dropped_row: Callable[[int], BadRow] | None = None  # Takes an offset. Packing needs it.
+
+
+NO_SKIPPED_ROWS = SkippedRows()
+
+
 class RowResults(NamedTuple):
     """The results for the next `counts[i]` positions, at least 1, of each distinct queue."""
 
@@ -59,9 +70,7 @@ class RowResults(NamedTuple):
     row_ids: IntArray
     values: RowBatch  # A `TokenBatch` when packing. Only those of good rows are used.
     bad_rows: Mapping[int, BadRow]  # By offset in `row_ids`.
-    excluded_offsets: IntArray = EMPTY_INTEGERS
-    filtered_offsets: IntArray = EMPTY_INTEGERS
-    create_dropped_row: Callable[[int], BadRow] | None = None  # Takes an offset. Packing needs it.
+    skipped: SkippedRows = NO_SKIPPED_ROWS
 
 
 class TakenItems(NamedTuple):
@@ -105,7 +114,10 @@ class ResultBuffer:
 
     def estimate_rows_per_item(self) -> Any:
         """Return each source's mean number of rows in an item. It is 1 until rows are added."""
-        token_counts = np.maximum(self._seen_token_counts, self._seen_row_counts)
+        min_counts = self._seen_row_counts // (
+            _MAX_EXTRA_ROW_COUNT if self._has_filtered_rows else 1
+        )
+        token_counts = np.maximum(self._seen_token_counts, min_counts)
         row_counts = self.item_length * self._seen_row_counts / np.maximum(token_counts, 1)
         return np.where(token_counts, row_counts, 1.0)
 
@@ -113,7 +125,7 @@ class ResultBuffer:
         """Return how many more rows each queue needs in order to hold `item_counts` items."""
         missing_counts = item_counts * self.item_length - self.count_units()
         row_counts = missing_counts
-        if self._packing:
+        if self._packing or self._has_filtered_rows:
             sources, seen_counts = self._queues.source_indices, self._seen_row_counts
             rates = (seen_counts / np.maximum(self._seen_token_counts, 1))[sources]
             # The mean length of a few rows is unreliable, so the sample limits the estimate.
@@ -135,7 +147,7 @@ class ResultBuffer:
         Raises:
             TransformError: A partly consumed or divided row has other tokens than before.
         """
-        queue_ids, counts, row_ids, values, bad_rows, excluded, filtered, _ = results
+        queue_ids, counts, row_ids, values, bad_rows, (excluded, filtered, _) = results
         records = np.zeros((len(row_ids), self._table.records.shape[1]), np.int64)
         records[:, _ROW_ID] = row_ids
         lengths = records[:, _LENGTH]
@@ -152,7 +164,7 @@ class ResultBuffer:
             self._apply_token_offsets(results, records)
         has_lengths = self._packing or bad_rows or has_skipped_rows
         unit_counts = sum_groups(lengths, counts) if has_lengths else counts
-        if self._packing:
+        if self._packing or self._has_filtered_rows:
             np.add.at(self._seen_row_counts, self._queues.source_indices[queue_ids], counts)
             np.add.at(self._seen_token_counts, self._queues.source_indices[queue_ids], unit_counts)
         self.unit_counts[queue_ids] += unit_counts
@@ -367,8 +379,8 @@ class ResultBuffer:
         if part.stop < part.row_length:  # The row's last part lists or counts it.
             self._bad_rows.pop(status, None)
             record[_STATUS] = _EXCLUDED if status else 0
-        elif not status and results.create_dropped_row:
-            record[_STATUS] = self._store_bad_row(results.create_dropped_row(offset))
+        elif not status and (create_dropped_row := results.skipped.create_dropped_row):
+            record[_STATUS] = self._store_bad_row(create_dropped_row(offset))
 
 
 def _is_listed(statuses: IntArray) -> Any:

@@ -1,20 +1,28 @@
 """Selects the mapping of positions to rows for a source."""
 
 from collections.abc import Sequence
+from functools import partial
 from typing import Protocol
 
 import numpy as np
 
 from exactstream.order.layout_base import Layout
+from exactstream.order.layout_subset import SubsetLayout
 from exactstream.order.layout_v1 import LayoutV1
 from exactstream.order.layout_v2 import LayoutV2
+from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray, compute_offsets, derive_key
-from exactstream.order.state import JobSettings, Phase
+from exactstream.order.state import WHOLE_SUBSET, JobSettings, Phase, SourcePhase
 
 
 class _SegmentShape(Protocol):
     @property
     def block_row_counts(self) -> Sequence[int] | IntArray: ...
+
+
+class _Selection(Protocol):
+    @property
+    def rows(self) -> RowRanges: ...
 
 
 class CorpusShape(Protocol):
@@ -26,6 +34,9 @@ class CorpusShape(Protocol):
     @property
     def block_count(self) -> int: ...
 
+    @property
+    def selection(self) -> _Selection: ...
+
     def read_segment(self, segment_id: int) -> _SegmentShape: ...
 
 
@@ -34,14 +45,23 @@ def create_layout(
 ) -> Layout:
     """Return the layout of the source's current pass, which must have started."""
     source = phase.sources[source_index]
+    if source.settings.subset == WHOLE_SUBSET:
+        return _create_pass_layout(settings, source, corpus.block_count, corpus.segment_row_counts)
+    create_inner = partial(_create_pass_layout, settings, source, source.settings.block_count)
+    return SubsetLayout(corpus.segment_row_counts, corpus.selection.rows, create_inner)
+
+
+def _create_pass_layout(
+    settings: JobSettings, source: SourcePhase, block_count: int, segment_row_counts: IntArray
+) -> Layout:
     if not settings.shuffle:
-        return Layout(corpus.segment_row_counts)
+        return Layout(segment_row_counts)
     if source.stripes is None:
-        return LayoutV1(corpus.segment_row_counts, settings.seed, source.epoch)
+        return LayoutV1(segment_row_counts, settings.seed, source.epoch)
     key = derive_key(2, settings.seed, source.epoch, *source.settings.name.encode())
     lengths, counts = zip(*source.stripes, strict=True)
     offsets = source.first_position + compute_offsets(np.repeat(lengths, counts))
-    return LayoutV2(corpus.segment_row_counts, corpus.block_count, key, offsets, source.lane_count)
+    return LayoutV2(segment_row_counts, block_count, key, offsets, source.lane_count)
 
 
 class LayoutCache:

@@ -53,6 +53,7 @@ class SourceSettings(Struct, frozen=True):
     allow_repeated_rows: bool = False
     subset: tuple[float, float] = WHOLE_SUBSET  # Disjoint ranges of one corpus share no row.
     has_filter: bool = False
+    has_transform: bool = False  # Its own or the loader's.
     # Identifies the excluded rows: in a manifest all of them, and otherwise the loader's arguments.
     exclusion_key: str = ""
 
@@ -286,7 +287,7 @@ class JobState(Struct, frozen=True):
             [cursors.select_rank(rank, world_size) for cursors in self.cursors],
             self.bad_row_counts,
             {
-                name: [o for o in rows if not o.error_type][:1]
+                name: [o for o in rows if not (o.error_type or o.is_filtered)][:1]
                 for name, rows in self.samples.items()
             },
             select_token_ranges(self.token_ranges, self.split_count, rank, world_size),

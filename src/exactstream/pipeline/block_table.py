@@ -5,6 +5,7 @@ from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
+from exactstream.index.row_selection import RowSelection
 from exactstream.order.layout import CorpusShape
 from exactstream.order.layout_base import Layout
 from exactstream.order.ragged import extend_array
@@ -22,6 +23,7 @@ class SourceShape(CorpusShape, Protocol):
     blocks_per_segment: int
     segments_per_page: int
     segment_row_offsets: IntArray
+    selection: RowSelection
 
     @property
     def has_high_latency(self) -> bool: ...

@@ -27,6 +27,7 @@ class FailureKind(Enum):
     ENVIRONMENT = "environment"  # The row may succeed on another attempt, and is never bad.
     BATCH = "batch"  # Some row of the same call failed.
     EXIT = "exit"  # `SystemExit` or another exception that asks the program to stop.
+    FILTERED = "filtered"  # No exception: the source's filter has rejected the row.
 
 
 class Failure(NamedTuple):
@@ -38,6 +39,9 @@ class Failure(NamedTuple):
     traceback: str = ""
     cause: str = ""  # The exception types and the instructions that raised them.
     memory_text: str = ""  # Set if only this part of a message makes the kind ENVIRONMENT.
+
+
+FILTERED = Failure(FailureKind.FILTERED)
 
 
 def classify_error(error: BaseException) -> Failure:

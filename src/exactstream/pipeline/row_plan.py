@@ -23,6 +23,7 @@ from exactstream.pipeline.read_queue import ReadQueue
 from exactstream.pipeline.row_cache.reader import FIRST_PAGE_ID, NOT_CACHED, CachedRows
 
 ENTRY_ID, ROW_INDEX, ROW_ID = range(3)  # The fields of a planned row.
+EXCLUDED_ROW_INDEX = -1  # Such a row's entry has no block, so nothing is read for it.
 
 
 class RowPlan:
@@ -170,6 +171,13 @@ class RowPlan:
         segment_ids, offsets = segment_ids[rows], offsets[rows]
         if len(offsets):
             block_ids, row_indices, row_ids = block_table.locate_rows(layout, segment_ids, offsets)
+            excluded = source.selection.excluded
+            if excluded and not (is_kept := ~excluded.contains_rows(row_ids)).all():
+                rows = np.arange(len(records))[rows]
+                self._plan_excluded_rows(records, rows[~is_kept], row_ids[~is_kept])
+                rows, offsets, block_ids = rows[is_kept], offsets[is_kept], block_ids[is_kept]
+                row_indices, row_ids = row_indices[is_kept], row_ids[is_kept]
+        if len(offsets):
             is_small = source.decoded_byte_count * len(self._sources) <= self._max_idle_bytes
             entry_ids = self.cache.plan_rows(source_index, block_ids, block_table, is_small)
             row_queue_ids = queue_ids.repeat(counts)[rows]
@@ -187,6 +195,10 @@ class RowPlan:
             self.table.append_records(queue_ids, counts, records)
         if len(waiting_ids):
             self._queue_pages(waiting_ids, is_demanded=False)
+
+    def _plan_excluded_rows(self, records: IntArray, offsets: IntArray, row_ids: IntArray) -> None:
+        records[offsets, ENTRY_ID] = self.cache.plan_cached_rows([None] * len(offsets))
+        records[offsets, ROW_INDEX], records[offsets, ROW_ID] = EXCLUDED_ROW_INDEX, row_ids
 
     def _plan_cached_rows(self, references: IntArray, records: IntArray) -> IntArray:
         """Fill in the records of the cached rows, and return the offsets of the others."""

@@ -12,16 +12,19 @@ from typing import Any
 import numpy as np
 
 from exactstream.index import Block, Index
+from exactstream.order.buffers import SkippedRows
 from exactstream.order.events import PhaseChange, PlannerEvent
+from exactstream.order.ragged import EMPTY_INTEGERS, encode_runs
 from exactstream.order.shuffle import IntArray
-from exactstream.order.state import BadRow, JobSettings, JobState
+from exactstream.order.state import DROPPED_STAGE, BadRow, JobSettings, JobState
 from exactstream.pipeline.bad_rows import BadRowRecorder, shorten_message
 from exactstream.pipeline.block_cache import OPEN
-from exactstream.pipeline.failures import Failure, describe_decode_error
+from exactstream.pipeline.failures import FILTERED, Failure, FailureKind, describe_decode_error
 from exactstream.pipeline.memory import estimate_object_bytes
 from exactstream.pipeline.reader import BlockReader
 from exactstream.pipeline.row_batch import NO_TOKENS, ObjectRows, TokenRows, create_object_array
 from exactstream.pipeline.row_cache.worker import RowCopies, WorkerRowCache
+from exactstream.pipeline.row_plan import EXCLUDED_ROW_INDEX
 from exactstream.pipeline.scheduler import RowTask, Scheduler, TaskResult
 from exactstream.pipeline.source_rows import SourceRow, describe_row
 from exactstream.pipeline.token_reader import LocatedTokens, TokenReader
@@ -33,6 +36,9 @@ _MAX_CALL_ROWS = 256
 _CALLS_PER_EXECUTOR = 4  # More calls shorten the wait for the last one; fewer cost less to send.
 _NEARBY_ROW_COUNT = 64
 _SAMPLED_RESULT_COUNT = 4
+_TOKEN_CHANGE = Failure(
+    FailureKind.BAD_ROW, "TokensChanged", "the row was partly delivered with other token IDs"
+)
 
 
 @dataclass(slots=True)
@@ -41,6 +47,7 @@ class _StartedTask:
     row_sources: IntArray
     offsets: IntArray  # Of the rows that were decoded without an error.
     decode_errors: dict[int, Exception]
+    excluded_offsets: IntArray
     seconds: float = 0.0
     cached_tokens: dict[int, Any] = field(default_factory=dict)  # By offset, not in `offsets`.
     copies: RowCopies | None = None
@@ -74,6 +81,12 @@ class RowProcessor:
             for name, index in indexes.items()
             if pool
         }
+        self._has_exclusions = any(index.selection.excluded for index in indexes.values())
+        phases = state.phase.sources
+        self._has_functions = np.array(
+            [s.settings.has_filter or s.settings.has_transform for s in phases]
+        )
+        self._has_filters = any(source.has_filter for source in settings.sources)
         self._scheduler = scheduler
         self._pool = pool
         self._settings = settings
@@ -140,18 +153,26 @@ class RowProcessor:
                 self.reader.extract_block(entry_id, row_indices)
 
     def _decode_rows(self, task: RowTask) -> tuple[_StartedTask, list[Any]]:
-        """Return the rows that decode, except for repeats of a divided row."""
+        """Return the rows that decode, except for excluded ones and repeats of a divided row."""
         sources, offsets = task.source_indices.repeat(task.counts), np.arange(len(task.row_ids))
         entry_ids, row_indices, repeats = task.entry_ids, task.row_indices, []
         for offset in task.divided_offsets.tolist():
             if (key := (sources.item(offset), task.row_ids.item(offset))) in self._divided_rows:
                 repeats.append(offset)
             self._divided_rows.setdefault(key, None)
-        if repeats:
-            offsets = np.delete(offsets, repeats)
+        excluded_offsets = EMPTY_INTEGERS
+        if self._has_exclusions:
+            excluded_offsets = np.flatnonzero(row_indices == EXCLUDED_ROW_INDEX)
+        if omitted_offsets := repeats + excluded_offsets.tolist():
+            offsets = np.delete(offsets, omitted_offsets)
         located = None
         if self._token_reader and self._pool is None:
             located, offsets = self._token_reader.locate_rows(task, offsets, sources)
+        elif self._token_reader:
+            plain_offsets = offsets[~self._has_functions[sources[offsets]]]
+            located, _ = self._token_reader.locate_rows(task, plain_offsets, sources)
+            offsets = np.setdiff1d(offsets, located.offsets, assume_unique=True)
+            located = located if len(located.offsets) else None
         if len(offsets) < len(entry_ids):
             entry_ids, row_indices = entry_ids[offsets], row_indices[offsets]
         rows, errors = self.reader.decode_rows(entry_ids, row_indices) if len(offsets) else ([], {})
@@ -160,7 +181,9 @@ class RowProcessor:
             offsets = np.delete(offsets, list(errors))
             for index in sorted(errors, reverse=True):
                 del rows[index]
-        return _StartedTask(task, sources, offsets, decode_errors, located=located), rows
+        return _StartedTask(
+            task, sources, offsets, decode_errors, excluded_offsets, located=located
+        ), rows
 
     def _remove_cached_tokens(self, started: _StartedTask, rows: list[Any]) -> list[Any]:
         """Return the `rows` to transform. When packing, the row cache holds results instead."""
@@ -192,7 +215,9 @@ class RowProcessor:
             contexts = list(map(create_context, names, epochs, row_ids.tolist()))
         describe_row = partial(self._describe_row, started.task, offsets)
         row_keys = RowKeys(self._source_names, sources, row_ids)
-        return TransformTask(rows, contexts, describe_row, row_keys=row_keys)
+        run_sources, run_lengths = (values.tolist() for values in encode_runs(sources))
+        runs = list(zip(map(self._source_names.__getitem__, run_sources), run_lengths, strict=True))
+        return TransformTask(rows, contexts, describe_row, row_keys=row_keys, source_runs=runs)
 
     def _describe_row(self, task: RowTask, offsets: IntArray, index: int) -> str:
         block = self._find_block(task, offsets.item(index))
@@ -208,7 +233,8 @@ class RowProcessor:
                 started.offsets.item(len(results) + i): f for i, f in part_failures.items()
             }
             results = results + part if results else part
-        sample = results[:: len(results) // _SAMPLED_RESULT_COUNT + 1]
+        sample = [value for value in results if value is not None] if self._has_filters else results
+        sample = sample[:: len(sample) // _SAMPLED_RESULT_COUNT + 1]
         row_bytes = sum(map(estimate_object_bytes, sample)) / max(1, len(sample))
         values = create_object_array(results)
         if len(values) < len(task.row_ids):
@@ -216,15 +242,23 @@ class RowProcessor:
             values[started.offsets] = decoded_values
         for offset, tokens in started.cached_tokens.items():
             values[offset] = tokens
+        if self._has_filters:
+            self._suggest_controls(started, failures)
         bad_rows = {}
         if failures or started.decode_errors:
             bad_rows = self._resolve_failures(started, values, failures)
         np.add.at(self._source_row_counts, task.source_indices, task.counts)
         if bad_rows:
             self._recorder.check_bad_fraction(int(self._source_row_counts.sum()))
+        filtered = [i for i, failure in failures.items() if failure.kind is FailureKind.FILTERED]
+        skipped = SkippedRows(
+            started.excluded_offsets,
+            np.array(filtered, np.int64),
+            partial(self._create_bad_row, started, DROPPED_STAGE, _TOKEN_CHANGE),
+        )
         if not is_packed:
-            return TaskResult(ObjectRows(values), bad_rows, row_bytes, started.seconds)
-        for offset in bad_rows:
+            return TaskResult(ObjectRows(values), bad_rows, row_bytes, started.seconds, skipped)
+        for offset in (*bad_rows, *filtered, *started.excluded_offsets.tolist()):
             values[offset] = NO_TOKENS
         if self._token_reader:
             self._token_reader.convert_rows(values, started.offsets, started.row_sources)
@@ -236,17 +270,25 @@ class RowProcessor:
         if started.located:
             rows = started.located.merge_rows(values)
             row_bytes = NO_TOKENS.itemsize * int(rows.lengths.sum()) / max(1, len(values))
-            return TaskResult(rows, bad_rows, row_bytes, started.seconds)
+            return TaskResult(rows, bad_rows, row_bytes, started.seconds, skipped)
         return TaskResult(
-            TokenRows.from_list(values.tolist()), bad_rows, row_bytes, started.seconds
+            TokenRows.from_list(values.tolist()), bad_rows, row_bytes, started.seconds, skipped
         )
+
+    def _suggest_controls(self, started: _StartedTask, failures: dict[int, Failure]) -> None:
+        offsets = np.setdiff1d(started.offsets, list(failures), assume_unique=True)
+        sources, run_lengths = encode_runs(started.row_sources[offsets])
+        row_ids = started.task.row_ids[offsets[run_lengths.cumsum() - 1]]
+        for source, row_id in zip(sources.tolist(), row_ids.tolist(), strict=True):
+            self.resolvers[self._source_names[source]].suggest_control(row_id)
 
     def _resolve_failures(
         self, started: _StartedTask, values: Any, failures: dict[int, Failure]
     ) -> dict[int, BadRow]:
-        """Store the results of the rows that succeed again in `values`. Return the bad ones."""
+        """Update `values` and `failures` for the rows that succeed again. Return the bad ones."""
         task, bad_rows = started.task, {}
-        for offset in sorted(failures.keys() | started.decode_errors):
+        offsets = {i for i, failure in failures.items() if failure.kind is not FailureKind.FILTERED}
+        for offset in sorted(offsets.union(started.decode_errors)):
             if error := started.decode_errors.get(offset):
                 failure = describe_decode_error(error)
                 bad_rows[offset] = self._record_row(started, offset, "decode", failure)
@@ -261,7 +303,9 @@ class RowProcessor:
             nearby_rows = self._iterate_nearby_rows(source, task.entry_ids.item(offset))
             resolver = self.resolvers[self._source_names[source]]
             values[offset], cause = resolver.resolve_failure(row, failures[offset], nearby_rows)
-            if cause:
+            if cause == FILTERED:
+                failures[offset] = FILTERED
+            elif cause:
                 bad_rows[offset] = self._record_row(started, offset, "transform", cause)
                 self._recorder.report_cause(bad_rows[offset], cause, row)
         return bad_rows
@@ -271,16 +315,18 @@ class RowProcessor:
         block, epoch = self.reader.get_block(entry_id), self._source_epochs.item(source)
         row_count = block.row_count if self._scheduler.cache.states[entry_id] == OPEN else 0
         for index in range(0, row_count, -(-row_count // _NEARBY_ROW_COUNT) | 1):
-            rows, errors = self.reader.decode_rows(np.array([entry_id]), np.array([index]))
             row_id = block.first_row_id + index
+            if not self._indexes[source].selection.filter_row_ids([row_id]):
+                continue
+            rows, errors = self.reader.decode_rows(np.array([entry_id]), np.array([index]))
             yield SourceRow(self._indexes[source], row_id, epoch, rows[0], errors.get(0))
 
-    def _record_row(
-        self, started: _StartedTask, offset: int, stage: str, failure: Failure
+    def _create_bad_row(
+        self, started: _StartedTask, stage: str, failure: Failure, offset: int
     ) -> BadRow:
         source, row_id = started.row_sources.item(offset), started.task.row_ids.item(offset)
         block = self._find_block(started.task, offset)
-        row = BadRow(
+        return BadRow(
             block.path,
             block.first_row_index + row_id - block.first_row_id,
             row_id,
@@ -290,6 +336,12 @@ class RowProcessor:
             shorten_message(failure.message),
             self._source_names[source],
         )
+
+    def _record_row(
+        self, started: _StartedTask, offset: int, stage: str, failure: Failure
+    ) -> BadRow:
+        source = started.row_sources.item(offset)
+        row = self._create_bad_row(started, stage, failure, offset)
         earlier_count = int(np.count_nonzero(started.row_sources[:offset] == source))
         self._recorder.record_row(
             row, failure, self._source_row_counts.item(source) + earlier_count

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from exactstream.options import PrefetchOptions
-from exactstream.order.buffers import RowBatch, RowResults
+from exactstream.order.buffers import NO_SKIPPED_ROWS, RowBatch, RowResults, SkippedRows
 from exactstream.order.events import PhaseChange, PlannerEvent, SequencerEvent
 from exactstream.order.ragged import EMPTY_INTEGERS, expand_ranges
 from exactstream.order.sequencer import Sequencer
@@ -71,6 +71,7 @@ class TaskResult(NamedTuple):
     bad_rows: Mapping[int, BadRow]  # By offset in the task.
     row_bytes: float  # The estimated memory of one result.
     seconds: float
+    skipped: SkippedRows = NO_SKIPPED_ROWS
 
 
 class Scheduler:
@@ -202,7 +203,9 @@ class Scheduler:
     def finish_task(self, task: RowTask, result: TaskResult) -> None:
         """Pass the oldest task's results to the sequencer."""
         queue_ids, counts, row_count = task.queue_ids, task.counts, len(task.row_ids)
-        results = RowResults(queue_ids, counts, task.row_ids, result.values, result.bad_rows)
+        results = RowResults(
+            queue_ids, counts, task.row_ids, result.values, result.bad_rows, result.skipped
+        )
         self.sequencer.buffer.add_rows(results)
         self._plan.table.remove_first_records(queue_ids, counts)
         self._pending_counts[queue_ids] -= counts

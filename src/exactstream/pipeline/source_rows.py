@@ -58,7 +58,11 @@ def decode_block_rows(
 
 
 def read_rows(index: Index, row_ids: Sequence[int], epoch: int) -> Iterator[SourceRow]:
-    """Yield the rows with the ascending `row_ids`, fetching each block once and on demand."""
+    """Yield the rows with the ascending `row_ids`, fetching each block once and on demand.
+
+    Rows that the source excludes, or that are outside its subset, are neither read nor yielded.
+    """
+    row_ids = index.selection.filter_row_ids(row_ids)
     while row_ids:
         block = index.find_block(row_ids[0])
         count = sum(row_id < block.first_row_id + block.row_count for row_id in row_ids)

@@ -26,11 +26,11 @@ def _serve_requests(connection: Connection, encoded_caller: bytes, progress: mem
     """Answer each request with a `TransformResult`, or with the text of an error."""
     caller: TransformCaller | None = None
     while True:
-        rows, contexts, is_unbatched = connection.recv()
+        rows, contexts, is_unbatched, source_runs = connection.recv()
         try:
             caller = caller or load_transform(encoded_caller)
             reply = _encode_result(
-                caller.transform_rows(rows, contexts, is_unbatched, progress), progress
+                caller.transform_rows(rows, contexts, is_unbatched, source_runs, progress), progress
             )
         except Exception as error:
             reply = pickle.dumps(f"{type(error).__name__}: {format_message(error)}")

@@ -14,14 +14,14 @@ import sys
 from collections import defaultdict
 from dataclasses import replace
 from functools import partial
-from types import CellType, FunctionType, MethodType, ModuleType
+from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
 from exactstream.errors import format_message
 from exactstream.pipeline.transform import TransformCaller
 from exactstream.pipeline.transform_code import is_installed_file, iterate_code
 
-_MAX_DEPTH = 12
+_MAX_DEPTH = 14
 _MAX_CONTAINER_LENGTH = 256  # A larger container holds data, such as a vocabulary.
 
 logger = logging.getLogger(__name__)
@@ -164,9 +164,12 @@ class _PathCopier:
 
 
 def isolate_tokenizers(caller: TransformCaller) -> TransformCaller:
-    """Return `caller` with a function that shares no `transformers` tokenizer with the original."""
+    """Return `caller` with functions that share no `transformers` tokenizer with the original."""
     module = sys.modules.get("transformers.tokenization_utils_base")
     if (tokenizer_type := getattr(module, "PreTrainedTokenizerBase", None)) is None:
         return caller
-    function = _PathCopier(caller.function, tokenizer_type).copy_value(caller.function)
-    return replace(caller, function=function)
+    root = SimpleNamespace(**{f"source {name}": f for name, f in caller.source_functions.items()})
+    root.function = caller.function
+    copier = _PathCopier(root, tokenizer_type)
+    copies = {name: copier.copy_value(pair) for name, pair in caller.source_functions.items()}
+    return replace(caller, function=copier.copy_value(caller.function), source_functions=copies)

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 from exactstream.errors import TransformError
 from exactstream.options import TransformOptions
-from exactstream.pipeline.transform import RowContext, TransformCaller, TransformResult
+from exactstream.pipeline.transform import RowContext, SourceRuns, TransformCaller, TransformResult
 from exactstream.pipeline.transform_calls import CallRecord, CallTable, RowKeys
 from exactstream.pipeline.transform_process import TransformProcess
 from exactstream.threads import DaemonThreadPool
@@ -22,6 +22,7 @@ class TransformTask(NamedTuple):
     describe_row: Callable[[int], str]
     is_unbatched: bool = False  # Whether a batched transform gets one row per call.
     row_keys: RowKeys | None = None
+    source_runs: SourceRuns = ()
 
 
 class TransformPool:
@@ -69,7 +70,7 @@ class TransformPool:
             if isinstance(self.caller, bytes):
                 process = TransformProcess(self.caller, self.calls.memory, record.offset)
                 self._processes[record] = process
-        arguments = (task.rows, task.contexts, task.is_unbatched)
+        arguments = (task.rows, task.contexts, task.is_unbatched, task.source_runs)
         record.start_task(task.row_keys)
         try:
             if isinstance(self.caller, bytes):

@@ -5,7 +5,7 @@ from typing import Any
 
 from exactstream.errors import TransformError
 from exactstream.pipeline import transform_child
-from exactstream.pipeline.transform import RowContext, TransformResult
+from exactstream.pipeline.transform import RowContext, SourceRuns, TransformResult
 from exactstream.processes import SharedMemory, describe_exit, start_process
 
 _CHILD_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "TOKENIZERS_PARALLELISM": "false"}
@@ -24,10 +24,14 @@ class TransformProcess:
         self._connection.send((os.getpid(), pickled_caller, progress_offset))
 
     def transform_rows(
-        self, rows: list[Any], contexts: list[RowContext] | None, is_unbatched: bool
+        self,
+        rows: list[Any],
+        contexts: list[RowContext] | None,
+        is_unbatched: bool,
+        source_runs: SourceRuns,
     ) -> TransformResult:
         try:
-            self._connection.send((rows, contexts, is_unbatched))
+            self._connection.send((rows, contexts, is_unbatched, source_runs))
             reply: TransformResult | str = self._connection.recv()
         except (EOFError, OSError):
             cause = describe_exit(self._process.wait())

@@ -10,13 +10,14 @@ from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, cycle, islice
 from typing import Any, NamedTuple
 
+import numpy as np
 import xxhash
 
 from exactstream.errors import TooManyBadRowsError, TransformError
 from exactstream.index import Index
 from exactstream.order.shuffle import derive_key
 from exactstream.order.state import JobSettings, RowOutcome
-from exactstream.pipeline.failures import Failure, FailureKind, reclassify_quotation
+from exactstream.pipeline.failures import FILTERED, Failure, FailureKind, reclassify_quotation
 from exactstream.pipeline.source_rows import SourceRow, read_rows
 from exactstream.pipeline.transform import RowContext, TransformResult
 from exactstream.pipeline.transform_pool import RowKeys, TransformPool, TransformTask
@@ -38,7 +39,7 @@ _EXPECTED_GOOD_RANGE_COUNT = 24
 
 
 class Verdict(NamedTuple):
-    """The transform's result for a good row, or the failure of a bad one."""
+    """The transform's result for a good row, or the failure of a bad or filtered one."""
 
     value: Any
     failure: Failure | None = None
@@ -65,13 +66,19 @@ class VerdictResolver:
         self._settings = settings
         self._source_name = source_name
         self._index = index
-        self._saved_control_ids = [o.row_id for o in saved_sample if not o.error_type]
+        self._saved_control_ids = [
+            o.row_id for o in saved_sample if not (o.error_type or o.is_filtered)
+        ]
         self._controls: deque[SourceRow] = deque(maxlen=_MAX_CONTROL_COUNT)
         self._trial_counts: dict[str, int] = {}  # By cause.
         self._recovery_time = -math.inf
 
     def add_controls(self, rows: Iterable[SourceRow]) -> None:
         self._controls.extend(rows)
+
+    def suggest_control(self, row_id: int) -> None:
+        """Note a row that the transform has accepted. Behind a filter, a search can be long."""
+        self._saved_control_ids = [row_id]
 
     def transform_rows(self, rows: Sequence[SourceRow]) -> TransformResult:
         """Call the transform once per row, in order, in a single thread or process."""
@@ -81,7 +88,10 @@ class VerdictResolver:
             contexts = [create_row_context(seed, name, row.epoch, row.row_id) for row in rows]
         copies = [row.copy_row() for row in rows]
         keys = RowKeys([self._source_name], [0] * len(rows), [row.row_id for row in rows])
-        task = TransformTask(copies, contexts, lambda i: rows[i].describe_location(), True, keys)
+        runs = [(self._source_name, len(rows))]
+        task = TransformTask(
+            copies, contexts, lambda i: rows[i].describe_location(), True, keys, runs
+        )
         values, failures = self._pool.run_task(task)
         return values, {i: _check_quotation(failure, rows[i]) for i, failure in failures.items()}
 
@@ -119,9 +129,9 @@ class VerdictResolver:
             is_outdated = False
             values, failures = self.transform_rows(calls)
             for offset in offsets:
-                if offset not in failures:
+                if failures.get(offset, FILTERED) == FILTERED:
                     self._record_recovery(failure)
-                    return Verdict(values[offset])
+                    return Verdict(values[offset], failures.get(offset))
             repeats = [failures.pop(offset) for offset in offsets]
             failure = next((f for f in repeats if f.kind is not FailureKind.BAD_ROW), repeats[0])
             for offset, control_failure in failures.items():
@@ -137,16 +147,25 @@ class VerdictResolver:
         """Return a row that the transform accepts, or accepted before the resume."""
         saved_rows = read_rows(self._index, self._saved_control_ids, 0)
         failed_rows: deque[SourceRow] = deque(maxlen=_MAX_CONTROL_COUNT)
-        example = ""
-        for rows in chain([nearby_rows], self._iterate_search_ranges(epoch)):
-            for offset, row in enumerate(row for row in rows if not row.decode_error):
+        good_fraction = max(1 - self._settings.max_bad_row_fraction, 1 / self._index.row_count)
+        range_count = math.ceil(_EXPECTED_GOOD_RANGE_COUNT / good_fraction)
+        example, failed_range_count = "", 0
+        for rows in chain([nearby_rows], self._iterate_search_ranges(epoch, range_count)):
+            failure_count, has_bad_row = 0, False
+            for row in rows:
+                if row.decode_error:
+                    has_bad_row = True
+                    continue
                 if (failure := self.transform_rows([row])[1].get(0)) is None:
                     return row
-                if offset < 2:
+                if failure != FILTERED and (failure_count := failure_count + 1) <= 2:
                     failed_rows.append(row)
-                example = example or f"{row.describe_location()}:\n{failure.traceback}"
+                    example = example or f"{row.describe_location()}:\n{failure.traceback}"
             if saved_row := next(saved_rows, None):
                 return saved_row
+            failed_range_count += has_bad_row or failure_count > 0
+            if failed_range_count > range_count:  # A source within its limit has a good row by now.
+                break
         for retry_count in range(self._pool.options.retry_count):
             _sleep_before_retry(retry_count)
             if failed_rows and (good_row := self._poll_rows(failed_rows)):
@@ -156,15 +175,14 @@ class VerdictResolver:
             f"{self._source_name!r}. Fix the transform or its host. The first was {example}"
         )
 
-    def _iterate_search_ranges(self, epoch: int) -> Iterator[Iterator[SourceRow]]:
-        """Yield enough evenly spread ranges that a source within its limit has a good row."""
-        row_ids = range(self._index.row_count)
-        total_count = -(-len(row_ids) // _SEARCH_RANGE_LENGTH)
-        good_fraction = max(1 - self._settings.max_bad_row_fraction, 1 / len(row_ids))
-        count = min(total_count, math.ceil(_EXPECTED_GOOD_RANGE_COUNT / good_fraction))
-        for number in range(count):
-            start = number * total_count // count * _SEARCH_RANGE_LENGTH
-            yield read_rows(self._index, row_ids[start : start + _SEARCH_RANGE_LENGTH], epoch)
+    def _iterate_search_ranges(self, epoch: int, count: int) -> Iterator[Iterator[SourceRow]]:
+        """Yield all ranges of the source, in sweeps of at most `count` evenly spread ones."""
+        rows, length = self._index.selection.list_candidates(), _SEARCH_RANGE_LENGTH
+        stride = -(-rows.row_count // (count * length)) * length
+        for first_start in range(0, stride, length):
+            for start in range(first_start, rows.row_count, stride):
+                row_ids = rows.find_row_ids(np.arange(start, min(start + length, rows.row_count)))
+                yield read_rows(self._index, row_ids.tolist(), epoch)
 
     def _record_recovery(self, failure: Failure) -> None:
         if failure.kind is not FailureKind.BATCH:

@@ -23,6 +23,7 @@ from exactstream.validation import (
     check_integer,
     check_rank,
     check_schedule,
+    check_subset,
     check_type,
     check_weight,
 )
@@ -117,6 +118,12 @@ def _open_source(options: LoaderOptions, source: Source) -> Index:
     )
     if not index.row_count:
         raise ConfigurationError(f"the index at {index.location} has no rows")
+    index.set_subset(check_subset(source.subset))
+    if not index.selection.rows.row_count:
+        raise ConfigurationError(
+            f"subset={source.subset} selects none of the {index.row_count} rows of the index at "
+            f"{index.location}; use a wider range"
+        )
     return index
 
 
@@ -126,20 +133,27 @@ def open_sources(sources: Mapping[str, Source], options: LoaderOptions) -> dict[
     return dict(zip(sources, indexes, strict=True))
 
 
-def describe_source(name: str, source: Source, index: Index) -> SourceSettings:
+def describe_source(
+    name: str, source: Source, index: Index, exclusion_key: str = "", has_transform: bool = False
+) -> SourceSettings:
+    row_count = index.selection.rows.row_count
     weight, weight_changes = check_weight(source.weight)
     return SourceSettings(
         name,
         index.fingerprint,
-        index.row_count,
+        row_count,
         weight,
         check_epoch_count(source.epoch_count),
         bool(source.ends_job),
         tuple(sorted(map(convert_text, source.columns))) if source.columns else None,
         weight_changes,
-        index.block_count,
-        index.decoded_byte_count,
+        -(-index.block_count * row_count // index.row_count),
+        index.decoded_byte_count * row_count // index.row_count,
         allow_repeated_rows=bool(source.allow_repeated_rows),
+        subset=check_subset(source.subset),
+        has_filter=source.filter is not None,
+        has_transform=has_transform or source.transform is not None,
+        exclusion_key=exclusion_key,
     )
 
 
@@ -147,6 +161,14 @@ def describe_batch_sizes(global_batch_size: int | Mapping[int, int]) -> tuple[in
     """Return the size of step 0, and each later change."""
     check_size = partial(check_integer, minimum=1, maximum=MAX_SPLIT_COUNT)
     return check_schedule("global_batch_size", global_batch_size, check_size)
+
+
+def describe_versions(versions: Iterable[object]) -> tuple[str | None, ...]:
+    if isinstance(versions, str | bytes) or not isinstance(versions, Iterable):
+        raise ConfigurationError(
+            f"accepted_transform_versions must be a list, such as [{versions!r}], got {versions!r}"
+        )
+    return tuple(sorted({None if v is None else convert_text(str(v)) for v in versions}, key=repr))
 
 
 def describe_packing(packing: PackingOptions | None) -> PackingSettings | None:
@@ -172,13 +194,20 @@ def check_token_sources(indexes: Iterable[Index]) -> None:
 
 
 def create_transform_caller(
-    transform: Callable[..., Any] | None, packing: PackingOptions | None, options: TransformOptions
+    transform: Callable[..., Any] | None,
+    packing: PackingOptions | None,
+    options: TransformOptions,
+    sources: Mapping[str, Source] | None = None,
 ) -> TransformCaller | None:
-    if transform is None:
+    """Return the caller of `transform` and of the sources' own functions, if there is any."""
+    functions = {name: (s.filter, s.transform) for name, s in (sources or {}).items()}
+    functions = {name: pair for name, pair in functions.items() if pair != (None, None)}
+    if transform is None and not functions:
         return None
-    if not callable(transform):
+    if not (transform is None or callable(transform)):
         raise ConfigurationError(f"transform must be callable, got {transform!r}")
-    return TransformCaller(transform, options.batch_size, convert_token_ids if packing else None)
+    convert_result = convert_token_ids if packing else None
+    return TransformCaller(transform, options.batch_size, convert_result, functions)
 
 
 def warn_about_memory(world_size: int, split_count: int, indexes: Iterable[Index]) -> None:

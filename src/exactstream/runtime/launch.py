@@ -4,7 +4,8 @@ import os
 import secrets
 import time
 from collections import Counter
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 from functools import partial
 
 import xxhash
@@ -20,12 +21,14 @@ from exactstream.coordination.transport.rendezvous import (
 )
 from exactstream.errors import ConfigurationError
 from exactstream.index import describe_corpus_difference
+from exactstream.index.exclusions import ExclusionRequest
 from exactstream.index.overlap import list_shared_files
 from exactstream.options import LoaderOptions
 from exactstream.pipeline.prefetcher import PipelineSettings
 from exactstream.pipeline.process.launcher import PipelineLauncher
 from exactstream.runtime.configuration import Topology
 from exactstream.runtime.environment import detect_run_id
+from exactstream.runtime.exclusions import extend_source_exclusions
 from exactstream.runtime.process_group import find_process_group_rendezvous
 from exactstream.runtime.replaced_indexes import pin_source
 from exactstream.storage import Store, open_store
@@ -43,6 +46,7 @@ class RunConfiguration:
     checkpoint_store: Store | None
     saves_checkpoints: bool
     supersede: bool = False
+    exclusion_requests: Mapping[str, ExclusionRequest] = field(default_factory=dict)
 
 
 def prepare_coordinator(topology: Topology) -> None:
@@ -103,6 +107,7 @@ def create_run_log(configuration: RunConfiguration, settings: RunSettings) -> Ru
             partial(describe_corpus_difference, index=index),
             list_shared_files,
             partial(pin_source, index),
+            partial(extend_source_exclusions, index, configuration.exclusion_requests[name]),
         )
         for name, index in configuration.pipeline.indexes.items()
     }

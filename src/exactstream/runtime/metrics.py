@@ -17,6 +17,7 @@ def collect_metrics(run: Run, settings: PipelineSettings) -> LoaderMetrics:
         step=run.boundary.step,
         row_count=run.row_count,
         bad_row_count=run.bad_row_count,
+        filtered_row_count=sum(run.boundary.filtered_row_counts.values()),
         startup_seconds=run.startup_seconds,
         stall_seconds=run.stall_seconds,
         queued_batch_count=prefetcher.step_count,

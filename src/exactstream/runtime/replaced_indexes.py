@@ -27,7 +27,7 @@ def pin_source(
 
 
 def select_indexes(pipeline: PipelineSettings, state: JobState) -> PipelineSettings:
-    """Return `pipeline` with the indexes to which the cursors of `state` refer.
+    """Return `pipeline` with the indexes to which the cursors of `state` refer, and its exclusions.
 
     Raises:
         DataError: This worker's copy of an index location lacks a build that rank 0 found.
@@ -41,7 +41,7 @@ def select_indexes(pipeline: PipelineSettings, state: JobState) -> PipelineSetti
                 f"{latest_index.location} lacks the index with fingerprint {assigned.fingerprint}, "
                 "which the checkpoint names; give this worker the same copy of it as rank 0"
             )
-        indexes[source.name] = index
+        indexes[source.name] = index.exclude_rows(state.exclusions.get(source.name))
         sources.append(pin_source(index, source, assigned))
     job = replace(pipeline.job, sources=tuple(sources))
     return dataclasses.replace(pipeline, job=job, indexes=indexes)

@@ -190,6 +190,7 @@ class CheckpointSaver:
             encode_bad_rows(row for rows in request.bad_rows for row in rows),
             request.metadata_json,
             self._wait_for_dependency(request.commit_after) if request.commit_after else None,
+            boundary.filtered_row_counts,
         )
 
     def _wait_for_dependency(self, commit_after: Future[Any]) -> str | None:

@@ -47,7 +47,7 @@ class PipelineLauncher:
         self._pickled_caller = b""
         self._definitions: Definitions = {}
         self._unused_handle: PipelineHandle | None = None
-        self._transform_name = _get_name(caller.function) if caller else None
+        self._transform_name = _describe_functions(caller) if caller else None
         process_count = options.transform.process_count
         is_supported = sys.platform == "linux" and process_count != 0
         self._uses_process = is_supported and (caller is not None or replica_count > 1)
@@ -130,6 +130,11 @@ class PipelineLauncher:
     def _send_transform(self, handle: PipelineHandle) -> None:
         if pickled_caller := self._pickled_caller:
             handle.link.send_message("load_transform", pickled_caller, self._options.transform)
+
+
+def _describe_functions(caller: TransformCaller) -> str:
+    functions = [caller.function, *(f for pair in caller.source_functions.values() for f in pair)]
+    return " ".join(map(_get_name, functions))
 
 
 def _get_name(function: object) -> str:

@@ -128,6 +128,9 @@ class WorkerRowCache:
             self._update_check_rows(task, {i: d for i, d in copies.items() if lengths[i]}, tokens)
             copies = pickle.dumps(tokens, protocol=5)
         value_indices[list(result.bad_rows)] = -1
+        value_indices[result.skipped.excluded_offsets] = -1
+        if self._is_packed:  # Otherwise the filter runs again on the cached row.
+            value_indices[result.skipped.filtered_offsets] = -1
         fields = (task.row_ids, lengths, value_indices)
         self._recorder.record_rows(self._sequencer, task.queue_ids, task.counts, fields, copies)
 
