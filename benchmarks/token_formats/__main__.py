@@ -14,6 +14,7 @@ from benchmarks.token_formats.libraries import install_libraries
 from exactstream import TokenFileOptions, build_index
 
 _LINK_COUNT = 10**12 // corpus.TOKEN_COUNT
+_STEADY_STATE_LINK_COUNT = 40
 _MEGATRON_FILE_COUNT = 100
 
 
@@ -37,16 +38,17 @@ def iterate_token_cases(directory: Path, index: str):
             ("flat", "NumPy windows", create_trial("pack_with_numpy", path=path)),
             ("megatron", "GPTDataset", megatron_trial),
         ]:
-            options = TokenFileOptions("uint16", corpus.EOS_TOKEN_ID)
-            build_index(parent / name, index, token_files=options if name == "flat" else None)
+            options = TokenFileOptions("uint16", corpus.EOS_TOKEN_ID) if name == "flat" else None
+            build_index(parent / name, index, token_files=options)
             create_trial("check_packing", index_location=index, path=path)()
-            yield (
-                f"{name}, {mean_length} tokens a row: million tokens",
-                1e6,
-                trial,
-                peer,
-                peer_trial,
+            case = f"{name}, {mean_length} tokens a row"
+            yield f"{case}, whole epoch: million tokens", 1e6, trial, peer, peer_trial
+            link_files = partial(corpus.link_dataset, parent / name, _STEADY_STATE_LINK_COUNT)
+            build_index(
+                create_once(parent / f"{name}-links", link_files), index, token_files=options
             )
+            steady_trial = create_trial("pack_in_steady_state", index_location=index)
+            yield f"{case}, steady state: million tokens", 1e6, steady_trial, peer, peer_trial
 
 
 def iterate_sample_cases(directory: Path, index: str):

@@ -61,5 +61,5 @@ def write_webdataset(directory: Path) -> None:
 def link_dataset(source_directory: Path, count: int, directory: Path) -> None:
     directory.mkdir(exist_ok=True)
     for number in range(count):
-        for extension in ("bin", "idx"):
-            os.link(source_directory / f"tokens.{extension}", directory / f"{number}.{extension}")
+        for path in source_directory.iterdir():
+            os.link(path, directory / f"{number}{path.suffix}")

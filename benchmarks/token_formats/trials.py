@@ -2,7 +2,8 @@
 
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, deque
+from itertools import islice
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -40,6 +41,15 @@ def pack_with_exactstream(index_location):
     start_time = time.process_time()
     count = sum(s.document_boundaries[-1] for s in _iterate_sequences(index_location))
     return count / (time.process_time() - start_time)
+
+
+def pack_in_steady_state(index_location):
+    """Time 500 million tokens, after as many have opened the blocks."""
+    sequences, count = _iterate_sequences(index_location), 2 * corpus.TOKEN_COUNT // SEQUENCE_LENGTH
+    deque(islice(sequences, count), maxlen=0)
+    start_time = time.process_time()
+    token_count = sum(sequence.document_boundaries[-1] for sequence in islice(sequences, count))
+    return token_count / (time.process_time() - start_time)
 
 
 def pack_with_numpy(path):

@@ -42,6 +42,8 @@ def check_token_rows(directory, documents, token_files=None):
 
 @pytest.mark.parametrize("name", LIBRARY_ROWS)
 def test_rows_equal_those_of_the_format_library(name):
+    if name == "mds-encodings":
+        pytest.importorskip("PIL")
     assert describe_value(read_rows(FIXTURES / name)) == LIBRARY_ROWS[name]
     assert describe_value(read_verifier_rows(FIXTURES / name)) == LIBRARY_ROWS[name]
     column = list(LIBRARY_ROWS[name][0])[-1]

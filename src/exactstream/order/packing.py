@@ -191,11 +191,10 @@ def build_sequences(
     token_ids = np.empty((len(offsets) - 1, packing.sequence_length), np.int32)
     output, indices, starts = token_ids.ravel(), fragments.batch_indices, fragments.token_offsets
     targets = fragments.sequence_indices * packing.sequence_length + fragments.sequence_offsets
-    counts = fragments.lengths
-    if packing.separator_token_id is not None:
-        counts = np.minimum(counts, rows.lengths[indices] - starts)
-        output[(targets + counts)[counts < fragments.lengths]] = packing.separator_token_id
+    counts = np.minimum(fragments.lengths, rows.lengths[indices] - starts)
     rows.copy_tokens(indices, starts, counts, output, targets)
+    if packing.separator_token_id is not None:
+        output[(targets + counts)[counts < fragments.lengths]] = packing.separator_token_id
     ends = fragments.sequence_offsets + fragments.lengths
     sequence_ends = ends[offsets[1:] - 1]
     for index in (sequence_ends < packing.sequence_length).nonzero()[0].tolist():

@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from itertools import islice, pairwise
 from operator import attrgetter, getitem
 from typing import Any
 
@@ -14,6 +15,7 @@ from exactstream.order.shuffle import IntArray
 from exactstream.order.token_fields import TOKEN_FIELD
 
 NO_TOKENS: TokenArray = np.empty(0, np.int32)
+_JOINED_TOKEN_COUNT = 1 << 15  # These stay in the CPU cache between the join and the cast.
 
 
 def create_object_array(values: Sequence[Any]) -> NDArray[np.object_]:
@@ -91,8 +93,15 @@ class TokenRows:
         output: TokenArray,
         output_offsets: IntArray,
     ) -> None:
-        """Copy `counts[i]` tokens, from offset `starts[i]` of row `indices[i]`, into `output`."""
+        """Copy `counts[i]` tokens, from offset `starts[i]` of row `indices[i]`, into `output`.
+
+        `output_offsets` must ascend. The elements between the copied ranges may be set to 0.
+        """
         parts = self._iterate_parts(indices, self.starts[indices] + starts, counts)
+        dtypes = set(map(attrgetter("dtype"), self.buffers.take(indices).tolist()))
+        if not self.has_fields and len(dtypes) == 1 and output.dtype not in dtypes:
+            _cast_parts(parts, dtypes.pop(), counts, output, output_offsets)
+            return
         if self.has_fields:
             parts = (part[TOKEN_FIELD] if part.dtype.names else part for part in parts)
         deque(map(output.__setitem__, _iterate_slices(output_offsets, counts), parts), maxlen=0)
@@ -102,6 +111,25 @@ class TokenRows:
     ) -> Iterator[Any]:
         buffers = self.buffers.take(indices).tolist()
         return map(getitem, buffers, _iterate_slices(buffer_offsets, counts))
+
+
+def _cast_parts(
+    parts: Iterator[Any],
+    dtype: np.dtype[Any],
+    counts: IntArray,
+    output: TokenArray,
+    offsets: IntArray,
+) -> None:
+    """Copy `parts` to `offsets`, joined in groups: NumPy's setup of a cast exceeds a short copy."""
+    gaps = np.append(np.diff(offsets) - counts[:-1], 0)
+    sizes, inverse = np.unique(gaps * dtype.itemsize, return_inverse=True)
+    fillers = create_object_array(list(map(bytes, sizes.tolist())))[inverse].tolist()
+    group_starts = np.diff(offsets // _JOINED_TOKEN_COUNT, prepend=-1).nonzero()[0].tolist()
+    for start, stop in pairwise([*group_starts, len(counts)]):
+        items = [b""] * (2 * (stop - start))
+        items[::2], items[1::2] = islice(parts, stop - start), fillers[start:stop]
+        tokens, offset = np.frombuffer(b"".join(items), dtype), offsets.item(start)
+        output[offset : offset + len(tokens)] = tokens
 
 
 def _iterate_slices(starts: IntArray, counts: IntArray) -> Iterator[slice]:

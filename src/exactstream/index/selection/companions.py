@@ -80,6 +80,13 @@ def find_unused_arrays(
     return paths
 
 
+def list_mds_indexes(paths: Collection[str], entries: Entries) -> set[str]:
+    """Return the `index.json` files in the directories above the MDS shards among `paths`."""
+    shard_paths = (path for path in paths if find_format_by_extension(path) == "mds")
+    names = {f"{prefix}index.json" for path in shard_paths for prefix in iterate_directories(path)}
+    return names & entries.keys()
+
+
 def find_unlisted_shards(store: Store, selected: Entries, entries: Entries) -> list[str]:
     """Return the MDS shards that no `index.json` lists, or whose decompressed copy is selected.
 
@@ -87,8 +94,7 @@ def find_unlisted_shards(store: Store, selected: Entries, entries: Entries) -> l
         DataError: An `index.json` is missing or damaged, or lists a shard that does not exist.
     """
     paths = [path for path in selected if find_format_by_extension(path) == "mds"]
-    directories = {prefix for path in paths for prefix in iterate_directories(path)}
-    prefixes = {prefix for prefix in directories if f"{prefix}index.json" in entries}
+    prefixes = {name.removesuffix("index.json") for name in list_mds_indexes(paths, entries)}
     for path in paths:
         if prefixes.isdisjoint(iterate_directories(path)):
             raise DataError(

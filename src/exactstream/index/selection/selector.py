@@ -286,6 +286,7 @@ class _Selector:
             pairs = ((path, self._entries.get(get_companion_path(path))) for path in self._selected)
             companion_files = {path: entry for path, entry in pairs if entry}
             used_paths = {entry.name for entry in companion_files.values()}
+            used_paths.update(companions.list_mds_indexes(self._selected, self._entries))
             ignored_files = [file for file in ignored_files if file.path not in used_paths]
             return FileSelection(list(self._selected.values()), ignored_files, companion_files)
         patterns = ", ".join(map(repr, self._request.patterns))
@@ -294,7 +295,7 @@ class _Selector:
         raise ConfigurationError(
             f"no file under {self._store.location} {rule}; it has {len(ignored_files)} files"
             f"{examples and ', such as' + examples[1:]}. Select JSON Lines, Parquet or Arrow files "
-            "of any name with pattern (--pattern), and unpack tar, zip, bzip2 or xz files first"
+            "of any name with pattern (--pattern), and unpack zip, bzip2 or xz files first"
         )
 
 
