@@ -11,6 +11,7 @@ from exactstream.loader import Loader
 _COUNTERS = (
     ("row_count", "rows", "Rows or packed sequences delivered."),
     ("bad_row_count", "bad_rows", "Bad rows that consumed steps have passed."),
+    ("filtered_row_count", "filtered_rows", "Rows that a filter rejected."),
     ("stall_seconds", "stall_seconds", "Time spent waiting for batches after the first."),
     ("bytes_read", "read_bytes", "Bytes read from the data and index locations."),
     ("request_count", "requests", "Storage requests, including retries and hedged requests."),
