@@ -17,6 +17,7 @@ PART_NAMES = (
     "step_cost",
     "throughput",
     "transforms",
+    "memory",
     "packing",
     "replicas",
 )

@@ -22,9 +22,10 @@ class LoaderMetrics:
         startup_seconds: From construction to the first batch; None until then.
         stall_seconds: The time spent in `next()` after the first batch.
         queued_batch_count: The batches that `next()` can return without waiting.
-        prefetched_row_count: The evaluated rows (or sequences) that are not yet delivered.
-        prefetched_byte_count: Their estimated size before the transform.
+        prefetched_row_count: The undelivered rows (or sequences) in memory, transformed or not.
+        prefetched_byte_count: Their estimated memory.
         bytes_read: From the data and index locations.
+        reread_byte_count: The part of `bytes_read` that a larger `max_bytes` would have saved.
         request_count: To those locations, including retries and hedged requests.
         last_checkpoint_seconds: From the last successful `save_checkpoint` call to its commit.
         background_cpu_seconds: The CPU time of this package's threads in the trainer's process,
@@ -55,6 +56,7 @@ class LoaderMetrics:
     pipeline_cpu_seconds: float = 0.0
     transform_seconds: float = 0.0
     slow_transform_count: int = 0
+    reread_byte_count: int = 0
 
 
 class ThreadTimer:

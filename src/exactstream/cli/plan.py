@@ -90,7 +90,7 @@ def _print_plan(plan: JobPlan) -> None:
             world.world_size,
             f"{world.min_rank_row_count} to {world.max_rank_row_count}",
             f"{world.utilization:.0%}",
-            format_bytes(world.memory_bytes),
+            f"{world.memory_bytes / 1e9:.3f} GB",
             format_bytes(world.resume_bytes),
         )
         for world in plan.worlds

@@ -14,6 +14,7 @@ _COUNTERS = (
     ("filtered_row_count", "filtered_rows", "Rows that a filter rejected."),
     ("stall_seconds", "stall_seconds", "Time spent waiting for batches after the first."),
     ("bytes_read", "read_bytes", "Bytes read from the data and index locations."),
+    ("reread_byte_count", "reread_bytes", "Bytes read again because of the memory budget."),
     ("request_count", "requests", "Storage requests, including retries and hedged requests."),
     ("retry_count", "retries", "Retried storage requests."),
     ("hedge_count", "hedged_requests", "Hedged storage requests."),
@@ -28,7 +29,7 @@ _GAUGES = (
     ("step", "step", "Steps consumed, including those before the resume."),
     ("startup_seconds", "startup_seconds", "Time from construction to the first batch."),
     ("queued_batch_count", "queued_batches", "Batches available without waiting."),
-    ("prefetched_row_count", "prefetched_rows", "Evaluated rows that are not yet delivered."),
+    ("prefetched_row_count", "prefetched_rows", "Rows in memory that are not yet delivered."),
     ("prefetched_byte_count", "prefetched_bytes", "Estimated size of the prefetched rows."),
     ("last_checkpoint_seconds", "last_checkpoint_seconds", "Latency of the last saved checkpoint."),
 )

@@ -21,6 +21,7 @@ from exactstream.order.token_fields import (
 )
 
 TokenArray = NDArray[np.int32]
+_TOKEN_DTYPE = np.dtype(np.int32)
 
 
 @dataclass(slots=True, eq=False)
@@ -69,6 +70,8 @@ def convert_token_ids(value: Any) -> TokenArray:
 
     A dict of equally long sequences gives a structured array. See `order.token_fields`.
     """
+    if type(value) is np.ndarray and value.dtype is _TOKEN_DTYPE and value.ndim == 1:
+        return value.copy()
     if isinstance(value, list | tuple):
         return _convert_integers(value)
     if isinstance(value, Mapping):

@@ -1,4 +1,4 @@
-"""Divides a worker's memory budget, and predicts its use. All functions are pure."""
+"""Divides a worker's memory budget, predicts its use and measures rows."""
 
 import math
 import sys
@@ -11,6 +11,8 @@ RESERVE_SHARE = 1 / 16  # Of the budget, for the blocks of the next task.
 _BLOCK_SHARE = 0.75  # Of the budget, for open blocks and the rows extracted from closed ones.
 _RESULT_SHARE = 0.125
 _EXTRACTION_MARGIN = 1.15  # Extracted rows are planned in increments, and have overhead.
+_ALLOCATOR_FACTOR = 1.1  # Resident memory over allocated memory, from `benchmarks/memory.py`.
+_MAX_WORKING_BYTES = 32 << 20  # The decoded rows of a task, its plan and their copies.
 _SAMPLE_LENGTH = 4
 _MAX_NESTING_DEPTH = 4
 
@@ -83,14 +85,24 @@ def predict_memory(load: WorkerLoad, max_bytes: int, prefetch_rows: int | None) 
     result_count = min(result_count, load.max_item_count)
     byte_count = load.page_bytes + result_count * load.result_item_bytes
     if limits.extracted_bytes:
-        byte_count += (_BLOCK_SHARE + RESERVE_SHARE) * max_bytes
+        byte_count += _BLOCK_SHARE * max_bytes
     else:
-        byte_count += load.lane_bytes
+        # A lane starts inside a block, which may stay after the lane has left it.
+        byte_count += load.lane_bytes + min(load.lane_bytes, RESERVE_SHARE / 2 * max_bytes)
         queue_bytes = (
             min(queue_count, load.max_item_count) - result_count
         ) * load.stored_item_bytes
         byte_count += max(0, min(queue_bytes, (1 - RESERVE_SHARE) * max_bytes - byte_count))
-    return MemoryPrediction(byte_count, limits.read_amplification)
+    byte_count += min(_MAX_WORKING_BYTES, 2 * result_count * load.result_item_bytes)
+    return MemoryPrediction(_ALLOCATOR_FACTOR * byte_count, limits.read_amplification)
+
+
+def release_free_memory() -> None:
+    """Return freed blocks to the operating system. glibc otherwise keeps them for reuse."""
+    import ctypes
+
+    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        malloc_trim(0)
 
 
 def estimate_object_bytes(value: Any, depth: int = _MAX_NESTING_DEPTH) -> float:

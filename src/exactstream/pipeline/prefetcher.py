@@ -18,6 +18,7 @@ from exactstream.order.events import PlannerEvent, ProbeRequest, SequencerEvent,
 from exactstream.order.state import JobSettings, JobState
 from exactstream.order.steps import Step, StepBoundary, compute_release_round
 from exactstream.pipeline.bad_rows import BadRowRecorder
+from exactstream.pipeline.memory import release_free_memory
 from exactstream.pipeline.probe_queue import ProbeQueue
 from exactstream.pipeline.read_queue import ReadRequest
 from exactstream.pipeline.row_cache.chunks import MEMORY_SHARE, LayoutKeys, RowCacheSettings
@@ -208,6 +209,7 @@ class Prefetcher:
             with suppress(Empty):
                 while True:
                     queue.get_nowait()
+        release_free_memory()
 
     def _produce_steps(self) -> None:
         try:

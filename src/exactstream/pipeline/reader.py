@@ -14,7 +14,7 @@ from exactstream.formats.row_table import DecodedRows, RowCodec
 from exactstream.index import Block, Index
 from exactstream.order.ragged import EMPTY_INTEGERS, expand_ranges, extend_array
 from exactstream.order.shuffle import IntArray, compute_offsets, group_indices
-from exactstream.pipeline.block_cache import ABSENT, EXTRACTED, OPEN, BlockCache
+from exactstream.pipeline.block_cache import EXTRACTED, OPEN, BlockCache
 from exactstream.pipeline.read_queue import ReadRequest
 from exactstream.pipeline.row_batch import create_object_array
 
@@ -81,13 +81,17 @@ class BlockReader:
         self._row_counts = extend_array(self._row_counts, len(cache.states))
         self._entry_codec_ids[entry_ids] = -1
         records: defaultdict[RowCodec, dict[int, IntArray]] = defaultdict(dict)
-        for entry_id in entry_ids.tolist():
-            index, block = self._indexes[cache.get_source_index(entry_id)], cache.blocks[entry_id]
-            if cache.states[entry_id] == ABSENT:
-                cache.contents[entry_id] = index.fetch_block(block)
-            elif isinstance(error := cache.contents[entry_id], Exception):
-                raise error
-            if table := index.open_table(block, cache.contents[entry_id]):
+        sources = map(cache.get_source_index, id_list := entry_ids.tolist())
+        blocks, payloads = cache.blocks[entry_ids].tolist(), cache.contents[entry_ids].tolist()
+        for entry_id, source, block, payload in zip(
+            id_list, sources, blocks, payloads, strict=True
+        ):
+            index = self._indexes[source]
+            if payload is None:
+                cache.contents[entry_id] = payload = index.fetch_block(block)
+            elif isinstance(payload, Exception):
+                raise payload
+            if table := index.open_table(block, payload):
                 cache.contents[entry_id] = table.content
                 records[table.codec][entry_id] = table.records
                 byte_counts.append(table.byte_count + 3 * table.records.nbytes // 2)

@@ -20,7 +20,7 @@ from exactstream.order.state import BadRow, JobSettings, JobState
 from exactstream.pipeline.block_cache import OPEN, REQUESTED, STORED
 from exactstream.pipeline.block_table import SourceShape
 from exactstream.pipeline.depth import DepthController, ReadPacer
-from exactstream.pipeline.memory import divide_budget
+from exactstream.pipeline.memory import RESERVE_SHARE, divide_budget
 from exactstream.pipeline.progress import ProgressFilter
 from exactstream.pipeline.read_queue import ReadRequest
 from exactstream.pipeline.row_batch import create_object_array
@@ -36,7 +36,6 @@ _MAX_TASK_BYTES = 8 << 20
 _MAX_TASK_SECONDS = 0.25
 _PLANNED_ROW_COUNT = 16_384  # Beyond the demands, for the same reason.
 _MIN_PLANNED_QUEUE_ROWS = 16
-_RESERVE_SHARE = 1 / 16  # Of the budget, for the blocks of the next task.
 _READ_SECONDS = 0.25  # Reads that no step awaits are as concurrent as the rows of this duration.
 _STALLED_READ_SECONDS = 1.0  # An older read does not count against that limit.
 
@@ -96,7 +95,7 @@ class Scheduler:
         self._sources = {
             i: settings.indexes[n] for i, n in enumerate(names) if n in settings.indexes
         }
-        self._reserve_bytes = _RESERVE_SHARE * settings.prefetch.max_bytes
+        self._reserve_bytes = RESERVE_SHARE * settings.prefetch.max_bytes
         self._plan = RowPlan(
             settings.job,
             self.sequencer,
@@ -275,6 +274,13 @@ class Scheduler:
     def _get_batch_size(self) -> int:
         return self._settings.job.get_batch_size(self.sequencer.builder.boundary.step)
 
+    def _is_starting(self) -> bool:
+        """Return whether reading ahead could delay the first step of another rank."""
+        sequencer = self.sequencer
+        return self._has_high_latency and (
+            sequencer.confirmed_round * sequencer.split_count <= sequencer.start.slot
+        )
+
     def _start_phase(self) -> None:
         self._pending_counts = np.zeros(len(self.sequencer.queues), np.int64)  # In tasks.
         self._has_untaken_demands = False
@@ -332,7 +338,10 @@ class Scheduler:
         queue_count = min(queue_count, settings.prefetch.max_bytes / max(self._stored_bytes, 1e-9))
         if self._limits.extracted_bytes:
             queue_count = self._limits.extracted_bytes / self._decoded_row_bytes / self._row_rate
+        if self._is_starting():
+            result_count = near_count = queue_count = 0.0
         self._result_item = self._consumed_item_count + result_count
+        near_count = min(near_count, depth.count_unpaced_steps() * batch_size + split_count)
         self._near_item = self._consumed_item_count + near_count
         queue_item = self._consumed_item_count + queue_count if queue_count else 0.0
         stop_slot = self._choose_stop_slot()
@@ -352,7 +361,8 @@ class Scheduler:
             if max_slot - stop_slot >= min(min_count, split_count - stop_slot % split_count):
                 next_slot = stop_slot + task_count
                 stop_slot = min(next_slot + -next_slot % split_count, max_slot)
-        if builder.step_count - self._depth.step_count < REQUIRED_STEP_COUNT:
+        required_count = 1 if self._is_starting() else REQUIRED_STEP_COUNT
+        if builder.step_count - self._depth.step_count < required_count:
             stop_slot = max(stop_slot, sequencer.get_required_slot())
         return stop_slot
 
@@ -465,9 +475,9 @@ class Scheduler:
         if recent_times and len(recent_times) + 0.5 >= _READ_SECONDS * rows_per_second:
             self.next_read_time = recent_times[0] + _STALLED_READ_SECONDS
             return False
-        if is_demanded or deadline < self._near_item:
+        if deadline < self._near_item:
             return True
-        if self._is_filling and now < self._pacer.next_time:
+        if (is_demanded or self._is_filling) and now < self._pacer.next_time:
             self.next_read_time = self._pacer.next_time
             return False
-        return self._is_filling
+        return is_demanded or self._is_filling

@@ -30,7 +30,6 @@ from exactstream.validation import (
 
 MAX_SPLIT_COUNT = 1 << 20
 _MAX_WORLD_SIZE = 1 << 20
-_HIGH_BLOCK_BYTES = 2 << 30
 
 logger = logging.getLogger(__name__)
 
@@ -179,10 +178,6 @@ def describe_packing(packing: PackingOptions | None) -> PackingSettings | None:
     return PackingSettings(int(packing.sequence_length), separator, int(packing.padding_token_id))
 
 
-def _sum_block_bytes(indexes: Iterable[Index]) -> int:
-    return sum(index.decoded_byte_count // index.block_count for index in indexes)
-
-
 def check_token_sources(indexes: Iterable[Index]) -> None:
     """Raise `ConfigurationError` unless `indexes` can be packed without a transform."""
     for index in indexes:
@@ -208,17 +203,6 @@ def create_transform_caller(
         raise ConfigurationError(f"transform must be callable, got {transform!r}")
     convert_result = convert_token_ids if packing else None
     return TransformCaller(transform, options.batch_size, convert_result, functions)
-
-
-def warn_about_memory(world_size: int, split_count: int, indexes: Iterable[Index]) -> None:
-    owned_count = -(-split_count // world_size)
-    if (byte_count := owned_count * _sum_block_bytes(indexes)) > _HIGH_BLOCK_BYTES:
-        logger.warning(
-            "A worker needs about %.1f GiB for the open blocks of its %d splits. Use more workers, "
-            "or index with always_copy=True for smaller blocks",
-            byte_count / 2**30,
-            owned_count,
-        )
 
 
 def warn_about_balance(world_size: int, split_count: int, global_batch_size: int) -> None:

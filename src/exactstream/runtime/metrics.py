@@ -23,6 +23,7 @@ def collect_metrics(run: Run, settings: PipelineSettings) -> LoaderMetrics:
         queued_batch_count=prefetcher.step_count,
         prefetched_row_count=prefetcher.item_count,
         prefetched_byte_count=prefetcher.byte_count,
+        reread_byte_count=prefetcher.reread_byte_count,
         bytes_read=local.bytes_read + child.bytes_read,
         request_count=local.request_count + child.request_count,
         retry_count=local.retry_count + child.retry_count,

@@ -24,7 +24,7 @@ from exactstream.pipeline.process.client import PipelineClient
 from exactstream.pipeline.row_cache.writer import CacheCommand, CacheEvent, CacheResult
 from exactstream.pipeline.transform_calls import CallMonitor
 from exactstream.runtime.cache_requests import CacheRequests
-from exactstream.runtime.configuration import warn_about_balance, warn_about_memory
+from exactstream.runtime.configuration import warn_about_balance
 from exactstream.runtime.launch import RunConfiguration, create_rendezvous, create_run_log
 from exactstream.runtime.replaced_indexes import select_indexes
 from exactstream.runtime.saver import CheckpointSaver
@@ -294,7 +294,6 @@ class Run:
         if self._configuration.topology.worker == 0:
             pipeline = self._configuration.pipeline
             logger.info("Run %d starts at step %d", run_number, self.prefetcher.boundary.step)
-            warn_about_memory(pipeline.world_size, self.split_count, pipeline.indexes.values())
             warn_about_balance(
                 pipeline.world_size, self.split_count, pipeline.job.global_batch_size
             )
