@@ -26,6 +26,7 @@ from exactstream.order.state import JobSettings
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.prefetcher import PipelineSettings
 from exactstream.pipeline.process.launcher import PipelineLauncher
+from exactstream.pipeline.transform_isolation import copy_tokenizers
 from exactstream.runtime import configuration, exclusions, misuse
 from exactstream.runtime.launch import RunConfiguration, prepare_coordinator
 from exactstream.runtime.metrics import collect_metrics
@@ -114,7 +115,7 @@ class Loader:
         caller = configuration.create_transform_caller(
             transform, packing, options.transform, sources
         )
-        launcher = PipelineLauncher(caller, options, topology.replica_count)
+        launcher = PipelineLauncher(caller, options, self.replica_index, self.replica_count)
         self._finalizer = weakref.finalize(self, launcher.close)  # If this constructor raises.
         indexes = configuration.open_sources(sources, options)
         if packing and transform is None:
@@ -158,7 +159,7 @@ class Loader:
             None if prefetch_rows is None else check_integer("prefetch_rows", prefetch_rows, 0),
             options.prefetch,
             launcher.pool,
-            partial(collate_step, collate) if collate else None,
+            partial(collate_step, copy_tokenizers(collate)) if collate else None,
             options.lists_as_numpy,
         )
         store = None

@@ -52,7 +52,10 @@ class CountingLock:
     ],
     ids=["closure", "global", "default", "partial", "attribute", "method"],
 )
-def test_an_unpicklable_transform_gets_its_own_tokenizer(arguments, monkeypatch, create_transform):
+@pytest.mark.parametrize("stage", ["transform", "collate"])
+def test_a_thread_of_the_loader_gets_its_own_tokenizer(
+    arguments, monkeypatch, create_transform, stage
+):
     import tokenizers
     from transformers import PreTrainedTokenizerFast
 
@@ -61,9 +64,11 @@ def test_an_unpicklable_transform_gets_its_own_tokenizer(arguments, monkeypatch,
     tokenizer = PreTrainedTokenizerFast(tokenizer_object=backend, pad_token="pad")
     monkeypatch.setitem(globals(), "shared_tokenizer", tokenizer)
     rows, lock = [], CountingLock()
-    with Loader(**arguments, transform=create_transform(tokenizer, lock)) as loader:
+    function = create_transform(tokenizer, lock)
+    arguments[stage] = function if stage == "transform" else lambda rows: list(map(function, rows))
+    with Loader(**arguments) as loader:
         for batch in loader:
-            rows += batch.rows
+            rows += batch.collated or batch.rows
             assert len(tokenizer(["text " * 99] * 4, padding=True)["input_ids"][0]) == 99
     assert [token_ids for token_ids, _ in rows] == [[1] * 8] * 588
     assert id(tokenizer) not in {tokenizer_id for _, tokenizer_id in rows}

@@ -1,4 +1,4 @@
-"""Gives a transform that runs in the trainer's process its own copies of Hugging Face tokenizers.
+"""Gives a function that runs in a thread of the trainer its own Hugging Face tokenizers.
 
 Each call of such a tokenizer stores its truncation and padding settings in the tokenizer and then
 encodes, so a call from the training thread can change the transform's result.
@@ -15,11 +15,13 @@ from collections import defaultdict
 from dataclasses import replace
 from functools import partial
 from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
-from typing import Any
+from typing import Any, TypeVar, cast
 
 from exactstream.errors import format_message
 from exactstream.pipeline.transform import TransformCaller
 from exactstream.pipeline.transform_code import is_installed_file, iterate_code
+
+T = TypeVar("T")
 
 _MAX_DEPTH = 14
 _MAX_CONTAINER_LENGTH = 256  # A larger container holds data, such as a vocabulary.
@@ -163,13 +165,16 @@ class _PathCopier:
         return {k: self.copy_value(v) for k, v in members.items() if id(v) in self._path_ids}
 
 
-def isolate_tokenizers(caller: TransformCaller) -> TransformCaller:
-    """Return `caller` with functions that share no `transformers` tokenizer with the original."""
+def copy_tokenizers(value: T) -> T:
+    """Return an equivalent of `value` that shares no `transformers` tokenizer with it."""
     module = sys.modules.get("transformers.tokenization_utils_base")
     if (tokenizer_type := getattr(module, "PreTrainedTokenizerBase", None)) is None:
-        return caller
-    root = SimpleNamespace(**{f"source {name}": f for name, f in caller.source_functions.items()})
-    root.function = caller.function
-    copier = _PathCopier(root, tokenizer_type)
-    copies = {name: copier.copy_value(pair) for name, pair in caller.source_functions.items()}
-    return replace(caller, function=copier.copy_value(caller.function), source_functions=copies)
+        return value
+    return cast(T, _PathCopier(value, tokenizer_type).copy_value(value))
+
+
+def isolate_tokenizers(caller: TransformCaller) -> TransformCaller:
+    # A namespace, because a dict with hundreds of sources would be taken for data.
+    functions = (caller.function, SimpleNamespace(**caller.source_functions))
+    function, source_functions = copy_tokenizers(functions)
+    return replace(caller, function=function, source_functions=vars(source_functions))

@@ -45,6 +45,14 @@ class PipelineHandle:
         self.replica_socket: socket.socket | None = None
         close_in_forks(self.exit_pipe)
 
+    def set_sharing(self, is_shared: bool) -> None:
+        """A shared process can outlive this handle. The caller then closes `replica_socket`."""
+        if is_shared and self.process:
+            threading.Thread(target=self.process.wait, name="exactstream-wait", daemon=True).start()
+        elif self.replica_socket:
+            self.replica_socket.close()
+            self.replica_socket = None
+
     def describe_exit(self) -> str:
         """Call this after the process has closed the link."""
         if self.process:
@@ -61,8 +69,8 @@ class PipelineHandle:
         self.calls.close()
 
 
-def start_pipeline_process(options: TransformOptions, *, is_shared: bool) -> PipelineHandle:
-    """Start the process without waiting for it. If `is_shared`, close `replica_socket` soon."""
+def start_pipeline_process(options: TransformOptions) -> PipelineHandle:
+    """Start the process without waiting for it. Call `set_sharing` before its first step."""
     buffer, calls = StepBuffer(), CallTable(options)
     read_descriptor, write_descriptor = os.pipe()
     replica_socket, child_socket = socket.socketpair()
@@ -72,11 +80,6 @@ def start_pipeline_process(options: TransformOptions, *, is_shared: bool) -> Pip
             run_pipeline, _CHILD_ENVIRONMENT, *descriptors, blocks_signals=True
         )
     handle = PipelineHandle(connection, write_descriptor, buffer, calls)
-    handle.process = process
-    if is_shared:
-        handle.replica_socket = replica_socket
-        close_in_forks(replica_socket)
-        threading.Thread(target=process.wait, name="exactstream-wait", daemon=True).start()
-    else:
-        replica_socket.close()
+    handle.process, handle.replica_socket = process, replica_socket
+    close_in_forks(replica_socket)
     return handle

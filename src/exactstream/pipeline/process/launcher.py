@@ -22,6 +22,10 @@ from exactstream.pipeline.transform_isolation import isolate_tokenizers
 from exactstream.pipeline.transform_pool import TransformPool
 from exactstream.pipeline.transform_results import Definitions
 
+# Which replicas share a machine is known only after the join. Those that are likely to be the first
+# on theirs start a process before that.
+_USUAL_LOCAL_REPLICA_COUNT = 8
+
 
 class StartedPipeline(NamedTuple):
     prefetcher: Prefetcher | PipelineClient
@@ -39,7 +43,11 @@ class PipelineLauncher:
     """
 
     def __init__(
-        self, caller: TransformCaller | None, options: LoaderOptions, replica_count: int
+        self,
+        caller: TransformCaller | None,
+        options: LoaderOptions,
+        replica_index: int,
+        replica_count: int,
     ) -> None:
         self.pool: TransformPool | None = None
         self._options = options
@@ -51,8 +59,8 @@ class PipelineLauncher:
         process_count = options.transform.process_count
         is_supported = sys.platform == "linux" and process_count != 0
         self._uses_process = is_supported and (caller is not None or replica_count > 1)
-        if self._uses_process and replica_count == 1:
-            self._unused_handle = start_pipeline_process(options.transform, is_shared=False)
+        if self._uses_process and replica_index % _USUAL_LOCAL_REPLICA_COUNT == 0:
+            self._unused_handle = start_pipeline_process(options.transform)
         if caller is None:
             return
         if self._uses_process or process_count:
@@ -83,9 +91,16 @@ class PipelineLauncher:
 
             row_form = (self._transform_name, settings.lists_as_numpy)
             key = msgspec.msgpack.encode((run_token, settings.rank, row_form, state))
-            handle = share_pipeline_process(key, self._replica_count, options, self._start_process)
+            handle = share_pipeline_process(
+                key,
+                self._replica_count,
+                options,
+                self._start_process,
+                has_process=bool(self._unused_handle),
+            )
+            self._close_unused_process()
         else:
-            handle, self._unused_handle = self._unused_handle or self._start_process(False), None
+            handle = self._start_process(False)
         if handle.process:
             send_start_message(handle, settings, self._options.storage, state)
         monitor = CallMonitor(handle.calls, options, indexes, fail_run)
@@ -96,9 +111,7 @@ class PipelineLauncher:
 
     def close(self) -> None:
         """Free everything except the pipelines, which their runs close."""
-        if handle := self._unused_handle:
-            self._unused_handle = None
-            handle.close()
+        self._close_unused_process()
         if self.pool:
             self.pool.close()
         self._pickled_caller = b""
@@ -123,9 +136,17 @@ class PipelineLauncher:
             raise ConfigurationError(message) from error
 
     def _start_process(self, is_shared: bool) -> PipelineHandle:
-        handle = start_pipeline_process(self._options.transform, is_shared=is_shared)
-        self._send_transform(handle)
+        handle, self._unused_handle = self._unused_handle, None
+        if handle is None:
+            self._send_transform(handle := start_pipeline_process(self._options.transform))
+        handle.set_sharing(is_shared)
         return handle
+
+    def _close_unused_process(self) -> None:
+        if handle := self._unused_handle:
+            self._unused_handle = None
+            handle.set_sharing(False)
+            handle.close()
 
     def _send_transform(self, handle: PipelineHandle) -> None:
         if pickled_caller := self._pickled_caller:

@@ -25,6 +25,7 @@ _ACCEPT_SECONDS = 5.0  # After the first step. Until then, the process keeps eve
 _ANSWER_TIMEOUT_SECONDS = 3.0
 _POLL_SECONDS = 0.5
 _ATTEMPT_COUNT = 50
+_JOIN_ONLY_COUNT = 10
 _RETRY_SECONDS = 0.01
 _CREDENTIALS = struct.Struct("iII")
 
@@ -34,21 +35,17 @@ def share_pipeline_process(
     replica_count: int,
     options: TransformOptions,
     start_process: Callable[[bool], PipelineHandle],
+    *,
+    has_process: bool,
 ) -> PipelineHandle:
     """Return a handle of the process that all callers on this machine with the same `key` share.
 
-    `start_process(is_shared)` starts a new process.
+    `start_process(is_shared)` returns a new process. A caller that `has_process` running already is
+    preferred for a moment.
     """
     address = f"\0exactstream-pipeline-{hashlib.sha256(key).hexdigest()}"
-    for _ in range(_ATTEMPT_COUNT):
-        listener = socket.socket(socket.AF_UNIX)
-        try:
-            listener.bind(address)
-        except OSError:
-            listener.close()
-        else:
-            close_in_forks(listener)
-            listener.listen(MAX_READER_COUNT)
+    for attempt in range(_ATTEMPT_COUNT):
+        if (has_process or attempt >= _JOIN_ONLY_COUNT) and (listener := _try_listen(address)):
             handle = start_process(True)
             threading.Thread(
                 target=_accept_replicas,
@@ -59,11 +56,23 @@ def share_pipeline_process(
             return handle
         try:
             return _join_process(address, options)
-        except ConnectionError:  # The other replica is about to listen, or has just stopped.
+        except ConnectionError:  # No replica listens yet, or any more.
             time.sleep(_RETRY_SECONDS)
         except OSError:
             break
     return start_process(False)
+
+
+def _try_listen(address: str) -> socket.socket | None:
+    listener = socket.socket(socket.AF_UNIX)
+    try:
+        listener.bind(address)
+    except OSError:
+        listener.close()
+        return None
+    close_in_forks(listener)
+    listener.listen(MAX_READER_COUNT)
+    return listener
 
 
 def _check_user(peer: socket.socket) -> None:
