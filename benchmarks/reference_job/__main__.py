@@ -5,12 +5,14 @@ of 18 MB/s and 30 ms. Otherwise run the same command on every machine of --hosts
 """
 
 import argparse
+import compileall
 import math
 import os
 import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+import exactstream
 from benchmarks.reference_job.corpus import DocumentPool, upload_shards
 from benchmarks.reference_job.job import BUCKET_NAME, Job
 from benchmarks.reference_job.launcher import run_launches
@@ -18,7 +20,6 @@ from benchmarks.reference_job.logs import download_logs, upload_logs
 from benchmarks.reference_job.proxy import StoreProxy
 from benchmarks.reference_job.report import print_report, print_traffic
 from benchmarks.reference_job.verification import verify_job
-from exactstream import build_index
 from tests.support.minio import Bucket, MinioServer, run_minio_server
 
 _STAGES = ["upload", "index", "launch", "collect", "report"]
@@ -34,7 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--stages", nargs="*", choices=_STAGES, default=_STAGES)
     add("--name", default=f"job-{time.time_ns()}", help="the same name continues a job")
     add("--index-name", default="index", help="tells apart the indexes of several releases")
-    add("--block-bytes", type=int, default=256 << 10, help="the release's default for 40 TB")
+    add("--block-bytes", type=int, default=64 << 10, help="as for 40 TB; 262144 in release 0.1")
     add(
         "--launches",
         nargs="+",
@@ -45,6 +46,9 @@ def parse_arguments() -> argparse.Namespace:
     add("--first-launch-number", type=int, default=0)
     add("--timeout-seconds", type=float, default=900, help="for each launch")
     add("--slowdown-seconds", type=float, default=1e6, help="when the limit falls to a fifth")
+    add("--requests-per-second", type=float, default=math.inf, help="a further local limit")
+    add("--no-row-cache", action="store_true", help="resume from the data files alone")
+    add("--kill-after-commit", action="store_true", help="and not in the middle of a step")
     add("--scale-divisor", type=int, default=32)
     add("--servers", nargs="+", metavar="HOST:PORT", help="MinIO, with the tests' credentials")
     add("--hosts", nargs="+", default=["127.0.0.1"], help="the workers' machines")
@@ -53,18 +57,16 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def connect_to_store(
-    servers: list[str], bytes_per_second: float = math.inf, latency_seconds: float = 0
-) -> StoreProxy:
+def connect_to_store(servers: list[str], *limits: float) -> StoreProxy:
     """Send the requests of later stores and workers through a new proxy."""
-    proxy = StoreProxy(servers, bytes_per_second, latency_seconds)
+    proxy = StoreProxy(servers, *limits)
     os.environ.update(Bucket(BUCKET_NAME, proxy.port).environment)
     return proxy
 
 
 def build_indexes(job: Job, arguments: argparse.Namespace) -> None:
     for name in job.source_names:
-        summary = build_index(
+        summary = exactstream.build_index(
             job.get_data_location(name),
             job.get_index_location(name),
             block_bytes=arguments.block_bytes,
@@ -83,7 +85,7 @@ def run_stages(arguments: argparse.Namespace, stack: ExitStack) -> None:
     servers, limits = arguments.servers, ()
     if not servers:
         server = stack.enter_context(run_minio_server(arguments.directory / "minio"))
-        servers, limits = [f"127.0.0.1:{server.port}"], (18e6, 0.03)
+        servers, limits = [f"127.0.0.1:{server.port}"], (18e6, 0.03, arguments.requests_per_second)
     port = connect_to_store(servers).port
     if "upload" in arguments.stages:
         with suppress(RuntimeError):  # The bucket exists.
@@ -92,6 +94,7 @@ def run_stages(arguments: argparse.Namespace, stack: ExitStack) -> None:
     if "index" in arguments.stages:
         build_indexes(job, arguments)
     if "launch" in arguments.stages:
+        compileall.compile_dir(Path(exactstream.__file__).parent, quiet=2)  # As pip does.
         run_launches(job, arguments, connect_to_store(servers, *limits))
         connect_to_store(servers)
     if "collect" in arguments.stages:

@@ -55,6 +55,8 @@ def run_launch(
         "barrier_address": (arguments.hosts[0], arguments.port + 20 + number),
         "step_count": int(step_count or -1),
         "step_seconds": float(step_seconds),
+        "has_row_cache": not arguments.no_row_cache,
+        "is_killed_after_commit": arguments.kill_after_commit,
     }
     environment = os.environ | {
         "WORLD_SIZE": world_size,

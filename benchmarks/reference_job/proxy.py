@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import random
 import re
 import threading
@@ -11,6 +12,7 @@ from contextlib import closing, suppress
 _REQUEST_LINE = re.compile(rb"(GET|HEAD|PUT|POST|DELETE) /\S* HTTP/1\.1\r\n")
 _CHUNK_BYTES = 1 << 16
 _BURST_SECONDS = 0.005
+_REQUEST_BURST_COUNT = 8  # Rank 0's concurrent requests do not shrink with the job's scale.
 
 
 class StoreProxy:
@@ -21,13 +23,20 @@ class StoreProxy:
         transfers: The time, request count, downloaded bytes and uploaded bytes of each chunk.
     """
 
-    def __init__(self, servers: list[str], bytes_per_second: float, latency_seconds: float):
+    def __init__(
+        self,
+        servers: list[str],
+        bytes_per_second: float = math.inf,
+        latency_seconds: float = 0,
+        requests_per_second: float = math.inf,
+    ):
         self.bytes_per_second = bytes_per_second
         self.transfers: list[tuple[float, int, int, int]] = []
         self._server_count = len(servers)
         self._servers = itertools.cycle(random.sample(servers, len(servers)))
         self._latency_seconds = latency_seconds
-        self._idle_time = 0.0
+        self._request_seconds = 1 / requests_per_second
+        self._idle_time = self._next_request_time = 0.0
         loop = asyncio.new_event_loop()
         listener = asyncio.start_server(self._serve_client, "127.0.0.1", 0, backlog=4096)
         self._listener = loop.run_until_complete(listener)
@@ -52,7 +61,12 @@ class StoreProxy:
             while chunk := await reader.read(_CHUNK_BYTES):
                 if is_upload and _REQUEST_LINE.match(chunk):
                     self.transfers.append((time.time(), 1, 0, 0))
-                    await asyncio.sleep(self._latency_seconds)
+                    now = time.monotonic()
+                    start_time = max(
+                        self._next_request_time, now - _REQUEST_BURST_COUNT * self._request_seconds
+                    )
+                    self._next_request_time = start_time + self._request_seconds
+                    await asyncio.sleep(max(0, start_time - now) + self._latency_seconds)
                 now = time.monotonic()
                 self._idle_time = max(self._idle_time, now - _BURST_SECONDS)
                 self._idle_time += len(chunk) / self.bytes_per_second

@@ -5,7 +5,7 @@ import numpy as np
 from benchmarks.harness.report import format_number, print_table
 from benchmarks.reference_job.job import Job
 from benchmarks.reference_job.logs import LaunchLog
-from benchmarks.reference_job.worker import COMMIT_RECORD, SAVE_RECORD
+from benchmarks.reference_job.worker import COMMIT_RECORD, SAVE_RECORD, START_RECORD
 
 _COLD_START_STEP_COUNT = 32  # A job's first launch opens all its blocks during these steps.
 
@@ -24,12 +24,16 @@ def describe_launch(job: Job, launch: LaunchLog) -> dict[str, str]:
     longest_index = first_index + waits[first_index:].argmax()
     _, request_count, byte_count, _ = launch.transfers[launch.transfers[:, 0] <= times[0]].sum(0)
     commits = list(launch.find_slowest_values(COMMIT_RECORD).values()) or [np.nan]
+    start_times = launch.records[launch.records[:, 0] == START_RECORD, 2:5].max(axis=0)
     even_count = -(-job.global_batch_size // launch.world_size)
     is_uneven = (global_counts == job.global_batch_size) & (max_counts > even_count)
     return {
         "Workers": str(launch.world_size),
         "Steps": f"{launch.steps.start}-{launch.steps[-1]}",
         "First step, s": format_number(times[0] - launch.start_time),
+        "Imported, created, joined, s": ", ".join(
+            map(format_number, start_times - launch.start_time)
+        ),
         "MB before it": format_number(byte_count / 1e6),
         "Requests a worker": format_number(request_count / launch.world_size),
         "Stall": f"{stall_share:.3%}",
@@ -54,8 +58,10 @@ def print_report(job: Job, launches: list[LaunchLog]) -> None:
 
 
 def print_traffic(launches: list[LaunchLog]) -> None:
-    """Print the downloaded megabytes in each of a launch's first 40 seconds."""
+    """Print the downloaded megabytes and the requests in each of a launch's first 40 seconds."""
     for launch in launches:
         seconds = (launch.transfers[:, 0] - launch.start_time).clip(0).astype(int)
         rates = np.bincount(seconds, launch.transfers[:, 2] / 1e6)[:40]
         print(f"MB/s at {launch.world_size} workers:", *rates.round().astype(int))
+        rates = np.bincount(seconds, launch.transfers[:, 1])[:40]
+        print(f"Requests/s at {launch.world_size} workers:", *rates.astype(int))

@@ -19,7 +19,7 @@ from benchmarks.reference_job.job import (
     SOURCES,
     Job,
 )
-from exactstream import Loader, PackingOptions, Source
+from exactstream import Loader, LoaderOptions, PackingOptions, PrefetchOptions, Source
 
 try:
     from exactstream.testing.barrier import Barrier
@@ -34,13 +34,16 @@ FRAGMENT_RECORD = 0  # Source index, source epoch, row ID, digest, token offset,
 STEP_RECORD = 1  # Arrival time, seconds in `next`, item count, global item count, is last.
 SAVE_RECORD = 2  # Seconds in `save_checkpoint`.
 COMMIT_RECORD = 3  # Seconds from that call to the commit.
+START_RECORD = 4  # The times after the imports, the loader's constructor and the run's start.
 
 
-def create_loader(job: Job, tokenizer_path: str) -> Loader:
+def create_loader(job: Job, tokenizer_path: str, has_row_cache: bool) -> Loader:
     common = {
         "global_batch_size": job.global_batch_size,
         "checkpoint_location": job.checkpoint_location,
     }
+    if not has_row_cache:
+        common["options"] = LoaderOptions(prefetch=PrefetchOptions(row_cache=False))
     if job.variant == "rows":
         index_location = job.get_index_location(MAIN_SOURCE_NAME)
         return Loader(index_location, transform=lambda row: row["text"].encode(), **common)
@@ -87,9 +90,11 @@ def run_worker(
     barrier_address: list,
     step_count: int,
     step_seconds: float,
+    has_row_cache: bool,
+    is_killed_after_commit: bool,
 ) -> None:
     """Train until the job ends, or get SIGKILL during the step after `step_count` steps."""
-    job = Job(*job)
+    job, start_times = Job(*job), [time.time()]
     log_file = Path(log_path).open("ab", buffering=0)  # noqa: SIM115
 
     def write_records(kind: int, step: int, *records: tuple) -> None:
@@ -106,13 +111,16 @@ def run_worker(
         def record_commit(future) -> None:
             if not future.exception():
                 write_records(COMMIT_RECORD, step, (time.perf_counter() - start_time,))
+                if is_killed_after_commit and step >= first_step + step_count:
+                    os.kill(os.getpid(), signal.SIGKILL)
 
         future.add_done_callback(record_commit)
 
-    with (
-        create_loader(job, tokenizer_path) as loader,
-        Barrier(tuple(barrier_address), loader.rank, loader.world_size, 120) as barrier,
-    ):
+    loader = create_loader(job, tokenizer_path, has_row_cache)
+    start_times.append(time.time())
+    with loader, Barrier(tuple(barrier_address), loader.rank, loader.world_size, 120) as barrier:
+        write_records(START_RECORD, 0, (*start_times, time.time()))
+        first_step = loader.resumed_checkpoint.step if loader.resumed_checkpoint else 0
         start_time = time.perf_counter()
         for step_index, batch in enumerate(loader):
             wait_seconds, arrival_time = time.perf_counter() - start_time, time.time()
@@ -120,7 +128,7 @@ def run_worker(
             write_records(FRAGMENT_RECORD, batch.step, *list_fragments(batch, job.variant))
             counts = (len(batch.rows), batch.global_row_count, batch.is_last_in_epoch)
             write_records(STEP_RECORD, batch.step, (arrival_time, wait_seconds, *counts))
-            if step_index == step_count:
+            if step_index == step_count and not is_killed_after_commit:
                 os.kill(os.getpid(), signal.SIGKILL)
             time.sleep(max(0, arrival_time + step_seconds - time.time()))
             barrier.wait()
