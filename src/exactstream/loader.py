@@ -117,7 +117,7 @@ class Loader:
         )
         launcher = PipelineLauncher(caller, options, self.replica_index, self.replica_count)
         self._finalizer = weakref.finalize(self, launcher.close)  # If this constructor raises.
-        indexes = configuration.open_sources(sources, options)
+        indexes = configuration.open_sources(sources, options, topology)
         if packing and transform is None:
             configuration.check_token_sources(
                 indexes[name] for name, source in sources.items() if source.transform is None

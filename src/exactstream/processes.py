@@ -9,6 +9,8 @@ import mmap
 import os
 import resource
 import signal
+import socket
+import struct
 import subprocess
 import sys
 import tempfile
@@ -20,6 +22,7 @@ from multiprocessing.connection import Connection, Pipe
 from typing import Protocol, Self
 
 _PR_SET_PDEATHSIG = 1
+_CREDENTIALS = struct.Struct("iII")
 # With -P, no file in the working directory can replace a module before the path is set.
 _PROGRAM = (
     "import signal, sys; signal.signal(signal.SIGINT, signal.SIG_IGN); "
@@ -135,6 +138,13 @@ def raise_descriptor_limit(descriptor_count: int) -> None:
         descriptor_count = min(descriptor_count, hard_limit)
     if soft_limit != resource.RLIM_INFINITY and soft_limit < descriptor_count:
         resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_count, hard_limit))
+
+
+def check_peer_user(peer: socket.socket) -> None:
+    """Raise `PermissionError` for another user's process: abstract sockets have no permissions."""
+    credentials = peer.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
+    if (user_id := _CREDENTIALS.unpack(credentials)[1]) != os.geteuid():
+        raise PermissionError(f"the peer belongs to user {user_id}")
 
 
 def close_in_forks(private_socket: HasDescriptor) -> None:

@@ -8,7 +8,6 @@ record refers to it. journal/row-cache.md has the alternatives.
 import logging
 import re
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import closing
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -20,7 +19,8 @@ from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.order.events import Message
 from exactstream.order.state import JobSettings, JobState
 from exactstream.storage import Store
-from exactstream.threads import DaemonThreadPool, map_requests
+from exactstream.storage.timeout import read_with_timeout
+from exactstream.threads import map_requests
 
 CACHE_PREFIX = "row-cache"
 MAX_ROUND_COUNT = 64  # The most items that the cache holds per split.
@@ -228,10 +228,7 @@ def _read_part(store: Store, name: str) -> SplitCaches:
 def _try_reading(store: Store, read: Callable[[], T]) -> T | None:
     """Return `read()`, or None after an error or a timeout."""
     try:
-        if not store.has_high_latency:
-            return read()
-        with closing(DaemonThreadPool(1, "row-cache")) as pool:
-            return pool.submit_task(read).result(_READ_TIMEOUT_SECONDS)
+        return read_with_timeout(store, read, _READ_TIMEOUT_SECONDS)
     except Exception as error:
         logger.warning("Part of the row cache in %s is ignored: %r", store.location, error)
         return None

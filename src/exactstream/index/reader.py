@@ -38,14 +38,18 @@ def open_index(
     data_location: Location | None = None,
     storage_options: StorageOptions | None = None,
     read_options: ReadOptions | None = None,
+    root_data: bytes | None = None,
 ) -> Index:
-    """Open an index with one read. `data_location` overrides the location that it records."""
+    """Open an index with one read, or with none if `root_data` is its stored root.
+
+    `data_location` overrides the location that the index records.
+    """
     index_store = open_store(index_location, storage_options)
     open_data_store = partial(
         _open_data_store, index_store.location, data_location, storage_options
     )
     try:
-        root = read_root(index_store)
+        root = read_root(index_store, root_data)
         data_store = open_data_store(root)
     except BaseException:
         index_store.close()
@@ -89,10 +93,10 @@ class IndexSnapshot(NamedTuple):
         return index.exclude_rows(self.exclusions)
 
 
-def read_root(store: Store) -> layout.Root:
-    """Return the root of the index that is published in `store`."""
+def read_root(store: Store, data: bytes | None = None) -> layout.Root:
+    """Return the root of the index in `store`, which is read unless `data` holds it."""
     try:
-        data = store.read_object(layout.ROOT_NAME)
+        data = data or store.read_object(layout.ROOT_NAME)
     except FileNotFoundError:
         raise ConfigurationError(
             f"no index is at {store.location}: {layout.ROOT_NAME} does not exist; "

@@ -16,6 +16,7 @@ from exactstream.order.packing import convert_token_ids
 from exactstream.order.state import DEFAULT_SOURCE_NAME, Changes, PackingSettings, SourceSettings
 from exactstream.pipeline.transform import TransformCaller
 from exactstream.runtime.environment import detect_rank
+from exactstream.runtime.shared_roots import read_shared_roots
 from exactstream.storage import Location
 from exactstream.threads import map_requests
 from exactstream.validation import (
@@ -108,12 +109,13 @@ def convert_text(text: str) -> str:
     return str.__str__(text)
 
 
-def _open_source(options: LoaderOptions, source: Source) -> Index:
+def _open_source(options: LoaderOptions, source: Source, root_data: bytes | None) -> Index:
     index = open_index(
         source.index_location,
         data_location=source.data_location,
         storage_options=options.storage,
         read_options=ReadOptions(source.columns, options.lists_as_numpy),
+        root_data=root_data,
     )
     if not index.row_count:
         raise ConfigurationError(f"the index at {index.location} has no rows")
@@ -126,9 +128,15 @@ def _open_source(options: LoaderOptions, source: Source) -> Index:
     return index
 
 
-def open_sources(sources: Mapping[str, Source], options: LoaderOptions) -> dict[str, Index]:
-    open_source = partial(_open_source, options)
-    indexes = map_requests(open_source, list(sources.values()), is_concurrent=True)
+def open_sources(
+    sources: Mapping[str, Source], options: LoaderOptions, topology: Topology | None = None
+) -> dict[str, Index]:
+    locations = [source.index_location for source in sources.values()]
+    topology = topology or Topology(0, 1, 0, 1)
+    worker_count = topology.world_size * topology.replica_count
+    roots = read_shared_roots(locations, options.storage, topology.worker, worker_count)
+    pairs = list(zip(sources.values(), roots, strict=True))
+    indexes = map_requests(lambda pair: _open_source(options, *pair), pairs, is_concurrent=True)
     return dict(zip(sources, indexes, strict=True))
 
 

@@ -4,7 +4,6 @@ import asyncio
 import os
 import random
 import socket
-import struct
 import sys
 import time
 from collections.abc import Callable
@@ -15,7 +14,7 @@ import xxhash
 
 from exactstream.coordination.transport.address import Address
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
-from exactstream.processes import close_in_forks
+from exactstream.processes import check_peer_user, close_in_forks
 from exactstream.threads import DaemonThreadPool
 
 _MAX_INTERVAL_SECONDS = 0.4
@@ -110,7 +109,7 @@ class SharedAddressLookup(AddressLookup):
     async def _ask_poller(self, known_token: str) -> Address | None:
         reader, writer = await asyncio.open_unix_connection(self._socket_name)
         with closing(writer):
-            _check_peer_user(writer)
+            check_peer_user(writer.get_extra_info("socket"))
             writer.write(f"{known_token}\n".encode())
             async with asyncio.timeout(_ACKNOWLEDGEMENT_SECONDS):
                 await reader.readexactly(1)
@@ -124,13 +123,7 @@ class SharedAddressLookup(AddressLookup):
     ) -> None:
         # After any failure the other worker polls itself, and so raises a storage error itself.
         with closing(writer), suppress(Exception, asyncio.CancelledError):
-            _check_peer_user(writer)
+            check_peer_user(writer.get_extra_info("socket"))
             writer.write(b"\n")
             known_token = (await reader.readline()).decode().strip()
             writer.write(msgspec.json.encode(await super().find_address(known_token)) + b"\n")
-
-
-def _check_peer_user(writer: asyncio.StreamWriter) -> None:
-    peer = writer.get_extra_info("socket").getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
-    if (user_id := struct.unpack("iII", peer)[1]) != os.geteuid():
-        raise PermissionError(f"the peer belongs to user {user_id}")

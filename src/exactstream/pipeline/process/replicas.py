@@ -8,7 +8,6 @@ answer, starts a process of its own.
 import hashlib
 import os
 import socket
-import struct
 import threading
 import time
 from collections.abc import Callable
@@ -19,7 +18,7 @@ from exactstream.options import TransformOptions
 from exactstream.pipeline.process.handle import PipelineHandle
 from exactstream.pipeline.process.step_buffer import MAX_READER_COUNT, StepBuffer
 from exactstream.pipeline.transform_calls import CallTable
-from exactstream.processes import SharedMemory, close_in_forks
+from exactstream.processes import SharedMemory, check_peer_user, close_in_forks
 
 _ACCEPT_SECONDS = 5.0  # After the first step. Until then, the process keeps every step.
 _ANSWER_TIMEOUT_SECONDS = 3.0
@@ -27,7 +26,6 @@ _POLL_SECONDS = 0.5
 _ATTEMPT_COUNT = 50
 _JOIN_ONLY_COUNT = 10
 _RETRY_SECONDS = 0.01
-_CREDENTIALS = struct.Struct("iII")
 
 
 def share_pipeline_process(
@@ -75,18 +73,11 @@ def _try_listen(address: str) -> socket.socket | None:
     return listener
 
 
-def _check_user(peer: socket.socket) -> None:
-    """An abstract socket has no permissions, and both ends unpickle what they receive."""
-    credentials = peer.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
-    if _CREDENTIALS.unpack(credentials)[1] != os.geteuid():
-        raise PermissionError("the peer belongs to another user")
-
-
 def _join_process(address: str, options: TransformOptions) -> PipelineHandle:
     with socket.socket(socket.AF_UNIX) as peer:
         peer.settimeout(_ANSWER_TIMEOUT_SECONDS)
         peer.connect(address)
-        _check_user(peer)
+        check_peer_user(peer)
         data, descriptors, _, _ = socket.recv_fds(peer, 1, 3)
         if len(descriptors) < 3:
             raise ConnectionResetError("the replica sent no descriptors")
@@ -111,7 +102,7 @@ def _accept_replicas(listener: socket.socket, handle: PipelineHandle, max_count:
                 return
             # ValueError: the handle was closed meanwhile.
             with suppress(OSError, ValueError), listener.accept()[0] as peer:
-                _check_user(peer)
+                check_peer_user(peer)
                 peer.setblocking(True)
                 data = [bytes([reader_count])]
                 socket.send_fds(peer, data, [file.fileno() for file in files])
