@@ -31,7 +31,7 @@ REQUIRED_STEP_COUNT = 2  # Built whatever the limits, so that no rank can block 
 _TOKEN_BYTES = 4
 # A larger task spreads the scheduler's fixed cost over more rows. A smaller one stays in the CPU
 # cache, and delays planner events less. See journal/array-data-path.md.
-_MAX_TASK_ROW_COUNT = 4096
+_MAX_TASK_ROW_COUNT = 2048
 _MAX_TASK_BYTES = 8 << 20
 _MAX_TASK_SECONDS = 0.25
 _PLANNED_ROW_COUNT = 16_384  # Beyond the demands, for the same reason.
