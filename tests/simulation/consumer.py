@@ -115,11 +115,13 @@ class SimulatedConsumer:
             return
         if (fault := self._enter_state("save checkpoint", "save")) == "skipped_save":
             return
-        step, _, slot, snapshot, phase_index, _ = self._pipeline.boundary
+        step, _, slot, snapshot, phase_index, filtered_counts = self._pipeline.boundary
         key = self._last_key = (step, self._last_key[1] + 1 if step == self._last_key[0] else 0)
         refusal = f"injected {fault}" if fault == "failed_commit_after" else None
         cursors, chunks = snapshot.list_cursors(), encode_bad_rows(self._bad_rows)
-        report = CursorReport(key, slot, phase_index, cursors, chunks, str(key[1]), refusal)
+        report = CursorReport(
+            key, slot, phase_index, cursors, chunks, str(key[1]), refusal, filtered_counts
+        )
         self._bad_rows = []
         self.unresolved_keys.append(key)
         scheduler = self._simulation.scheduler
@@ -139,6 +141,7 @@ class SimulatedConsumer:
     def start_prefetch(self, state, generation):
         self._enter_state("restart prefetch" if self._pipeline else "start prefetch")
         self._pipeline = SimulatedPipeline(self._process, state, generation)
+        self.exclusion_levels = self._pipeline.exclusion_levels
 
     def start_run(self, checkpoint, run_number):
         check_condition(self.run is None, "a worker started two runs")

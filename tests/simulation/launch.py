@@ -14,6 +14,7 @@ from exactstream.errors import (
 from exactstream.options import TimeoutOptions
 from tests.simulation.monitor import check_condition
 from tests.simulation.processes import WorkerProcess
+from tests.simulation.workload import omit_exclusions
 
 _SHORT_TIMEOUTS = TimeoutOptions(
     join_seconds=10, checkpoint_seconds=10, peer_seconds=12, reconnect_seconds=6
@@ -99,6 +100,8 @@ class Launch:
             self.conflicts_with_skips = True
             own = describe_step_settings(self.settings.job)
             required = self.simulation.monitor.required_step_settings
+            if "further exclusions" in text:
+                return any(required) and self.settings.job != omit_exclusions(self.settings.job)
             return any(settings and (self.may_fail or settings != own) for settings in required)
         if isinstance(error, ConfigurationError):
             return self.may_fail and "mismatch: rank 0 has" in text
@@ -117,7 +120,7 @@ class Launch:
         job = self.simulation.workload.draw_settings(has_all_sources=is_last)
         if required := next(reversed(self.simulation.monitor.required_step_settings), None):
             jobs = (launch.settings.job for launch in self.simulation.launches)
-            job = next(job for job in jobs if describe_step_settings(job) == required)
+            job = omit_exclusions(next(j for j in jobs if describe_step_settings(j) == required))
         world_size = random.choice([1, 1, 2, 2, 2, 2, 3, 3, 3, 5])
         replica_count = 2 if world_size < 3 and random.random() < 0.2 else 1
         return RunSettings(job, world_size, replica_count, not is_read_only, requested_id)

@@ -15,6 +15,7 @@ from exactstream.checkpoint.records import CommitRecord, RollbackRecord, StartRe
 from exactstream.errors import CheckpointOutcomeUnknownError
 from exactstream.order.splits import count_positions, slice_ranges
 from tests.simulation.expected_run import ExpectedRun, ExpectedState
+from tests.simulation.workload import set_exclusion_levels
 from tests.support.memory_job import list_items
 
 
@@ -30,6 +31,12 @@ def check_condition(condition, message):
 def check_equal(actual, expected, message):
     if actual != expected:
         raise Violation(f"{message}: got {actual}, expected {expected}")
+
+
+def _raise_levels(levels, run):
+    """Return the exclusion levels once `run` has started. A rollback has no run."""
+    sources = [s for s in run.launch.settings.job.sources if s.exclusion_key] if run else []
+    return levels | {s.name: max(s.exclusion_key, levels.get(s.name, "")) for s in sources}
 
 
 class SavedCheckpoint(NamedTuple):
@@ -73,6 +80,7 @@ class Monitor:
         self.ever_discarded_ids = set()
         self._simulation = simulation
         self._record_count = 0
+        self._exclusion_levels = [{}]  # By source name, for each entry of `latest_ids`.
         self._owner = None  # The run that may append records.
 
     def read_object(self, name):
@@ -115,7 +123,12 @@ class Monitor:
             if settings.requested_checkpoint_id is not None:
                 candidates = [settings.requested_checkpoint_id or None]
             check_condition(checkpoint_id in candidates, "promise 2: a read-only run is stale")
-            self._resume_run(run, checkpoint_id)
+            options = self._exclusion_levels[run.first_latest_index :]
+            levels = process.consumer.exclusion_levels
+            check_condition(
+                levels in [_raise_levels(o, run) for o in options], "exclusions were lost"
+            )
+            self._resume_run(run, checkpoint_id, levels)
         check_equal(checkpoint_id, run.resumed_id, "promise 2: the resumed checkpoint")
         check_equal(run_number, run.run_number, "run_number")
 
@@ -171,9 +184,12 @@ class Monitor:
         remaining = sorted(key for key in self.expired_ids if f"manifests/{key}" in self.objects)
         check_equal(remaining, [], "the expired manifests that a fault-free run left")
 
-    def _resume_run(self, run, checkpoint_id):
+    def _resume_run(self, run, checkpoint_id, exclusion_levels):
         run.resumed_id = checkpoint_id
-        run.expected = ExpectedRun(self.checkpoints[checkpoint_id].state, run.launch.settings.job)
+        run.expected = ExpectedRun(
+            self.checkpoints[checkpoint_id].state,
+            set_exclusion_levels(run.launch.settings.job, exclusion_levels),
+        )
 
     def _apply_record(self, record, creator):
         self._simulation.record_event(creator, f"STORED {type(record).__name__} {record.number}")
@@ -204,6 +220,7 @@ class Monitor:
     def _transfer_ownership(self, run, checkpoint_id):
         self._owner = run
         self.latest_ids.append(checkpoint_id)
+        self._exclusion_levels.append(_raise_levels(self._exclusion_levels[-1], run))
         for launch in self._simulation.launches:
             if launch.settings.saves_checkpoints and not (run and run.launch is launch):
                 launch.may_be_superseded = True
@@ -214,8 +231,8 @@ class Monitor:
         check_equal(run.run_number, 0, "the number of a run's earlier start record")
         check_condition(requested_id not in self.discarded_ids, "a start undid a rollback")
         run.run_number = record.number
-        self._resume_run(run, checkpoint_id)
         self._transfer_ownership(run, checkpoint_id)
+        self._resume_run(run, checkpoint_id, self._exclusion_levels[-1])
 
     def _apply_rollback(self, rollback):
         rollback.record_count += 1
@@ -252,6 +269,7 @@ class Monitor:
         root_id = self._root_ids.get(entry.parent_id, entry.checkpoint_id)
         self._root_ids[entry.checkpoint_id] = root_id
         self.latest_ids.append(entry.checkpoint_id)
+        self._exclusion_levels.append(self._exclusion_levels[-1])
         run.committed_entries[key] = entry
 
     def _check_manifest(self, state, model):
@@ -274,6 +292,11 @@ class Monitor:
                 source.epoch
             )
             check_equal(bad_row_count, expected_count, "promise 3: a manifest's bad-row count")
+            filtered_count = state.filtered_row_counts.get(source.settings.name, 0)
+            check_equal(filtered_count, len(expected.list_passed_rows("filtered")), "filtered rows")
+            self._simulation.statistics["manifests with dropped rows"] += bool(
+                expected.list_passed_rows("dropped")
+            )
 
     def _read_bad_rows(self, entry):
         return [(row.source, row.epoch, row.row_id) for row in iterate_segments(self, [entry])]

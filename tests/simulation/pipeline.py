@@ -11,13 +11,15 @@ from types import SimpleNamespace
 import numpy as np
 from msgspec.structs import replace
 
-from exactstream.index.row_selection import RowSelection
+from exactstream.index.row_selection import ExcludedRows, RowSelection
 from exactstream.options import PrefetchOptions
 from exactstream.order.events import PhaseChange
 from exactstream.order.steps import compute_release_round
 from exactstream.pipeline.block_cache import ABSENT, EXTRACTED, OPEN, STORED
+from exactstream.pipeline.row_plan import EXCLUDED_ROW_INDEX
 from exactstream.pipeline.scheduler import Scheduler, SchedulerSettings, TaskResult
-from tests.simulation.monitor import check_condition
+from tests.simulation.monitor import check_condition, check_equal
+from tests.simulation.workload import get_exclusion_level, set_exclusion_levels
 from tests.support.memory_job import create_probe_report, create_results
 from tests.support.row_variants import RowVariant
 
@@ -63,6 +65,10 @@ class SimulatedPipeline:
             s.name: SimulatedSource(s.row_count, random.choice([2, 7, 40]), random.random() < 0.3)
             for s in run.job.sources
         }
+        self.exclusion_levels = {n: get_exclusion_level(e) for n, e in state.exclusions.items()}
+        for name in self._sources.keys() & state.exclusions:
+            exclusions = replace(state.exclusions[name], compiled_lists=())
+            self._sources[name].selection.excluded = ExcludedRows(exclusions, None)
         settings = SchedulerSettings(
             replace(run.job, shuffle=False),
             process.worker % run.world_size,
@@ -76,7 +82,7 @@ class SimulatedPipeline:
         self._scheduler = Scheduler(settings, state, self._send_event)
         self.sequencer = self._scheduler.sequencer
         self.boundary = self.sequencer.start
-        self._job = run.job
+        self._job = set_exclusion_levels(run.job, self.exclusion_levels)
         self._process = process
         self._tasks = deque()
         self._max_task_count = random.choice([0, 0, 3])  # Unfinished ones, as with a pool.
@@ -179,12 +185,18 @@ class SimulatedPipeline:
         task, cache = self._tasks.popleft(), self._scheduler.cache
         states = set(cache.states[task.entry_ids].tolist())
         check_condition(states <= {OPEN, EXTRACTED}, "a task's block was freed")
-        rows = zip(cache.contents[task.entry_ids], task.row_indices.tolist(), strict=True)
-        row_ids = np.array([content[row_index] for content, row_index in rows])
+        rows = zip(
+            cache.contents[task.entry_ids], task.row_indices.tolist(), task.row_ids, strict=True
+        )
+        row_ids = np.array([n if i == EXCLUDED_ROW_INDEX else content[i] for content, i, n in rows])
         check_condition((row_ids == task.row_ids).all(), "a task's blocks hold other rows")
         arguments = (task.queue_ids, task.counts, row_ids, self._get_lengths)
         results = create_results(self.sequencer, self._job.packing, *arguments)
-        self._scheduler.finish_task(task, TaskResult(*results[3:5], _ROW_BYTES, 0.0))
+        unread = np.flatnonzero(task.row_indices == EXCLUDED_ROW_INDEX).tolist()
+        check_equal(unread, results.skipped.excluded_offsets.tolist(), "the rows without a block")
+        self._scheduler.finish_task(
+            task, TaskResult(*results[3:5], _ROW_BYTES, 0.0, results.skipped)
+        )
         for entry_id, row_indices in self._scheduler.iterate_evictions(task):
             kept = {index: cache.contents[entry_id][index] for index in row_indices.tolist()}
             cache.extract_block(entry_id, kept, _ROW_BYTES * len(kept))

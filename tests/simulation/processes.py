@@ -36,6 +36,7 @@ class CoordinatorHost:
             simulation.scheduler.time + launch.clock_skew_seconds,
             launch.settings.requested_checkpoint_id,
             launch.retained_checkpoint_count,
+            simulation.workload.describe_corpora(),
         )
         run_log = RunLog(SimulatedStore(simulation, process), description)
         self.coordinator = Coordinator(

@@ -22,6 +22,9 @@ class SimulatedStore:
     def read_object(self, name):
         return self._perform_operation("read", name, lambda _: self._monitor.read_object(name))
 
+    def get_object_size(self, name):
+        return len(self.read_object(name))
+
     def list_objects(self, prefix):
         def list_names(fault):
             names = sorted(name for name in self._monitor.objects if name.startswith(f"{prefix}/"))

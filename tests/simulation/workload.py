@@ -1,14 +1,39 @@
 """Draws a schedule's corpus, and the settings of each of its launches."""
 
 import math
+from random import Random
 
+import numpy as np
 from msgspec.structs import replace
 
-from exactstream.order.state import JobSettings, PackingSettings, SourceSettings
-from tests.support.job_changes import draw_item_format, draw_schedules
+from exactstream.checkpoint.corpora import CorpusFiles
+from exactstream.order.row_ranges import RowRanges
+from exactstream.order.state import (
+    CompiledRowIds,
+    Exclusions,
+    JobSettings,
+    PackingSettings,
+    SourceSettings,
+)
+from tests.support.job_changes import draw_item_format, draw_row_changes, draw_schedules
+from tests.support.row_variants import FixedLength, RowVariant
 from tests.support.sequential_model import MODELS, ModelSource
 
 _MAX_SEQUENCE_LENGTH = 6
+
+
+def get_exclusion_level(exclusions):
+    return exclusions.compiled_lists[0].checksum if exclusions else ""
+
+
+def set_exclusion_levels(settings, levels):
+    sources = tuple(replace(s, exclusion_key=levels.get(s.name, "")) for s in settings.sources)
+    return replace(settings, sources=sources)
+
+
+def omit_exclusions(settings):
+    """Return the settings of a launcher that relies on the commit log for earlier exclusions."""
+    return set_exclusion_levels(settings, {})
 
 
 class Workload:
@@ -43,6 +68,13 @@ class Workload:
             ]
             ends_job = is_mixture and random.random() < 0.15
             sources[name] = ModelSource(self.lengths[name].__getitem__, 1, epoch_count, ends_job)
+        self._row_random, self._exclusion_levels = Random(repr(self.lengths)), {}
+        self._has_row_changes = not self._settings.drop_last and self._row_random.random() < 0.4
+        for epochs in self.lengths.values() if self._has_row_changes else ():
+            position = epochs[0].index(length := max(filter(None, epochs[0])))
+            for lengths in epochs:
+                lengths[position] = FixedLength(length)
+            self._settings = replace(self._settings, max_bad_row_fraction=0.5)
         self.model = MODELS[self.order_version](
             sources, split_count, packing and packing.sequence_length
         )
@@ -60,11 +92,33 @@ class Workload:
     def kind(self):
         mixing = "mixed" if self._settings.is_mixture else "single-source"
         items = "packed" if self._settings.packing else "rows"
-        return f"{mixing} {items}, order version {self.order_version}"
+        return (
+            f"{mixing} {items}, order version {self.order_version}"
+            + ", with row changes" * self._has_row_changes
+        )
 
     def draw_settings(self, *, has_all_sources):
         settings = self._scheduled_settings or self._draw_mix(has_all_sources)
+        if self._has_row_changes:
+            settings = draw_row_changes(self._row_random, settings, self._exclusion_levels)
+            if self._row_random.random() < 0.3:
+                settings = omit_exclusions(settings)
         return draw_item_format(self._random, settings, _MAX_SEQUENCE_LENGTH)
+
+    def describe_corpora(self):
+        """Return what `RunLog` needs to extend a job's exclusions."""
+        files = CorpusFiles(bytes, str, lambda *_: [], None, self._extend_exclusions)
+        return dict.fromkeys(self.lengths, files) if self._has_row_changes else {}
+
+    def _extend_exclusions(self, source, recorded):
+        """The level of `RowVariant` travels as the checksum of an empty compiled list."""
+        level = max(source.exclusion_key, get_exclusion_level(recorded))
+        variant, lengths = RowVariant(exclusion_level=int(level)), self.lengths[source.name][0]
+        row_ids = np.flatnonzero(
+            [variant.is_excluded(i) and type(n) is not FixedLength for i, n in enumerate(lengths)]
+        )
+        ranges, header = RowRanges(row_ids, row_ids + 1), CompiledRowIds("", "", level, 0, 1, b"")
+        return Exclusions(source.name, (), ranges.encode(), ranges.row_count, (header,))
 
     def _draw_mix(self, has_all_sources):
         random, sources = self._random, self.model.sources
