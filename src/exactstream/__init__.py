@@ -19,6 +19,7 @@ _LAZY_MODULES = {
     "formats.token_options": ("TokenFileOptions",),
     "index.build": ("build_index",),
     "index.exclusions": ("compile_excluded_row_ids",),
+    "index.takedown": ("remove_file_copies",),
     "loader": ("Loader",),
     "metrics": ("LoaderMetrics",),
     "options": (
@@ -49,6 +50,7 @@ if TYPE_CHECKING:
     from exactstream.formats.token_options import TokenFileOptions
     from exactstream.index.build import build_index
     from exactstream.index.exclusions import compile_excluded_row_ids
+    from exactstream.index.takedown import remove_file_copies
     from exactstream.loader import Loader
     from exactstream.metrics import LoaderMetrics
     from exactstream.options import (
@@ -106,5 +108,6 @@ __all__ = [
     "fork_checkpoint",
     "iterate_bad_rows",
     "list_checkpoints",
+    "remove_file_copies",
     "roll_back_to_checkpoint",
 ]

@@ -1,23 +1,27 @@
-"""Estimates what a job will need from its indexes, without running it or reading data files."""
+"""Estimates what a job will need from its indexes, without running it."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from statistics import fmean
 
 import numpy as np
 
 from exactstream.errors import ConfigurationError
+from exactstream.formats.token_blocks import load_token_block
 from exactstream.index import Index
 from exactstream.index.layout import ROOT_NAME
 from exactstream.index.reader import read_root
 from exactstream.options import PrefetchOptions, Source
 from exactstream.order.balance import MIN_UTILIZATION, compute_balance
+from exactstream.order.changes import check_weights
 from exactstream.order.defaults import choose_lane_counts, choose_split_count
+from exactstream.order.forecast import JobForecast, count_steps, forecast_epochs, forecast_job
 from exactstream.order.state import JobSettings, PackingSettings
 from exactstream.pipeline.memory import WorkerLoad, predict_memory
-from exactstream.runtime.configuration import describe_source
+from exactstream.runtime.configuration import describe_batch_sizes, describe_source
 from exactstream.threads import map_requests
+from exactstream.validation import check_integer
 
 _SAMPLED_BLOCK_COUNT = 64
 _BYTES_PER_SEGMENT = 40  # The index and the layout hold five 64-bit arrays.
@@ -32,22 +36,58 @@ class PlanRequest:
 
     Attributes:
         weights: One for each index of a mixture. By default they are equal.
+        epoch_counts: One for each index. The default is 1.
+        subsets: One for each index, as it was opened. The default is all rows.
+        ending_sources: The numbers of the indexes whose sources have `ends_job`.
+        tokens_per_row: One mean for each index, with the separator. The default is an estimate.
+        stop_step: Where training stops, if that is before the end of the data.
         sequence_length: That of `PackingOptions`, or None without packing.
         result_bytes: The memory of one transformed row, or None without a transform.
         step_seconds: The duration of a training step, which sets the default prefetch depth.
     """
 
-    global_batch_size: int
+    global_batch_size: int | Mapping[int, int]
     world_sizes: Sequence[int]
     split_count: int | None = None
     bad_row_fraction: float = 0.0
     drop_last: bool = False
-    weights: Sequence[float] | None = None
+    weights: Sequence[float | Mapping[int, float]] | None = None
+    epoch_counts: Sequence[float | None] | None = None
+    subsets: Sequence[tuple[float, float]] | None = None
+    ending_sources: Sequence[int] = ()
+    tokens_per_row: Sequence[float] | None = None
+    stop_step: int | None = None
     sequence_length: int | None = None
     result_bytes: int | None = None
     step_seconds: float = 0.5
     prefetch_rows: int | None = None
     prefetch_max_bytes: int = PrefetchOptions.max_bytes
+
+    @property
+    def max_batch_size(self) -> int:
+        """Balance and memory are planned for this size."""
+        sizes = self.global_batch_size
+        return max(sizes.values()) if isinstance(sizes, Mapping) else sizes
+
+    def create_sources(self, locations: Sequence[str]) -> list[Source]:
+        """Return a source per index, or raise `ConfigurationError` if a list does not fit them."""
+        for name in ("weights", "epoch_counts", "subsets", "tokens_per_row"):
+            if (values := getattr(self, name)) and (len(values) != len(locations) or 0 in values):
+                raise ConfigurationError(
+                    f"{name} must be {len(locations)} values above 0, one per index, got {values}"
+                )
+        for number in self.ending_sources:
+            check_integer("ends_job", number, 0, len(locations) - 1)
+        return [
+            Source(
+                location,
+                self.weights[number] if self.weights else 1.0,
+                epoch_count=self.epoch_counts[number] if self.epoch_counts else 1,
+                ends_job=number in self.ending_sources,
+                subset=self.subsets[number] if self.subsets else Source.subset,
+            )
+            for number, location in enumerate(locations)
+        ]
 
 
 @dataclass(frozen=True)
@@ -73,7 +113,7 @@ class WorldPlan:
 
 @dataclass(frozen=True)
 class JobPlan:
-    """The result of `compute_plan`."""
+    """The result of `compute_plan`. `forecast` is None for a job without an end."""
 
     row_count: int
     file_count: int
@@ -81,6 +121,7 @@ class JobPlan:
     mean_row_bytes: int
     split_count: int
     steps_per_epoch: int
+    forecast: JobForecast | None
     worlds: list[WorldPlan]
     warnings: list[str]
 
@@ -102,18 +143,24 @@ class _SourceSizes:
 
 
 def compute_plan(index: Index | Sequence[Index], request: PlanRequest) -> JobPlan:
-    """Plan a job with one source, or a mixture with one epoch of each.
+    """Plan a job with one source, or a mixture.
 
     Raises:
-        ConfigurationError: `request.weights` does not have one weight per index.
+        ConfigurationError: A list of `request` does not have one value per index.
     """
     indexes = [index] if isinstance(index, Index) else list(index)
-    sources, split_count = _measure_sources(indexes, request)
+    sources, job = _measure_sources(indexes, request)
+    split_count, forecast = job.default_split_count, _forecast_job(job, sources, request)
     item_count = sum(source.item_count for source in sources) * (1 - request.bad_row_fraction)
-    step_count, remainder = divmod(round(item_count), request.global_batch_size)
-    step_count += bool(remainder and not request.drop_last)
+    step_count = count_steps(job, round(item_count))
     worlds = [_plan_world(sources, request, split_count, w) for w in request.world_sizes]
     warnings = [] if step_count else ["an epoch yields no step, so the loader raises"]
+    last_change = max((step for s in job.sources for step, _ in s.weight_changes), default=0)
+    if forecast and request.stop_step is None and 0 < forecast.step_count <= last_change:
+        warnings.append(
+            f"the job ends after {forecast.step_count} steps, so the weights for step "
+            f"{last_change} never apply"
+        )
     for world in worlds:
         if world.idle_rank_count:
             warnings.append(
@@ -138,22 +185,34 @@ def compute_plan(index: Index | Sequence[Index], request: PlanRequest) -> JobPla
         mean_row_bytes=sum(index.decoded_byte_count for index in indexes) // row_count,
         split_count=split_count,
         steps_per_epoch=step_count,
+        forecast=forecast,
         worlds=worlds,
         warnings=warnings,
     )
 
 
+def _forecast_job(
+    job: JobSettings, sources: list[_SourceSizes], request: PlanRequest
+) -> JobForecast | None:
+    counts = [max(1e-9, source.item_count * (1 - request.bad_row_fraction)) for source in sources]
+    if job.is_mixture:
+        return forecast_job(job, counts, request.stop_step)
+    return forecast_epochs(job, counts[0], request.stop_step)
+
+
 def _plan_world(
     sources: list[_SourceSizes], request: PlanRequest, split_count: int, world_size: int
 ) -> WorldPlan:
-    batch_size = request.global_batch_size
+    batch_size = request.max_batch_size
     min_row_count, max_row_count, utilization = compute_balance(batch_size, split_count, world_size)
     load = _describe_load(sources, request, split_count, math.ceil(split_count / world_size))
     memory = predict_memory(load, request.prefetch_max_bytes, request.prefetch_rows)
     resume_bytes = 0.0
     for source in sources:
         index, queue_count = source.index, source.share * split_count
-        row_count = math.ceil(batch_size / split_count) * index.row_count / source.item_count
+        row_count = (
+            math.ceil(batch_size / split_count) * index.selection.rows.row_count / source.item_count
+        )
         lane_count = min(math.ceil(row_count), source.lane_count)
         block_count = (
             lane_count + max(0, row_count - lane_count) * index.block_count / index.row_count
@@ -186,12 +245,13 @@ def _describe_load(
         lane_bytes += min(lane_count, index.block_count) * source.open_block_bytes
         page_bytes += min(2 * lane_count, source.page_count) * source.loaded_page_bytes
         page_bytes += _BYTES_PER_SEGMENT * len(index.segment_row_counts)
-        stored_bytes += source.share * index.stored_byte_count / source.item_count
-        decoded_bytes += source.share * index.decoded_byte_count / source.item_count
+        item_count = source.item_count * index.row_count / index.selection.rows.row_count
+        stored_bytes += source.share * index.stored_byte_count / item_count
+        decoded_bytes += source.share * index.decoded_byte_count / item_count
     return WorkerLoad(
         lane_bytes,
         page_bytes,
-        step_item_count=request.global_batch_size * rank_share,
+        step_item_count=request.max_batch_size * rank_share,
         round_item_count=owned_split_count,
         max_item_count=sum(source.item_count for source in sources) * rank_share,
         stored_item_bytes=stored_bytes,
@@ -202,42 +262,58 @@ def _describe_load(
     )
 
 
-def _measure_sources(indexes: list[Index], request: PlanRequest) -> tuple[list[_SourceSizes], int]:
-    """Return each source's sizes, and the job's split count."""
-    weights = request.weights or [1.0] * len(indexes)
-    if len(weights) != len(indexes) or min(weights) <= 0:
-        raise ConfigurationError(
-            f"weights must be {len(indexes)} numbers above 0, one per index, got {list(weights)}"
-        )
+def _measure_sources(
+    indexes: list[Index], request: PlanRequest
+) -> tuple[list[_SourceSizes], JobSettings]:
+    """Return each source's sizes, with the share of its largest weight, and the job's settings."""
+    sources = request.create_sources([index.location for index in indexes])
     settings = tuple(
-        describe_source(str(number), Source(index.location, weight), index)
-        for number, (index, weight) in enumerate(zip(indexes, weights, strict=True))
+        describe_source(str(i), source, indexes[i]) for i, source in enumerate(sources)
     )
-    batch_size, length = request.global_batch_size, request.sequence_length
-    packing = PackingSettings(length, None) if length else None
-    split_count = request.split_count or choose_split_count(batch_size, settings, packing)
+    check_weights([(source.weight, source.weight_changes) for source in settings])
+    batch_size, batch_size_changes = describe_batch_sizes(request.global_batch_size)
+    packing = PackingSettings(request.sequence_length, None) if request.sequence_length else None
+    split_count = request.split_count or choose_split_count(
+        request.max_batch_size, settings, packing
+    )
     job = JobSettings(
-        settings, batch_size, split_count, is_mixture=len(indexes) > 1, packing=packing
+        settings,
+        batch_size,
+        split_count,
+        is_mixture=len(indexes) > 1,
+        drop_last=request.drop_last,
+        packing=packing,
+        batch_size_changes=batch_size_changes,
     )
-    lane_counts = choose_lane_counts(job, split_count)
-    return [
-        _measure_source(index, source.weight / sum(weights), lane_counts[source.name], length)
-        for index, source in zip(indexes, settings, strict=True)
-    ], split_count
+    lane_counts, sizes = choose_lane_counts(job, split_count), []
+    weights = [max([s.weight, *dict(s.weight_changes).values()]) for s in settings]
+    for number, (index, source) in enumerate(zip(indexes, settings, strict=True)):
+        item_count = float(source.row_count)
+        if packing:
+            counts = request.tokens_per_row
+            item_count *= counts[number] if counts else _estimate_row_tokens(index)
+            item_count /= packing.sequence_length
+        share = weights[number] / sum(weights)
+        sizes.append(_measure_source(index, share, lane_counts[source.name], item_count))
+    return sizes, job
 
 
-def _measure_source(
-    index: Index, share: float, lane_count: int, sequence_length: int | None
-) -> _SourceSizes:
+def _estimate_row_tokens(index: Index) -> float:
+    """Return a row's mean tokens. For token files, this reads one block to learn a token's size."""
+    token_bytes = _TOKEN_BYTES
+    if index.has_token_rows:
+        block = index.find_block(0)
+        token_bytes = load_token_block(block, index.fetch_block(block))[0].itemsize
+    return index.decoded_byte_count / index.row_count / token_bytes
+
+
+def _measure_source(index: Index, share: float, lane_count: int, item_count: float) -> _SourceSizes:
     """Sample by row, not by block, because a cursor is equally likely to be at any row."""
     row_ids = np.random.default_rng(0).integers(index.row_count, size=_SAMPLED_BLOCK_COUNT)
     blocks = map_requests(index.find_block, row_ids.tolist(), is_concurrent=index.has_high_latency)
     root = read_root(index.stores[0])
     page_count = math.ceil(len(index.segment_row_counts) / root.segments_per_page)
     table_bytes = root.table_byte_count + _BYTES_PER_PAGE_BLOCK * index.block_count
-    item_count = float(index.row_count)
-    if sequence_length:
-        item_count = index.decoded_byte_count / (_TOKEN_BYTES * sequence_length)
     return _SourceSizes(
         index,
         share,

@@ -19,7 +19,9 @@ ERROR_EXIT_CODE = 2
 COMMAND_SUMMARIES = {
     "demo": "run one epoch through bad rows, kills and resizes, then verify it",
     "index": "build the index of a corpus",
-    "plan": "estimate steps, balance, memory and resume reads for given worker counts",
+    "compile-exclusions": "compile a long list of row IDs for excluded_row_ids",
+    "remove-copies": "delete an index's copies of files that were taken down",
+    "plan": "estimate steps, epochs, balance, memory and resume reads for given worker counts",
     "run": "start several `consume` workers on this machine",
     "consume": "run one worker that logs what it receives",
     "verify": "check the logs of `consume` against the data files",

@@ -2,11 +2,15 @@
 
 import argparse
 import math
+from collections.abc import Callable
+from typing import TypeVar
 
 from exactstream.storage import StorageOptions
 
 # An operator at a terminal needs an error sooner than a training job does.
 _INTERACTIVE_RETRY_SECONDS = 15.0
+
+T = TypeVar("T")
 
 
 def parse_index(text: str, minimum: int = 0) -> int:
@@ -41,6 +45,43 @@ def parse_step_range(text: str) -> range:
     if not steps:
         raise argparse.ArgumentTypeError(f"expected START:STOP with START < STOP, got {text!r}")
     return steps
+
+
+def parse_epoch_count(text: str) -> float | None:
+    """Parse a number above 0, or `endless`."""
+    if text == "endless":
+        return None
+    return (0 if text.isdecimal() else parse_number(text)) or parse_count(text)
+
+
+def parse_subset(text: str) -> tuple[float, float]:
+    """Parse `START:STOP` within 0 to 1."""
+    start, _, stop = text.partition(":")
+    if not parse_number(start) < parse_number(stop or "0") <= 1:
+        raise argparse.ArgumentTypeError(f"expected START:STOP within 0 to 1, got {text!r}")
+    return float(start), float(stop)
+
+
+def parse_weight(text: str) -> float | dict[int, float]:
+    """Parse a weight, or a schedule such as `0:3,9000:1`."""
+    return _parse_schedule(text, parse_number)
+
+
+def parse_batch_size(text: str) -> int | dict[int, int]:
+    """Parse a count, or a schedule such as `0:512,1000:2048`."""
+    return _parse_schedule(text, parse_count)
+
+
+def _parse_schedule(text: str, parse_value: Callable[[str], T]) -> T | dict[int, T]:
+    if ":" not in text:
+        return parse_value(text)
+    entries = [entry.partition(":") for entry in text.split(",")]
+    schedule = {parse_index(step): parse_value(value) for step, _, value in entries}
+    if len(schedule) < len(entries) or 0 not in schedule:
+        raise argparse.ArgumentTypeError(
+            f"expected STEP:VALUE,... with distinct steps that include 0, got {text!r}"
+        )
+    return schedule
 
 
 def parse_columns(text: str) -> tuple[str, ...]:

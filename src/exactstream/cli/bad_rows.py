@@ -1,4 +1,8 @@
-"""List, summarize or export the bad rows consumed up to the latest checkpoint."""
+"""List, summarize or export the bad rows consumed up to the latest checkpoint.
+
+The stage "dropped" marks a partly delivered row whose rest was dropped because its tokens changed.
+Filtered and excluded rows are not bad; `status` counts them.
+"""
 
 import argparse
 from collections import Counter, defaultdict
@@ -23,11 +27,16 @@ from exactstream.cli.output import (
     write_text,
 )
 from exactstream.errors import ConfigurationError
-from exactstream.order.state import DEFAULT_SOURCE_NAME, BadRow
+from exactstream.order.state import DEFAULT_SOURCE_NAME, DROPPED_STAGE, BadRow
 
 _FILTER_NAMES = ("source", "epoch", "path", "stage", "error_type")
 _DEFAULT_GROUP_COUNT = 10
 _CHUNK_ROW_COUNT = 256  # A summary takes twice as long with chunks of 4,096.
+_STAGE_TEXTS = {
+    "decode": "decode failed",
+    "transform": "transform failed",
+    DROPPED_STAGE: "rest dropped",
+}
 _TEXT_FIELDS = ("source", "path", "error_type", "message")
 _ExportedBadRow = msgspec.defstruct("_ExportedBadRow", BadRow.__struct_fields__, gc=False)
 
@@ -158,7 +167,7 @@ def _write_text(bad_rows: Iterator[BadRow]) -> None:
     for chunk in _iterate_chunks(bad_rows):
         lines = [
             f"{_format_path(row.source, row.path)} row {row.row_index} (ID {row.row_id}, epoch "
-            f"{row.epoch}): {row.stage} failed: {row.error_type}: {row.message}"
+            f"{row.epoch}): {_STAGE_TEXTS.get(row.stage)}: {row.error_type}: {row.message}"
             for row in chunk
         ]
         write_text("\n".join(escape_texts(lines)) + "\n")

@@ -7,20 +7,24 @@ import argparse
 import logging
 from functools import partial
 from pathlib import Path
-from typing import cast
 
 import exactstream
 from exactstream.cli.arguments import parse_count, parse_index, parse_number
 from exactstream.cli.loader_arguments import (
     add_loader_arguments,
     create_loader_options,
-    create_sources,
 )
 from exactstream.cli.output import escape_text
+from exactstream.cli.source_arguments import (
+    create_sources,
+    describe_sources,
+    identify_compiled_list,
+)
 from exactstream.importing import import_transform
 from exactstream.options import PackingOptions
-from exactstream.testing.events import LoggedSettings, LoggedSource
+from exactstream.testing.events import LoggedSettings
 from exactstream.testing.faults import FAULT_POINTS, FAULT_SIGNALS, Fault
+from exactstream.validation import check_integer, check_schedule
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -125,16 +129,17 @@ def _create_loader(arguments: argparse.Namespace) -> "exactstream.Loader":
     length = arguments.sequence_length
     # The package imports Loader on first use, so `run`, which shares this module, never does.
     return exactstream.Loader(
-        create_sources(arguments) or arguments.index_location,
+        create_sources(arguments),
         global_batch_size=arguments.global_batch_size,
         seed=arguments.seed,
         transform=import_transform(arguments.transform) if arguments.transform else None,
         transform_version=arguments.transform_version,
+        accepted_transform_versions=arguments.accepted_transform_version,
         checkpoint_location=arguments.checkpoint_location,
         rank=arguments.rank,
         world_size=arguments.world_size,
         split_count=arguments.split_count,
-        epoch_count=arguments.epoch_count,
+        shuffle=not arguments.no_shuffle,
         drop_last=arguments.drop_last,
         prefetch_rows=arguments.prefetch_rows,
         max_bad_row_fraction=arguments.max_bad_row_fraction,
@@ -147,23 +152,17 @@ def _create_loader(arguments: argparse.Namespace) -> "exactstream.Loader":
 
 
 def _create_logged_settings(arguments: argparse.Namespace) -> LoggedSettings:
-    sources = create_sources(arguments)
-    logged_sources = [
-        LoggedSource(
-            name,
-            arguments.columns,
-            cast(float, source.weight),
-            cast(int | None, source.epoch_count),
-            source.ends_job,
-        )
-        for name, source in sources.items()
-    ]
-    only_source = LoggedSource(columns=arguments.columns, epoch_count=arguments.epoch_count)
+    batch_size, changes = check_schedule(
+        "global_batch_size", arguments.global_batch_size, partial(check_integer, minimum=1)
+    )
     return LoggedSettings(
-        global_batch_size=arguments.global_batch_size,
+        global_batch_size=batch_size,
+        batch_size_changes=changes,
+        shuffle=not arguments.no_shuffle,
+        transform_version=arguments.transform_version,
         seed=arguments.seed,
-        sources=tuple(logged_sources or [only_source]),
-        is_mixture=bool(sources),
+        sources=tuple(identify_compiled_list(s, arguments) for s in describe_sources(arguments)),
+        is_mixture=bool(arguments.source),
         drop_last=arguments.drop_last,
         sequence_length=arguments.sequence_length,
         separator_token_id=arguments.separator_token_id,

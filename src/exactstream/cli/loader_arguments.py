@@ -6,25 +6,19 @@ from dataclasses import fields
 from exactstream.cli.arguments import (
     add_storage_options,
     create_storage_options,
-    parse_columns,
+    parse_batch_size,
     parse_count,
     parse_index,
     parse_number,
 )
-from exactstream.errors import ConfigurationError
+from exactstream.cli.source_arguments import add_source_arguments
 from exactstream.options import (
     LoaderOptions,
     PrefetchOptions,
-    Source,
     TimeoutOptions,
     TransformOptions,
 )
 from exactstream.storage import StorageOptions
-
-
-def parse_epoch_count(text: str) -> int | None:
-    """Parse a count, or `endless`."""
-    return None if text == "endless" else parse_count(text)
 
 
 def add_loader_arguments(parser: argparse.ArgumentParser) -> None:
@@ -32,14 +26,19 @@ def add_loader_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("index_location", nargs="?", help="path or URL; omit it with --source")
     group = parser.add_argument_group("loader", "These are the arguments of Loader.")
     add = group.add_argument
-    add("--global-batch-size", type=parse_count, required=True, metavar="COUNT")
+    add(
+        "--global-batch-size",
+        type=parse_batch_size,
+        required=True,
+        metavar="COUNT",
+        help="or a schedule such as 0:512,1000:2048",
+    )
     add("--checkpoint-location", metavar="LOCATION")
     add("--rendezvous-location", metavar="LOCATION")
     add("--data-location", metavar="LOCATION")
     add("--seed", type=int, default=0)
     add("--split-count", type=parse_count, metavar="COUNT")
-    add("--epoch-count", type=parse_epoch_count, default=1, metavar="COUNT|endless")
-    add("--columns", type=parse_columns, metavar="NAME,...")
+    add("--no-shuffle", action="store_true")
     add("--drop-last", action="store_true")
     add("--read-only", action="store_true")
     add("--supersede", action="store_true", help="end a live run instead of waiting for it")
@@ -53,7 +52,8 @@ def add_loader_arguments(parser: argparse.ArgumentParser) -> None:
         option = f"--{field.name.removesuffix('_seconds').replace('_', '-')}-timeout"
         add(option, dest=field.name, type=parse_number, default=field.default, metavar="SECONDS")
     _add_transform_pool_arguments(add_transform_arguments(parser))
-    _add_packing_and_mixing_arguments(parser)
+    _add_packing_arguments(parser)
+    add_source_arguments(parser)
     add_storage_options(parser, StorageOptions.retry_timeout_seconds)
 
 
@@ -70,6 +70,14 @@ def add_transform_arguments(parser: argparse.ArgumentParser) -> "argparse._Argum
 def _add_transform_pool_arguments(group: "argparse._ArgumentGroup") -> None:
     add, defaults = group.add_argument, TransformOptions()
     add("--transform-version", metavar="TEXT")
+    add(
+        "--accepted-transform-version",
+        action="append",
+        default=[],
+        nargs="?",
+        metavar="TEXT",
+        help="resume from this version, or without TEXT from none; repeatable",
+    )
     add("--transform-threads", type=parse_index, default=0, metavar="COUNT")
     add("--transform-processes", type=parse_index, metavar="COUNT", help="0: no child process")
     add("--transform-retries", type=parse_index, default=defaults.retry_count, metavar="COUNT")
@@ -81,42 +89,10 @@ def _add_transform_pool_arguments(group: "argparse._ArgumentGroup") -> None:
     )
 
 
-def _add_packing_and_mixing_arguments(parser: argparse.ArgumentParser) -> None:
-    add = parser.add_argument_group("packing and mixing").add_argument
+def _add_packing_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("packing").add_argument
     add("--sequence-length", type=parse_count, metavar="COUNT", help="pack tokens into sequences")
     add("--separator-token-id", type=int, metavar="ID", help="the token after each row")
-    for option, metavar, help_text in [
-        ("--source", ("NAME", "INDEX_LOCATION", "WEIGHT"), "one source of a mixture; repeatable"),
-        ("--source-epoch-count", ("NAME", "COUNT|endless"), "default: 1"),
-    ]:
-        add(
-            option, action="append", default=[], nargs=len(metavar), metavar=metavar, help=help_text
-        )
-    add("--source-ends-job", action="append", default=[], metavar="NAME")
-
-
-def create_sources(arguments: argparse.Namespace) -> dict[str, Source]:
-    """Return the sources of a mixture by name; none if the job has one index location."""
-    names = [name for name, _, _ in arguments.source]
-    if bool(names) == (arguments.index_location is not None):
-        raise ConfigurationError("pass either index_location or --source")
-    if len(set(names)) < len(names):
-        raise ConfigurationError(f"--source names must be distinct, got {names}")
-    epoch_counts = dict(arguments.source_epoch_count)
-    if unknown_names := {*epoch_counts, *arguments.source_ends_job} - set(names):
-        raise ConfigurationError(f"no --source is named {min(unknown_names)!r}")
-    try:
-        return {
-            name: Source(
-                location,
-                parse_number(weight),
-                epoch_count=parse_epoch_count(epoch_counts.get(name, "1")),
-                ends_job=name in arguments.source_ends_job,
-            )
-            for name, location, weight in sorted(arguments.source)
-        }
-    except argparse.ArgumentTypeError as error:
-        raise ConfigurationError(f"invalid weight or epoch count of a source: {error}") from error
 
 
 def create_loader_options(arguments: argparse.Namespace) -> LoaderOptions:
@@ -138,7 +114,6 @@ def create_loader_options(arguments: argparse.Namespace) -> LoaderOptions:
             retry_count=arguments.transform_retries,
         ),
         storage=create_storage_options(arguments),
-        data_location=arguments.data_location,
         retained_checkpoint_count=arguments.retained_checkpoint_count,
         rendezvous_location=arguments.rendezvous_location,
     )

@@ -1,7 +1,8 @@
-"""Estimate steps per epoch, balance, memory, rereads and bytes per resume, from indexes alone.
+"""Estimate steps, tokens and epochs per source, balance, memory and reads, before a job starts.
 
 Several indexes form a mixture. Memory excludes the interpreters, their libraries and the
-transform's own state. With packing, a token is taken to come from four decoded bytes.
+transform's own state. With packing, a token is taken to come from four decoded bytes of text.
+A batch size or a weight may be a schedule, such as 0:512,1000:2048.
 """
 
 import argparse
@@ -10,9 +11,13 @@ from contextlib import ExitStack
 from exactstream.cli.arguments import (
     add_storage_options,
     create_storage_options,
+    parse_batch_size,
     parse_count,
+    parse_epoch_count,
     parse_index,
     parse_number,
+    parse_subset,
+    parse_weight,
 )
 from exactstream.cli.output import (
     add_json_option,
@@ -21,7 +26,8 @@ from exactstream.cli.output import (
     print_line,
     print_table,
 )
-from exactstream.options import LoaderOptions, Source
+from exactstream.options import LoaderOptions
+from exactstream.order.forecast import JobForecast
 from exactstream.planning import JobPlan, PlanRequest, compute_plan
 from exactstream.runtime.configuration import MAX_SPLIT_COUNT, open_sources
 from exactstream.validation import check_number, check_optional_count
@@ -30,12 +36,24 @@ from exactstream.validation import check_number, check_optional_count
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("index_location", nargs="+", help="path or URL")
-    add("--global-batch-size", type=parse_count, required=True, metavar="COUNT")
+    add("--global-batch-size", type=parse_batch_size, required=True, metavar="COUNT")
     add("--workers", type=parse_count, nargs="+", required=True, metavar="COUNT")
     add("--split-count", type=parse_count, metavar="COUNT", help="default: as Loader chooses it")
     add("--bad-row-fraction", type=parse_number, default=0.0, metavar="FRACTION", help="expected")
     add("--drop-last", action="store_true")
-    add("--weights", type=parse_number, nargs="+", metavar="WEIGHT", help="default: equal")
+    add("--weights", type=parse_weight, nargs="+", metavar="WEIGHT", help="default: equal")
+    add("--epoch-counts", type=parse_epoch_count, nargs="+", metavar="COUNT|endless")
+    add("--subsets", type=parse_subset, nargs="+", metavar="START:STOP")
+    add(
+        "--ends-job",
+        type=parse_index,
+        nargs="+",
+        default=(),
+        metavar="NUMBER",
+        help="counted from 0",
+    )
+    add("--stop-step", type=parse_count, metavar="STEP", help="where training stops")
+    add("--tokens-per-row", type=parse_number, nargs="+", metavar="COUNT", help="if known")
     add("--sequence-length", type=parse_count, metavar="COUNT", help="plan for packing")
     add("--result-bytes", type=parse_count, metavar="COUNT", help="memory of a transformed row")
     add("--step-seconds", type=parse_number, default=PlanRequest.step_seconds, metavar="SECONDS")
@@ -51,8 +69,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    for name in ("global_batch_size", "split_count"):
-        check_optional_count(name, getattr(arguments, name), MAX_SPLIT_COUNT)
+    check_optional_count("split_count", arguments.split_count, MAX_SPLIT_COUNT)
     request = PlanRequest(
         global_batch_size=arguments.global_batch_size,
         world_sizes=arguments.workers,
@@ -60,6 +77,11 @@ def run_command(arguments: argparse.Namespace) -> int:
         bad_row_fraction=check_number("bad_row_fraction", arguments.bad_row_fraction, 0, 1),
         drop_last=arguments.drop_last,
         weights=arguments.weights,
+        epoch_counts=arguments.epoch_counts,
+        subsets=arguments.subsets,
+        ending_sources=arguments.ends_job,
+        tokens_per_row=arguments.tokens_per_row,
+        stop_step=arguments.stop_step,
         sequence_length=arguments.sequence_length,
         result_bytes=arguments.result_bytes,
         step_seconds=check_number("step_seconds", arguments.step_seconds, 1e-6),
@@ -67,23 +89,43 @@ def run_command(arguments: argparse.Namespace) -> int:
         prefetch_max_bytes=arguments.prefetch_max_bytes,
     )
     options = LoaderOptions(storage=create_storage_options(arguments))
-    sources = {str(i): Source(location) for i, location in enumerate(arguments.index_location)}
+    sources = {str(i): s for i, s in enumerate(request.create_sources(arguments.index_location))}
     with ExitStack() as stack:
         indexes = map(stack.enter_context, open_sources(sources, options).values())
         plan = compute_plan(list(indexes), request)
     if arguments.json:
         print_json(plan)
     else:
-        _print_plan(plan)
+        _print_plan(plan, arguments.index_location)
     return 0
 
 
-def _print_plan(plan: JobPlan) -> None:
+def _print_forecast(forecast: JobForecast | None, locations: list[str]) -> None:
+    if forecast is None:
+        print_line("The job has no end; pass --stop-step for the totals of each source")
+        return
+    tokens = "" if forecast.token_count is None else f" and {forecast.token_count:,} tokens"
+    print_line(f"The job has {forecast.step_count:,} steps{tokens}")
+    print_line()
+    rows = [
+        (
+            location,
+            f"{source.token_count or source.item_count:,}",
+            f"{source.epoch_count:.3f}",
+            "-" if source.last_step is None else f"{source.last_step:,}",
+        )
+        for location, source in zip(locations, forecast.sources, strict=True)
+    ]
+    print_table(["source", "tokens" if tokens else "rows", "epochs", "ends in step"], rows)
+
+
+def _print_plan(plan: JobPlan, locations: list[str]) -> None:
     print_line(
         f"{plan.row_count:,} rows of about {format_bytes(plan.mean_row_bytes)} in "
         f"{plan.file_count:,} files ({format_bytes(plan.stored_bytes)})"
     )
     print_line(f"{plan.steps_per_epoch:,} steps per epoch, {plan.split_count:,} splits")
+    _print_forecast(plan.forecast, locations)
     print_line()
     rows = [
         (

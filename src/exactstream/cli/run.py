@@ -10,8 +10,9 @@ from collections.abc import Sequence
 
 from exactstream.cli.arguments import parse_count, parse_number
 from exactstream.cli.consume import add_worker_arguments
-from exactstream.cli.loader_arguments import create_loader_options, create_sources
+from exactstream.cli.loader_arguments import create_loader_options
 from exactstream.cli.output import print_error
+from exactstream.cli.source_arguments import describe_sources
 from exactstream.coordination.messages import format_ranks
 from exactstream.testing.launcher import WorkerGroup
 
@@ -36,7 +37,7 @@ def _add_launch_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     # Report an invalid argument once here, not once per worker.
-    create_sources(arguments)
+    describe_sources(arguments)
     create_loader_options(arguments)
     launch_parser = argparse.ArgumentParser(allow_abbrev=False)
     _add_launch_arguments(launch_parser)

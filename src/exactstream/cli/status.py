@@ -20,6 +20,7 @@ from exactstream.cli.checkpoint_location import (
     format_time,
     open_location,
 )
+from exactstream.cli.job_description import describe_job, format_job
 from exactstream.cli.output import print_json, print_table
 from exactstream.coordination.messages import format_ranks
 
@@ -41,7 +42,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    with open_location(arguments) as (_, last_record):
+    with open_location(arguments) as (store, last_record):
+        job = describe_job(store, last_record)
         options = create_storage_options(arguments)
         run = read_run_status(arguments.checkpoint_location, storage_options=options)
     if run and run.run_number < _get_min_run_number(last_record):
@@ -50,12 +52,12 @@ def run_command(arguments: argparse.Namespace) -> int:
     state = get_job_state(last_record, run, time.time())
     if arguments.json:
         latest = convert_checkpoint(checkpoint) if checkpoint else None
-        print_json({"state": state, "run": run, "latest_checkpoint": latest})
+        print_json({"state": state, "run": run, "latest_checkpoint": latest, **vars(job)})
         return 0
     rows = [("State", _STATE_DESCRIPTIONS[state])]
     rows += _describe_run(run) if run else []
     rows += _describe_checkpoint(checkpoint) if checkpoint else [("Latest checkpoint", "none")]
-    print_table([], rows)
+    print_table([], rows + format_job(job))
     return 0
 
 

@@ -53,7 +53,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="INDEX_LOCATION",
         help="of each file that this index lists as damaged, expect only the rows that it kept",
     )
-    add("--transform", metavar="MODULE:FUNCTION", help="as given to the workers")
+    for option, metavar, help_text in [
+        ("--transform", "MODULE:FUNCTION", "once for each transform that any run or source had"),
+        ("--filter", "MODULE:FUNCTION", "once for each filter"),
+        ("--index", "INDEX_LOCATION", "gives the row counts of excluded files that are gone"),
+    ]:
+        add(option, action="append", default=[], metavar=metavar, help=help_text)
     add("--checkpoint-location", metavar="LOCATION", help="also check its commit log and bad rows")
     add("--reference", type=Path, metavar="LOG_DIRECTORY", help="a job that must have equal steps")
     add("--allow-incomplete", action="store_true", help="accept a job that has not finished")
@@ -77,7 +82,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         locations[LoggedSource().name] = arguments.data
     data = {name: _describe_data(location, arguments) for name, location in locations.items()}
     options = VerificationOptions(
-        transform=arguments.transform,
+        transform=arguments.transform[-1] if arguments.transform else None,
+        other_functions=arguments.transform[:-1] + arguments.filter,
         checkpoint_location=arguments.checkpoint_location,
         storage_options=storage_options,
         reference_directory=arguments.reference,
@@ -93,16 +99,17 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _describe_data(location: str, arguments: argparse.Namespace) -> DataFiles:
-    options, row_limits = create_storage_options(arguments), {}
-    for index_location in arguments.allow_damaged:
+    options, row_limits, row_counts = create_storage_options(arguments), {}, {}
+    for index_location in arguments.index + arguments.allow_damaged:
         with (
             open_index(index_location, storage_options=options) as index,
             closing(open_store(location, options)) as store,
         ):
             if not arguments.source or index.data_location == store.location:
-                row_limits = {
-                    file.path: file.row_count for file in index.list_files() if file.damage
-                }
+                files = index.list_files()
+                row_counts = {file.path: file.row_count for file in files}
+                if index_location in arguments.allow_damaged:
+                    row_limits = {file.path: file.row_count for file in files if file.damage}
     return DataFiles(
         location,
         arguments.pattern,
@@ -110,6 +117,7 @@ def _describe_data(location: str, arguments: argparse.Namespace) -> DataFiles:
         options,
         arguments.exclude,
         create_token_options(arguments),
+        row_counts,
     )
 
 
@@ -138,6 +146,12 @@ def print_report(report: VerificationReport, *, with_timing: bool) -> None:
 
 def _describe_epoch(epoch: EpochSummary) -> str:
     parts = [f"{epoch.delivered_row_count:,} of {epoch.good_row_count:,} good rows delivered"]
+    if epoch.partial_row_count is not None:
+        parts.append(f"ends after {epoch.partial_row_count:,} rows")
+    if epoch.omitted_row_count:
+        parts.append(f"{epoch.omitted_row_count:,} filtered or excluded")
+    if epoch.changed_row_count:
+        parts.append(f"{epoch.changed_row_count:,} cut short by a changed transform")
     if epoch.dropped_row_count:
         parts.append(f"{epoch.dropped_row_count:,} dropped by drop_last")
     if epoch.skipped_row_count:

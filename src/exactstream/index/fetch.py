@@ -11,7 +11,7 @@ from xxhash import xxh3_64_intdigest
 from exactstream.errors import DataError
 from exactstream.formats.base import Buffer, Extent, FileRecord, Payload
 from exactstream.index.pages import SHORT_CHECKSUM_MASK
-from exactstream.storage import Store
+from exactstream.storage import ObjectChangedError, Store
 from exactstream.threads import map_requests
 
 _READ_ATTEMPT_COUNT = 2
@@ -69,8 +69,17 @@ class ExtentFetcher:
         except FileNotFoundError as error:
             remedy = "build the index again" if is_in_sidecar else "pass data_location if it moved"
             raise DataError(
-                f"{self._describe_object(file, is_in_sidecar)} does not exist; {remedy}"
+                f"{self._describe_object(file, is_in_sidecar)} does not exist; {remedy}. "
+                f"{self._describe_exclusion(file)}"
             ) from error
+        except ObjectChangedError as error:
+            raise ObjectChangedError(f"{error}. {self._describe_exclusion(file)}") from None
+
+    def _describe_exclusion(self, file: FileRecord) -> str:
+        return (
+            "To continue without this file, resume with "
+            f"Source({self._index_store.location!r}, excluded_paths=[{file.path!r}])"
+        )
 
     def _describe_object(self, file: FileRecord, is_in_sidecar: bool) -> str:
         if is_in_sidecar:
@@ -92,7 +101,8 @@ class ExtentFetcher:
                 return payload
         raise DataError(
             f"{self._describe_object(file, first_extent.is_in_sidecar)} has changed since it was "
-            f"indexed: the checksum of bytes {start} to {stop} does not match"
+            f"indexed: the checksum of bytes {start} to {stop} does not match. "
+            f"{self._describe_exclusion(file)}"
         )
 
 

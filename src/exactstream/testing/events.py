@@ -22,14 +22,27 @@ class LoggedSource(msgspec.Struct, frozen=True):
     name: str = "default"
     columns: tuple[str, ...] | None = None
     weight: float = 1.0
-    epoch_count: int | None = 1
+    epoch_count: int | float | None = 1
     ends_job: bool = False
+    weight_changes: tuple[tuple[int, float], ...] = ()
+    subset: tuple[float, float] = (0.0, 1.0)
+    filter: str | None = None
+    transform: str | None = None
+    excluded_paths: tuple[str, ...] = ()
+    excluded_row_ids: tuple[int, ...] = ()
+    list_location: str | None = None  # Of a compiled list of excluded row IDs.
+    list_checksum: str | None = None
+
+    def get_weight(self, step: int) -> float:
+        return [self.weight, *(w for first, w in self.weight_changes if first <= step)][-1]
 
 
 class LoggedSettings(msgspec.Struct, frozen=True, kw_only=True):
     """The arguments that decide what a run must deliver. `sequence_length` turns packing on."""
 
     global_batch_size: int
+    batch_size_changes: tuple[tuple[int, int], ...] = ()
+    shuffle: bool = True
     seed: int = 0
     sources: tuple[LoggedSource, ...] = (LoggedSource(),)
     is_mixture: bool = False
@@ -39,6 +52,11 @@ class LoggedSettings(msgspec.Struct, frozen=True, kw_only=True):
     transform: str | None = None
     transform_is_batched: bool = False
     transform_takes_context: bool = False
+    transform_version: str | None = None
+
+    def get_batch_size(self, step: int) -> int:
+        sizes = (size for first_step, size in self.batch_size_changes if first_step <= step)
+        return [self.global_batch_size, *sizes][-1]
 
 
 class CheckpointReference(msgspec.Struct, frozen=True):

@@ -1,12 +1,13 @@
 """Checks the checkpoint location's list of bad rows against the data files."""
 
 from bisect import bisect_right
-from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from functools import cache
 
 import numpy as np
 
-from exactstream.order.state import BadRow
+from exactstream.order.state import DROPPED_STAGE, BadRow
 from exactstream.testing.verification.expected_rows import FAILED_STAGE_CODES, ExpectedRows
 from exactstream.testing.verification.report import (
     EpochSummary,
@@ -14,11 +15,12 @@ from exactstream.testing.verification.report import (
     ViolationKind,
     create_violations,
 )
+from exactstream.testing.verification.row_variants import RowVariants
 
 
 def check_bad_row_list(
     bad_rows: Iterable[BadRow],
-    expected_rows: Mapping[str, ExpectedRows],
+    expected_rows: RowVariants,
     epochs: Iterable[EpochSummary],
 ) -> tuple[list[Violation], int]:
     """Return the violations and the length of the list.
@@ -26,36 +28,52 @@ def check_bad_row_list(
     Every entry must be right and unique. The list must be complete for those of `epochs` that are
     finished; in other epochs, only the loader's order determines which bad rows were passed.
     """
-    file_offsets = {name: rows.file_offsets.tolist() for name, rows in expected_rows.items()}
+    list_variants = cache(expected_rows.list_variants)
+    list_offsets = cache(lambda source: list_variants(source)[0].file_offsets.tolist())
     listed: defaultdict[tuple[str, int], list[int]] = defaultdict(list)
+    dropped_counts: Counter[tuple[str, int]] = Counter()
     wrong_row_ids = []
     for bad_row in bad_rows:
         listed[bad_row.source, bad_row.epoch].append(bad_row.row_id)
-        expected = expected_rows.get(bad_row.source)
-        if expected is None or not _is_correct(bad_row, expected, file_offsets[bad_row.source]):
+        if bad_row.stage == DROPPED_STAGE:
+            dropped_counts[bad_row.source, bad_row.epoch] += 1
+        variants = list_variants(bad_row.source)
+        if not variants or not _is_correct(bad_row, variants, list_offsets(bad_row.source)):
             wrong_row_ids.append(bad_row.row_id)
     kind = ViolationKind.BAD_ROW_LIST
     description = "listed rows that are good, or have a wrong path, row_index or stage"
     violations = create_violations(kind, description, wrong_row_ids)
-    finished = {(summary.source, summary.epoch) for summary in epochs if summary.is_finished}
-    for source, epoch in sorted(finished | listed.keys()):
+    finished = {(s.source, s.epoch): s for s in epochs if s.is_finished}
+    for source, epoch in sorted(finished.keys() | listed.keys()):
         subject = f"source {source!r}, epoch {epoch}: bad rows"
         row_ids = np.sort(np.array(listed[source, epoch], np.int64))
         repeated = row_ids[1:][row_ids[1:] == row_ids[:-1]]
         violations += create_violations(kind, f"{subject} listed more than once", repeated)
-        if (source, epoch) in finished:
-            bad_row_ids = np.flatnonzero(expected_rows[source].stage_codes)
-            unlisted = bad_row_ids[~np.isin(bad_row_ids, row_ids)]
+        if (summary := finished.get((source, epoch))) is None:
+            continue
+        if summary.partial_row_count is None:
+            codes = [rows.stage_codes for rows in list_variants(source)]
+            is_bad = np.isin(codes, list(FAILED_STAGE_CODES.values())).all(axis=0)
+            unlisted = np.setdiff1d(np.flatnonzero(is_bad), row_ids)
             violations += create_violations(kind, f"{subject} not listed", unlisted)
+        elif (count := summary.min_bad_row_count - summary.skipped_row_count - len(row_ids)) > 0:
+            violations.append(Violation(kind, f"{subject} not listed, or good rows lost: {count}"))
+        count = summary.changed_row_count - dropped_counts[source, epoch]
+        if count > 0 and not (summary.dropped_row_count or summary.skipped_row_count):
+            message = f"source {source!r}, epoch {epoch}: {count} changed rows end early, unlisted"
+            violations.append(Violation(kind, message))
     return violations, sum(map(len, listed.values()))
 
 
-def _is_correct(bad_row: BadRow, expected: ExpectedRows, file_offsets: list[int]) -> bool:
-    if not 0 <= bad_row.row_id < file_offsets[-1]:
+def _is_correct(bad_row: BadRow, variants: list[ExpectedRows], file_offsets: list[int]) -> bool:
+    if not 0 <= (row_id := bad_row.row_id) < file_offsets[-1]:
         return False
-    file_index = bisect_right(file_offsets, bad_row.row_id) - 1
-    return (
-        bad_row.path == expected.paths[file_index]
-        and bad_row.row_index == bad_row.row_id - file_offsets[file_index]
-        and FAILED_STAGE_CODES.get(bad_row.stage) == int(expected.stage_codes[bad_row.row_id])
+    file_index = bisect_right(file_offsets, row_id) - 1
+    location = (variants[0].paths[file_index], row_id - file_offsets[file_index])
+    if (bad_row.path, bad_row.row_index) != location:
+        return False
+    if bad_row.stage == DROPPED_STAGE:
+        return len({rows.digests[row_id] for rows in variants}) > 1
+    return any(
+        FAILED_STAGE_CODES.get(bad_row.stage) == int(r.stage_codes[row_id]) for r in variants
     )

@@ -1,11 +1,17 @@
 """Counts what one epoch of one source delivered, and compares it with the expected rows."""
 
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from exactstream.testing.verification.expected_rows import GOOD_ROW, ExpectedRows
+from exactstream.testing.verification.expected_rows import (
+    FILTERED_ROW,
+    GOOD_ROW,
+    OUTSIDE_SUBSET,
+    UNREAD_ROW,
+    ExpectedRows,
+)
 from exactstream.testing.verification.log_reader import Column
 from exactstream.testing.verification.report import (
     EpochSummary,
@@ -19,11 +25,14 @@ from exactstream.testing.verification.runs import LogSlice
 class DeliveryCounter:
     """The units delivered of each row. A unit is a whole row, or a token when packing."""
 
-    def __init__(self, source_name: str, epoch: int, expected: ExpectedRows) -> None:
-        self.expected = expected
-        bad_row_count = int(np.count_nonzero(expected.stage_codes))
-        good_row_count = len(expected.stage_codes) - bad_row_count
-        self.summary = EpochSummary(source_name, epoch, False, good_row_count, bad_row_count)
+    def __init__(self, source_name: str, epoch: int, variants: Sequence[ExpectedRows]) -> None:
+        """Call `add_entries` for all runs, then `set_variants`, then the other methods."""
+        self.expected = expected = variants[-1]  # Of each row, as in the run that delivered it.
+        if len(variants) > 1:
+            self.expected = ExpectedRows(*expected[:2], *(column.copy() for column in expected[2:]))
+        self.summary = EpochSummary(source_name, epoch, False, 0, 0)
+        self._is_required = self._is_constant = np.empty(0, bool)
+        self._forbidden_row_ids: list[Column] = [np.empty(0, np.int64)]
         self.first_step, self.last_step = sys.maxsize, -1
         self._unit_counts = np.zeros(len(expected.stage_codes), np.uint32)
         self._unknown_row_ids: list[int] = []
@@ -34,7 +43,9 @@ class DeliveryCounter:
     def __str__(self) -> str:
         return f"source {self.summary.source!r}, epoch {self.summary.epoch}"
 
-    def add_entries(self, log_slice: LogSlice, selection: Column | slice) -> int:
+    def add_entries(
+        self, log_slice: LogSlice, selection: Column | slice, expected: ExpectedRows
+    ) -> int:
         """Count the selected entries of `log_slice`, and return how many start a row."""
         entries, settings = log_slice.log.entries, log_slice.run.settings
         steps = log_slice.get_steps()[selection]
@@ -46,6 +57,13 @@ class DeliveryCounter:
             return log_slice.get_entries(column)[selection][is_known].astype(np.int64)
 
         row_ids, digests = select_entries(entries.row_ids), select_entries(entries.digests)
+        self._forbidden_row_ids.append(row_ids[expected.stage_codes[row_ids] >= FILTERED_ROW])
+        if expected is not self.expected:
+            started = row_ids[self._unit_counts[row_ids] > 0]
+            has_changed = self.expected.digests[started] != expected.digests[started]
+            self._altered_row_ids.append(started[has_changed])
+            for column, values in zip(self.expected[2:], expected[2:], strict=True):
+                column[row_ids] = values[row_ids]
         # The expected digests of a random transform are those of epoch 0.
         is_reseeded = settings.transform_takes_context and self.summary.epoch > 0
         has_digests = len(entries.digests) > 0 and not is_reseeded
@@ -63,9 +81,45 @@ class DeliveryCounter:
         self._has_token_digests &= has_digests
         return int(np.count_nonzero(offsets == 0))
 
-    def find_missing_rows(self) -> Column:
-        """Return the rows that lack at least one unit."""
-        return np.flatnonzero(self._unit_counts < self.expected.unit_counts)
+    def set_variants(self, variants: Sequence[ExpectedRows], epoch_count: float | None) -> None:
+        """Take the rows as the runs of this epoch had them. Any of those may have passed a row."""
+        summary, codes = self.summary, np.array([rows.stage_codes for rows in variants])
+        is_good, worst_codes = (codes == GOOD_ROW).all(axis=0), codes.max(axis=0)
+        self._is_required = is_good & np.all([rows.unit_counts for rows in variants], axis=0)
+        self._is_constant = is_good.copy()
+        for rows in variants[1:]:
+            self._is_constant &= rows.digests == variants[0].digests
+        row_count = int((worst_codes != OUTSIDE_SUBSET).sum())
+        is_started = self._unit_counts > 0
+        is_deliverable = np.isin(self.expected.stage_codes, (GOOD_ROW, UNREAD_ROW))
+        is_counted = is_good | (is_started & is_deliverable)
+        summary.good_row_count = int(is_counted.sum())
+        summary.bad_row_count = int((~is_counted & (worst_codes < UNREAD_ROW)).sum())
+        summary.omitted_row_count = row_count - summary.good_row_count - summary.bad_row_count
+        is_partial = is_started & (self._unit_counts < self.expected.unit_counts)
+        summary.changed_row_count = int((is_partial & is_good & ~self._is_constant).sum())
+        if epoch_count and epoch_count < summary.epoch + 1:
+            count = max(1, round(epoch_count * row_count)) - summary.epoch * row_count
+            summary.partial_row_count = count if count >= 0 and epoch_count % 1 else None
+
+    def find_missing_rows(self, dropped_row_ids: Sequence[int] = ()) -> Column:
+        """Return the rows that lack at least one unit.
+
+        Only the order determines the rows of a partial epoch. There, the result has the partly
+        delivered and the dropped rows, and as many others as the counts prove to be missing.
+        """
+        is_started, summary = self._unit_counts > 0, self.summary
+        is_short = is_started & self._is_constant & (self._unit_counts < self.expected.unit_counts)
+        absent = np.flatnonzero(self._is_required & ~is_started)
+        if summary.partial_row_count is not None:
+            dropped = np.intersect1d(absent, dropped_row_ids).astype(np.int64)
+            other_count = summary.good_row_count + summary.omitted_row_count - len(absent)
+            summary.min_bad_row_count = max(
+                0, summary.partial_row_count - other_count - len(dropped)
+            )
+            missing_count = max(0, summary.min_bad_row_count - summary.bad_row_count)
+            absent = np.concatenate([dropped, np.setdiff1d(absent, dropped)[:missing_count]])
+        return np.union1d(absent, np.flatnonzero(is_short))
 
     def count_missing_units(self, row_ids: Column) -> int:
         """Return the total of undelivered units in `row_ids`, a subset of the missing rows."""
@@ -73,21 +127,33 @@ class DeliveryCounter:
 
     def check_delivered_rows(self) -> Iterator[Violation]:
         """Yield the violations other than gaps."""
-        is_bad = self.expected.stage_codes != GOOD_ROW
+        codes = self.expected.stage_codes
+        is_bad = (codes > GOOD_ROW) & (codes < UNREAD_ROW)
         repeated = np.flatnonzero(self._unit_counts > self.expected.unit_counts)
         altered = np.concatenate(self._altered_row_ids)
         if self._row_parts:
-            overlapping, altered = self._check_row_parts()
+            overlapping, altered_parts = self._check_row_parts()
+            altered = np.union1d(altered, altered_parts)
             repeated = np.union1d(repeated, overlapping)
-        duplicates = repeated[~is_bad[repeated]]
+        duplicates = repeated[np.isin(codes[repeated], (GOOD_ROW, UNREAD_ROW))]
+        forbidden = np.unique(np.concatenate(self._forbidden_row_ids))
         self.summary.duplicate_row_count = len(duplicates)
         for kind, description, row_ids in [
             (ViolationKind.DUPLICATE, "rows delivered more than once", duplicates),
             (ViolationKind.BAD_ROW_DELIVERED, "bad rows delivered", repeated[is_bad[repeated]]),
             (ViolationKind.UNKNOWN_ROW, "row IDs out of range", np.array(self._unknown_row_ids)),
-            (ViolationKind.WRONG_CONTENT, "rows with wrong content", altered[~is_bad[altered]]),
+            (
+                ViolationKind.WRONG_CONTENT,
+                "rows with wrong content",
+                altered[codes[altered] == GOOD_ROW],
+            ),
+            (ViolationKind.EXCLUDED_ROW_DELIVERED, "rows that the run omits delivered", forbidden),
         ]:
             yield from create_violations(kind, f"{self}: {description}", row_ids)
+        count, limit = np.count_nonzero(self._unit_counts), self.summary.partial_row_count
+        if limit is not None and count > limit:
+            message = f"{self}: {count} rows delivered, but epoch_count allows {limit}"
+            yield Violation(ViolationKind.EXCLUDED_ROW_DELIVERED, message)
 
     def _find_known_rows(self, row_ids: Column) -> Column:
         is_known = (row_ids >= 0) & (row_ids < len(self._unit_counts))

@@ -1,15 +1,17 @@
 """Decides from the data files and the transform which rows are good, and what they contain."""
 
 from array import array
-from collections.abc import Callable, Mapping, Sequence
+from bisect import insort
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import closing
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import islice
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from exactstream.errors import ConfigurationError
 from exactstream.formats.registry import TOKEN_FORMATS
 from exactstream.formats.token_options import TokenFileOptions
 from exactstream.importing import import_transform
@@ -29,11 +31,18 @@ from exactstream.testing.verification.parallel import map_files
 
 GOOD_ROW = 0
 FAILED_STAGE_CODES = {"decode": 1, "transform": 2}
+# An unread row is in a file that some run excludes. Earlier runs may deliver it with any content.
+UNREAD_ROW, FILTERED_ROW, EXCLUDED_ROW, OUTSIDE_SUBSET = range(3, 7)
 
 
 @dataclass(frozen=True)
 class DataFiles:
-    """The files of one source. `row_limits` has the rows to read of each damaged file."""
+    """The files of one source.
+
+    Attributes:
+        row_limits: The rows to read of each damaged file.
+        indexed_row_counts: By path, if known. Files of `excluded_paths` are then not read.
+    """
 
     location: Location
     pattern: str | Sequence[str] | None = None
@@ -41,6 +50,13 @@ class DataFiles:
     storage_options: StorageOptions | None = None
     exclusions: Sequence[str] = ()
     token_files: TokenFileOptions | None = None
+    indexed_row_counts: Mapping[str, int] = field(default_factory=dict)
+    excluded_paths: Collection[str] = ()
+
+    def convert_paths(self, paths: Collection[str]) -> set[str]:
+        """Return `paths` relative to `location`."""
+        with closing(open_store(self.location, self.storage_options)) as store:
+            return {path.removeprefix(f"{store.location}/") for path in paths}
 
 
 class ExpectedRows(NamedTuple):
@@ -63,6 +79,17 @@ def read_expected_rows(
     """Decode and transform every row of `data`."""
     with closing(open_store(data.location, data.storage_options)) as store:
         files = list_data_files(store, data.pattern, data.exclusions, data.token_files)
+    counts = data.indexed_row_counts
+    data = replace(
+        data, indexed_row_counts={p: counts[p] for p in data.excluded_paths if p in counts}
+    )
+    for path in set(data.excluded_paths).difference(file.name for file in files):
+        if path not in counts:
+            raise ConfigurationError(
+                f"the excluded file {path!r} is gone, and later row IDs depend on its row count; "
+                "pass --checkpoint-location or --index"
+            )
+        insort(files, ObjectInfo(path, 0))
     byte_count = sum(file.size for file in files)
     first_row_ids = [0] * len(files)
     if settings.transform_takes_context:  # It receives the row ID, which needs a counting pass.
@@ -88,22 +115,27 @@ def _read_expected_columns(
     data: DataFiles, source: LoggedSource, settings: LoggedSettings, task: tuple[ObjectInfo, int]
 ) -> tuple[Column, Column, Column]:
     file, first_row_id = task
-    results = array("I")
+    results, unit_type = array("I"), np.uint32 if settings.sequence_length else np.uint8
+    if (count := data.indexed_row_counts.get(file.name)) is not None:
+        max_unit_counts = np.full(count, 2**31 if settings.sequence_length else 1, unit_type)
+        return np.full(count, UNREAD_ROW, np.uint8), np.zeros(count, np.uint32), max_unit_counts
     with closing(open_store(data.location, data.storage_options)) as store:
         has_token_rows = find_named_format(store, file.name, data.token_files) in TOKEN_FORMATS
-        builder = _ExpectedRowBuilder(source.name, settings, has_token_rows)
+        builder = _ExpectedRowBuilder(source, settings, has_token_rows)
         rows = iterate_file_rows(store, file, source.columns, data.token_files)
         for row_id, row in enumerate(islice(rows, data.row_limits.get(file.name)), first_row_id):
             results.extend(builder.build_row(row, row_id))
     stage_codes, digests, unit_counts = np.frombuffer(results, np.uint32).reshape(-1, 3).T
-    unit_type = np.uint32 if settings.sequence_length else np.uint8
     return stage_codes.astype(np.uint8), digests.copy(), unit_counts.astype(unit_type)
 
 
 class _ExpectedRowBuilder:
-    def __init__(self, source_name: str, settings: LoggedSettings, has_token_rows: bool) -> None:
+    def __init__(
+        self, source: LoggedSource, settings: LoggedSettings, has_token_rows: bool
+    ) -> None:
         self._has_token_rows = has_token_rows
-        self._source_name = source_name
+        self._source_name = source.name
+        self._filter = import_transform(source.filter) if source.filter else None
         self._settings = settings
         self._transform = import_transform(settings.transform) if settings.transform else None
 
@@ -113,6 +145,8 @@ class _ExpectedRowBuilder:
             return FAILED_STAGE_CODES["decode"], 0, 0
         fields = dict(row)  # The transform may remove some from `row`.
         try:
+            if self._filter and not self._filter(row):
+                return FILTERED_ROW, 0, 0
             value = self._call_transform(self._transform, row, row_id) if self._transform else row
             tokens = self._convert_tokens(value) if self._settings.sequence_length else None
         except Exception as error:

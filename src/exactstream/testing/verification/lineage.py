@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -81,5 +82,8 @@ def _add_skipped_steps(lineage: Lineage, skipped: StepSpan, all_runs: Sequence[L
             )
     lineage.skipped_steps.append(skipped.steps)
     lineage.skipped_spans += [StepSpan(run, range(step, step + 1)) for step, run in logged.items()]
-    unlogged_count = len(skipped.steps) - len(logged)
-    lineage.unlogged_skipped_item_count += unlogged_count * skipped.run.settings.global_batch_size
+    settings, steps = skipped.run.settings, skipped.steps
+    bounds = [steps.start, *(s for s, _ in settings.batch_size_changes if s in steps), steps.stop]
+    lineage.unlogged_skipped_item_count += sum(
+        (stop - start) * settings.get_batch_size(start) for start, stop in pairwise(bounds)
+    ) - sum(map(settings.get_batch_size, logged))

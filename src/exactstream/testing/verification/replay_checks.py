@@ -47,8 +47,11 @@ def iterate_overlapping_runs(run: LoggedRun, others: Sequence[LoggedRun]) -> Ite
 def compare_split_sequences(first: Lineage, second: Lineage) -> list[int] | None:
     """Return the splits whose row sequences differ, whatever the batch sizes.
 
-    Returns None if the sequences need not agree: mixing, skipping and `drop_last` change them.
+    Returns None if the sequences need not agree: mixing, skipping and `drop_last` change them,
+    as do other `item_settings`.
     """
+    if len({span.run.item_settings for span in (*first.spans, *second.spans)}) > 1:
+        return None
     for lineage in (first, second):
         settings = [span.run.settings for span in lineage.spans]
         if lineage.skipped_steps or any(s.is_mixture or s.drop_last for s in settings):

@@ -16,6 +16,7 @@ class ViolationKind(StrEnum):
     GAP = auto()
     DUPLICATE = auto()
     BAD_ROW_DELIVERED = auto()
+    EXCLUDED_ROW_DELIVERED = auto()
     UNKNOWN_ROW = auto()
     WRONG_CONTENT = auto()
     EPOCH_ORDER = auto()
@@ -43,7 +44,14 @@ class Violation:
 
 @dataclass
 class EpochSummary:
-    """What one source delivered in one epoch. Counts of gaps and duplicates are in rows."""
+    """What one source delivered in one epoch. Counts of gaps and duplicates are in rows.
+
+    Attributes:
+        omitted_row_count: The rows that a run of this epoch filtered or excluded.
+        changed_row_count: The partly delivered rows whose tokens a resume changed.
+        partial_row_count: If `epoch_count` ends in this epoch, its rows, whether good or not.
+        min_bad_row_count: How many of those must be bad for the counts to add up.
+    """
 
     source: str
     epoch: int
@@ -55,6 +63,10 @@ class EpochSummary:
     skipped_row_count: int = 0
     missing_row_count: int = 0
     duplicate_row_count: int = 0
+    omitted_row_count: int = 0
+    changed_row_count: int = 0
+    partial_row_count: int | None = None
+    min_bad_row_count: int = 0
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,7 @@
 """Checks that a lineage delivers each good row, or each of its tokens, once per epoch."""
 
-from collections.abc import Iterator, Mapping
+import math
+from collections.abc import Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -9,7 +10,6 @@ import numpy as np
 from exactstream.errors import DataError
 from exactstream.testing.events import LoggedSource, RowsDropped
 from exactstream.testing.verification.delivery_counter import DeliveryCounter
-from exactstream.testing.verification.expected_rows import ExpectedRows
 from exactstream.testing.verification.lineage import Lineage, StepSpan
 from exactstream.testing.verification.log_reader import Column
 from exactstream.testing.verification.report import (
@@ -18,11 +18,12 @@ from exactstream.testing.verification.report import (
     ViolationKind,
     create_violations,
 )
+from exactstream.testing.verification.row_variants import RowVariants
 from exactstream.testing.verification.runs import LogSlice, iterate_slices
 
 
 def check_lineage(
-    lineage: Lineage, expected_rows: Mapping[str, ExpectedRows]
+    lineage: Lineage, expected_rows: RowVariants
 ) -> tuple[list[Violation], list[EpochSummary]]:
     """Return the violations in `lineage`, and a summary of each source's epochs."""
     checker = _LineageChecker(lineage, expected_rows)
@@ -42,11 +43,13 @@ class _DropReport(NamedTuple):
 
 
 class _LineageChecker:
-    def __init__(self, lineage: Lineage, expected_rows: Mapping[str, ExpectedRows]) -> None:
+    def __init__(self, lineage: Lineage, expected_rows: RowVariants) -> None:
         self.counters: dict[tuple[str, int], DeliveryCounter] = {}
         self._lineage = lineage
         self._expected_rows = expected_rows
-        self._sequence_length = lineage.last_run.settings.sequence_length
+        self._sequence_length = max(
+            span.run.settings.sequence_length or 1 for span in lineage.spans
+        )
         self._drop_reports: list[_DropReport] = []
 
     def check_rows(self) -> Iterator[Violation]:
@@ -60,6 +63,8 @@ class _LineageChecker:
         for name, epoch in list(self.counters):
             if epoch > 0:
                 self._get_counter(name, epoch - 1).summary.is_finished = True
+        for counter in self.counters.values():
+            self._set_variants(counter)
         counters = [self.counters[key] for key in sorted(self.counters)]
         for counter in counters:
             yield from counter.check_delivered_rows()
@@ -79,14 +84,33 @@ class _LineageChecker:
 
     def _get_counter(self, source_name: str, epoch: int) -> DeliveryCounter:
         if (source_name, epoch) not in self.counters:
-            expected = self._expected_rows[source_name]
+            expected = self._expected_rows.list_variants(source_name)
             self.counters[source_name, epoch] = DeliveryCounter(source_name, epoch, expected)
         return self.counters[source_name, epoch]
+
+    def _set_variants(self, counter: DeliveryCounter) -> None:
+        """Select the runs from the previous epoch's last step to the next epoch's first."""
+        name, epoch = counter.summary.source, counter.summary.epoch
+        previous, following = (self.counters.get((name, epoch + shift)) for shift in (-1, 1))
+        epoch_counts = {
+            run: source.epoch_count
+            for run, steps in self._lineage.spans
+            for source in run.settings.sources
+            if source.name == name
+            and not (previous and steps.stop <= previous.last_step)
+            and not (following and steps.start > following.first_step)
+        }
+        variants = self._expected_rows.list_variants(name, list(epoch_counts))
+        counter.set_variants(variants, next(reversed(epoch_counts.values()), None))
 
     def _add_span(self, span: StepSpan, *, is_skipped: bool) -> None:
         for log_slice in iterate_slices(*span):
             for counter, selection in self._group_entries(log_slice):
-                row_count = counter.add_entries(log_slice, selection)
+                row_count = counter.add_entries(
+                    log_slice,
+                    selection,
+                    self._expected_rows.get_rows(span.run, counter.summary.source),
+                )
                 if is_skipped:
                     counter.summary.skipped_row_count += row_count
                 else:
@@ -114,17 +138,24 @@ class _LineageChecker:
     def _add_dropped_rows(self, span: StepSpan) -> None:
         settings = span.run.settings
         dropped: dict[int, list[int]] = {}
+        batch_sizes = {}
         for log in span.run.logs.values():
             for event in log.get_events(RowsDropped):
                 if event.step <= span.steps.stop:
                     dropped.setdefault(event.epoch, []).extend(event.row_ids)
+                    batch_sizes[event.epoch] = settings.get_batch_size(event.step)
         for epoch, row_ids in dropped.items():
-            unit_count = (settings.global_batch_size - 1) * (self._sequence_length or 1)
+            unit_count = (batch_sizes[epoch] - 1) * (settings.sequence_length or 1)
             self._drop_reports.append(_DropReport(epoch, row_ids, unit_count * settings.drop_last))
 
     def _finish_last_epochs(self) -> Iterator[Violation]:
         """Mark the epochs that must be complete for the data to end."""
-        sources = [s for s in self._lineage.last_run.settings.sources if s.weight > 0]
+        run, steps = self._lineage.spans[-1]
+        sources = [
+            s
+            for s in run.settings.sources
+            if s.get_weight(steps.stop - 1) and s.get_weight(steps.stop)
+        ]
         if ending_sources := [s for s in sources if s.ends_job and s.epoch_count]:
             last_counters = {source: self._get_last_counter(source) for source in ending_sources}
             sources = [min(last_counters, key=lambda s: len(last_counters[s].find_missing_rows()))]
@@ -135,10 +166,13 @@ class _LineageChecker:
                 self._get_last_counter(source).summary.is_finished = True
 
     def _get_last_counter(self, source: LoggedSource) -> DeliveryCounter:
-        return self._get_counter(source.name, (source.epoch_count or 1) - 1)
+        counter = self._get_counter(source.name, math.ceil(source.epoch_count or 1) - 1)
+        self._set_variants(counter)
+        return counter
 
     def _check_gaps(self, finished_counters: list[DeliveryCounter]) -> Iterator[Violation]:
-        missing = {counter: counter.find_missing_rows() for counter in finished_counters}
+        dropped = [row_id for report in self._drop_reports for row_id in report.row_ids]
+        missing = {counter: counter.find_missing_rows(dropped) for counter in finished_counters}
         excess_counts = {
             report.epoch: excess_count
             for report in self._drop_reports
@@ -150,7 +184,7 @@ class _LineageChecker:
         )
         # In a mixture, a skipped row can have the ID of another source's dropped row.
         unit_count += sum(excess_counts.values())
-        skipped_count = self._lineage.unlogged_skipped_item_count * (self._sequence_length or 1)
+        skipped_count = self._lineage.unlogged_skipped_item_count * self._sequence_length
         if unit_count > skipped_count:
             description = "epochs that dropped more than drop_last allows"
             yield from create_violations(ViolationKind.GAP, description, list(excess_counts))

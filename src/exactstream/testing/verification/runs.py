@@ -4,12 +4,29 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
 from exactstream.errors import DataError
-from exactstream.testing.events import CheckpointFinished, DataEnded, RunJoined
+from exactstream.testing.events import CheckpointFinished, DataEnded, LoggedSource, RunJoined
 from exactstream.testing.verification.log_reader import Column, WorkerLog
+
+
+class LoggedExclusions(NamedTuple):
+    """The union of some runs' exclusion arguments for one source."""
+
+    paths: frozenset[str] = frozenset()
+    row_ids: frozenset[int] = frozenset()
+    compiled_lists: frozenset[tuple[str, str | None]] = frozenset()  # Locations and checksums.
+
+    def add_source(self, source: LoggedSource) -> "LoggedExclusions":
+        lists = [(source.list_location, source.list_checksum)] if source.list_location else []
+        return LoggedExclusions(
+            self.paths.union(source.excluded_paths),
+            self.row_ids.union(source.excluded_row_ids),
+            self.compiled_lists.union(lists),
+        )
 
 
 class LoggedRun:
@@ -20,6 +37,7 @@ class LoggedRun:
         complete_step_count: How many of them, from the first, every rank received.
         stop_step: The step after the last complete one.
         parent: The run that saved the resumed checkpoint, if its logs are present.
+        exclusions: By source name, those of this run and of every earlier one, even if rolled back.
         settings_changes: Each step of this run's lineage at which a setting that affects the order
             changed, with the new settings. Runs with equal changes must deliver equal steps.
     """
@@ -40,6 +58,14 @@ class LoggedRun:
         self.complete_step_count = 0 if self.missing_ranks else batch_count
         complete_steps = self.steps[: self.complete_step_count]
         self.stop_step = int(complete_steps.max(initial=self.start_step - 1)) + 1
+        earlier = [run for number, run in runs_by_number.items() if number]
+        previous = earlier[-1] if earlier and self.number else self.parent
+        self.exclusions: dict[str, LoggedExclusions] = dict(previous.exclusions) if previous else {}
+        for source in self.settings.sources:
+            if any(
+                union := self.exclusions.get(source.name, LoggedExclusions()).add_source(source)
+            ):
+                self.exclusions[source.name] = union
         self.settings_changes: tuple[tuple[int, object], ...] = self._list_settings_changes()
 
     def __str__(self) -> str:
@@ -61,12 +87,25 @@ class LoggedRun:
             if event.outcome == "saved"
         }
 
+    @cached_property
+    def item_settings(self) -> object:
+        """The settings that decide which items the positions of a split give."""
+        settings = self.settings
+        return (
+            (settings.sequence_length, settings.transform_version, settings.shuffle),
+            frozenset((s.name, s.columns, s.subset, s.filter) for s in settings.sources),
+            frozenset(self.exclusions.items()),
+        )
+
     def _list_settings_changes(self) -> tuple[tuple[int, object], ...]:
         settings = self.settings
         order_settings = (
             (settings.global_batch_size, settings.seed, self.split_count, settings.drop_last),
             (settings.sequence_length, settings.separator_token_id),
-            frozenset(settings.sources) if settings.is_mixture else None,
+            frozenset(settings.sources)
+            if settings.is_mixture
+            else (settings.sources[0].epoch_count or 0) % 1,
+            (settings.batch_size_changes, self.item_settings),
         )
         changes = self.parent.settings_changes if self.parent else ()
         if changes and changes[-1][1] == order_settings:

@@ -35,6 +35,7 @@ def _check_ranks(run: LoggedRun) -> Iterator[Violation]:
         (ViolationKind.STEP_SIZE, _has_other_step_fields, "differ on a step's size or epoch"),
         (ViolationKind.STEP_SIZE, _has_wrong_item_counts, "have a batch of inconsistent length"),
         (ViolationKind.SPLIT_OWNER, _has_foreign_splits, "received another rank's split"),
+        (ViolationKind.EXCLUDED_ROW_DELIVERED, _has_paused_source, "received a paused source"),
     ]
     for kind, has_violation, description in rank_checks:
         ranks = sorted(rank for rank, log in run.logs.items() if has_violation(run, log))
@@ -82,6 +83,16 @@ def _has_foreign_splits(run: LoggedRun, log: WorkerLog) -> bool:
     return not np.isin(log.entries.split_ids, owned).all()
 
 
+def _has_paused_source(run: LoggedRun, log: WorkerLog) -> bool:
+    steps = np.repeat(log.batches.step, np.diff(log.entry_offsets))
+    return len(log.entries.source_ids) == len(steps) and any(
+        not source.get_weight(step)
+        for source_id, source in enumerate(run.settings.sources)
+        if 0 in (source.weight, *dict(source.weight_changes).values())
+        for step in np.unique(steps[log.entries.source_ids == source_id]).tolist()
+    )
+
+
 def _check_step_sizes(run: LoggedRun) -> Iterator[Violation]:
     totals, maxima = np.zeros((2, len(run.steps)), np.int64)
     for log in run.logs.values():
@@ -93,11 +104,13 @@ def _check_step_sizes(run: LoggedRun) -> Iterator[Violation]:
     def find_mismatches(actual: Column, declared: Column) -> Column:
         return np.where(is_complete, actual != declared, actual > declared)
 
-    batches, batch_size = run.longest_log.batches, run.settings.global_batch_size
+    batches, settings = run.longest_log.batches, run.settings
+    batch_size = np.fromiter(map(settings.get_batch_size, run.steps.tolist()), np.int64)
+    schedule = {0: settings.global_batch_size, **dict(settings.batch_size_changes)}
     declared = batches.global_row_count.astype(np.int64)
     may_be_short = batches.is_last_in_epoch.astype(bool) & (not run.settings.drop_last)
     conditions = {
-        f"do not have global_batch_size={batch_size} rows": (
+        f"do not have global_batch_size={schedule if len(schedule) > 1 else schedule[0]} rows": (
             (declared > batch_size) | (declared < np.where(may_be_short, 1, batch_size))
         ),
         "do not have global_row_count rows": find_mismatches(totals, declared),

@@ -1,7 +1,7 @@
 """Runs every check on the logs of one job."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from exactstream.checkpoint.history import iterate_bad_rows
@@ -15,8 +15,6 @@ from exactstream.testing.verification.checkpoint_checks import (
 )
 from exactstream.testing.verification.expected_rows import (
     DataFiles,
-    ExpectedRows,
-    read_expected_rows,
 )
 from exactstream.testing.verification.lineage import Lineage, build_lineage
 from exactstream.testing.verification.log_reader import read_logs
@@ -33,6 +31,7 @@ from exactstream.testing.verification.report import (
     create_violations,
 )
 from exactstream.testing.verification.row_checks import check_lineage
+from exactstream.testing.verification.row_variants import RowVariants, read_indexed_row_counts
 from exactstream.testing.verification.runs import LoggedRun, group_runs
 from exactstream.testing.verification.step_checks import check_run
 from exactstream.testing.verification.timing import compute_timing
@@ -45,6 +44,7 @@ class VerificationOptions:
     Attributes:
         transform: The workers' transform, as `module:function`. It must be given although the
             logs name it, because a log file must not be able to choose code to run.
+        other_functions: Likewise, the filters and the transforms of sources and earlier versions.
         checkpoint_location: Enables the checks of the commit log and of the bad-row list.
         reference_directory: The logs of another job that must have the same steps.
         allow_incomplete: Whether the last run may stop before the end of the data.
@@ -52,6 +52,7 @@ class VerificationOptions:
     """
 
     transform: str | None = None
+    other_functions: Sequence[str] = ()
     checkpoint_location: Location | None = None
     storage_options: StorageOptions | None = None
     reference_directory: Path | None = None
@@ -112,29 +113,29 @@ def summarize_run(run: LoggedRun) -> RunSummary:
 
 def _read_sources(
     runs: Sequence[LoggedRun], data: Mapping[str, DataFiles], options: VerificationOptions
-) -> dict[str, ExpectedRows]:
+) -> RowVariants:
     settings = runs[-1].settings
-    if options.transform != settings.transform:
+    function_names = [options.transform, *options.other_functions]
+    transforms = {s.transform or settings.transform for s in settings.sources}
+    if transforms.isdisjoint(function_names) and not options.other_functions:
         raise ConfigurationError(
             f"--transform mismatch: the last run has {settings.transform!r}, verify has "
             f"{options.transform!r}"
         )
-    sources = {source.name: source for run in runs for source in run.settings.sources}
-    if sources.keys() - data.keys():
-        raise ConfigurationError(
-            f"the logs have the sources {sorted(sources)}, but data locations were given for "
-            f"{sorted(data)}; pass --source NAME LOCATION for each, or --data for 'default'"
-        )
-    return {
-        name: read_expected_rows(data[name], source, settings, options.process_count)
-        for name, source in sources.items()
-    }
+    has_paths = any(excluded.paths for run in runs for excluded in run.exclusions.values())
+    if has_paths and (location := options.checkpoint_location) is not None:
+        counts = read_indexed_row_counts(location, options.storage_options)
+        data = {
+            name: replace(files, indexed_row_counts=counts.get(name, files.indexed_row_counts))
+            for name, files in data.items()
+        }
+    return RowVariants(runs, data, function_names, options.process_count)
 
 
 @dataclass
 class _Verifier:
     runs: list[LoggedRun]
-    expected_rows: dict[str, ExpectedRows]
+    expected_rows: RowVariants
     options: VerificationOptions
     report: VerificationReport
 
@@ -164,6 +165,8 @@ class _Verifier:
             self.report.violations.append(Violation(ViolationKind.INCOMPLETE, message))
         if lineage.unlogged_skipped_item_count:
             self.report.omitted_checks.append("which rows were skipped (no run logged those steps)")
+        if any(excluded.paths for excluded in run.exclusions.values()):
+            self.report.omitted_checks.append("the contents of files that were excluded later")
         entries = run.longest_log.entries
         if len(entries.digests) < len(entries.row_ids):
             self.report.omitted_checks.append("row contents (the workers had --no-digests)")

@@ -1,0 +1,140 @@
+"""What each run must deliver of each source, given its functions, subset and exclusions."""
+
+from collections.abc import Mapping, Sequence
+from contextlib import closing
+from dataclasses import replace
+from functools import cache
+
+import msgspec
+import numpy as np
+
+from exactstream.checkpoint.log import read_last_record
+from exactstream.checkpoint.manifest import read_manifest
+from exactstream.checkpoint.names import get_file_table_name
+from exactstream.errors import ConfigurationError
+from exactstream.index import IndexedFile
+from exactstream.index.file_table import decode_file_table
+from exactstream.index.row_id_lists import RowIdListReader, read_list_header
+from exactstream.index.subsets import select_subset
+from exactstream.storage import Location, StorageOptions, open_store
+from exactstream.testing.events import LoggedSettings, LoggedSource
+from exactstream.testing.verification.expected_rows import (
+    EXCLUDED_ROW,
+    OUTSIDE_SUBSET,
+    DataFiles,
+    ExpectedRows,
+    read_expected_rows,
+)
+from exactstream.testing.verification.runs import LoggedExclusions, LoggedRun
+
+
+class RowVariants:
+    """Reads a source's files once for each distinct combination of columns and functions.
+
+    Raises:
+        ConfigurationError: `data` lacks a source, or the logs name a function that is not in
+            `function_names`.
+    """
+
+    def __init__(
+        self,
+        runs: Sequence[LoggedRun],
+        data: Mapping[str, DataFiles],
+        function_names: Sequence[str | None],
+        process_count: int,
+    ) -> None:
+        names = {source.name for run in runs for source in run.settings.sources}
+        if names - data.keys():
+            raise ConfigurationError(
+                f"the logs have the sources {sorted(names)}, but data locations were given for "
+                f"{sorted(data)}; pass --source NAME LOCATION for each, or --data for 'default'"
+            )
+        self._data = {name: _add_excluded_paths(data[name], name, runs) for name in names}
+        self._function_names = {None, *function_names}
+        self._process_count = process_count
+        # The loader requires equal results from all runs with one transform_version.
+        last_settings = {run.settings.transform_version: run.settings for run in runs}
+        self._read_rows_once, select_rows = cache(self._read_rows), cache(self._select_rows)
+        self._rows = {
+            (run, source.name): select_rows(
+                _describe_functions(last_settings[run.settings.transform_version], source),
+                source.subset,
+                run.exclusions.get(source.name),
+            )
+            for run in runs
+            for source in run.settings.sources
+        }
+
+    def get_rows(self, run: LoggedRun, source_name: str) -> ExpectedRows:
+        return self._rows[run, source_name]
+
+    def list_variants(self, source_name: str, runs: Sequence[LoggedRun] = ()) -> list[ExpectedRows]:
+        """Return a source's distinct rows in `runs`, or else in all runs."""
+        variants = {
+            id(rows): rows
+            for (run, name), rows in self._rows.items()
+            if name == source_name and (not runs or run in runs)
+        }
+        return list(variants.values())
+
+    def _read_rows(self, settings: LoggedSettings) -> ExpectedRows:
+        (source,) = settings.sources
+        for option, name in [("--transform", settings.transform), ("--filter", source.filter)]:
+            if name not in self._function_names:
+                raise ConfigurationError(
+                    f"{option} mismatch: a run has {name!r} for source {source.name!r}; pass "
+                    f"{option} once for each function that the runs had"
+                )
+        return read_expected_rows(self._data[source.name], source, settings, self._process_count)
+
+    def _select_rows(
+        self,
+        settings: LoggedSettings,
+        subset: tuple[float, float],
+        exclusions: LoggedExclusions | None,
+    ) -> ExpectedRows:
+        rows, data = self._read_rows_once(settings), self._data[settings.sources[0].name]
+        if subset == LoggedSource().subset and exclusions is None:
+            return rows
+        codes, offsets = rows.stage_codes.copy(), rows.file_offsets
+        row_ids, exclusions = np.arange(len(codes)), exclusions or LoggedExclusions()
+        paths = data.convert_paths(exclusions.paths)
+        codes[np.repeat([path in paths for path in rows.paths], np.diff(offsets))] = EXCLUDED_ROW
+        codes[np.isin(row_ids, list(exclusions.row_ids))] = EXCLUDED_ROW
+        for location, checksum in exclusions.compiled_lists:
+            with closing(open_store(location, data.storage_options)) as store:
+                reader = RowIdListReader(store, read_list_header(store, checksum))
+                codes[reader.contains_rows(row_ids)] = EXCLUDED_ROW
+        counts = np.diff(offsets).tolist()
+        files = [IndexedFile(path, 0, n, 0) for path, n in zip(rows.paths, counts, strict=True)]
+        codes[~select_subset(files, subset).contains_rows(row_ids)] = OUTSIDE_SUBSET
+        unit_counts = rows.unit_counts * (codes == rows.stage_codes)
+        return rows._replace(stage_codes=codes, unit_counts=unit_counts)
+
+
+def read_indexed_row_counts(
+    checkpoint_location: Location, options: StorageOptions | None
+) -> dict[str, dict[str, int]]:
+    """Return the row count of each file of the latest checkpoint, by source name and path."""
+    counts: dict[str, dict[str, int]] = {}
+    with closing(open_store(checkpoint_location, options)) as store:
+        if (last := read_last_record(store)) and last.latest:
+            for source in read_manifest(store, last.latest).state.phase.sources:
+                name = get_file_table_name(source.settings.fingerprint)
+                files = decode_file_table(store.read_object(name), name).files
+                counts[source.settings.name] = {file.path: file.row_count for file in files}
+    return counts
+
+
+def _add_excluded_paths(data: DataFiles, name: str, runs: Sequence[LoggedRun]) -> DataFiles:
+    paths = {path for run in runs for path in run.exclusions.get(name, LoggedExclusions()).paths}
+    return replace(data, excluded_paths=data.convert_paths(paths)) if paths else data
+
+
+def _describe_functions(settings: LoggedSettings, source: LoggedSource) -> LoggedSettings:
+    """Return only the settings on which the results of the source's rows depend."""
+    return msgspec.structs.replace(
+        settings,
+        sources=(LoggedSource(source.name, source.columns, filter=source.filter),),
+        transform=source.transform or settings.transform,
+    )
