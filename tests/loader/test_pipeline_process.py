@@ -19,8 +19,8 @@ import psutil
 import pytest
 
 from exactstream import Loader, LoaderOptions, PackingOptions, TransformOptions
-from exactstream.errors import ConfigurationError, TransformError
-from tests.support.loader_jobs import run_ranks, wait_until
+from exactstream.errors import CheckpointOutcomeUnknownError, ConfigurationError, TransformError
+from tests.support.loader_jobs import run_ranks, start_ranks, wait_until
 from tests.support.worker_processes import is_running
 
 GOOD_IDS = [row_id for row_id in range(600) if row_id % 50]
@@ -305,3 +305,14 @@ def test_a_memory_map_is_opened_again_instead_of_copied(arguments, tmp_path):
     table = np.memmap(path, np.int64, "r", offset=8)
     rows = read_rows(arguments, lambda row: (int(table[row["id"]]), os.getppid()))
     assert rows == {row_id: (row_id, os.getpid()) for row_id in GOOD_IDS}
+
+
+def test_a_crash_ends_every_rank_and_its_pending_checkpoint(arguments):
+    def save_after_each_step(loader):
+        for _ in loader:
+            with suppress(CheckpointOutcomeUnknownError):
+                loader.save_checkpoint().result()
+
+    transform = call_at_row_213(lambda: os._exit(3))
+    for future in start_ranks(3, save_after_each_step, **arguments, transform=transform):
+        assert f"code 3 in the transform, at {ROW_213}" in str(future.exception())

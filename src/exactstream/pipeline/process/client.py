@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from exactstream.errors import TransformError
-from exactstream.order.events import PlannerEvent, ProbeRequest, SequencerEvent
+from exactstream.order.events import PlannerEvent, ProbeFailure, ProbeRequest, SequencerEvent
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.state import JobState
 from exactstream.order.steps import Step
@@ -146,6 +146,8 @@ class PipelineClient:
         else:
             message = f"a message of the pipeline process caused {describe_error(error)}"
         self.fail_run(TransformError(message))
+        # Otherwise, checkpoints would wait for this rank's probes and progress until their timeout.
+        self.send_event(ProbeFailure(TransformError.__name__, message))
 
     def _get_tasks(self) -> TrainerTasks:
         with self._tasks_lock:
