@@ -24,6 +24,7 @@ _WORLD_SIZE = 384
 _RANK = _WORLD_SIZE - 1
 _HOST_PROCESS_COUNT = 16
 _JOIN_SECONDS = 1.5  # For the hosted ranks to connect and finish their own first reads.
+_UPLOADED_STEP_COUNT = 3  # A rank prepares two steps, and a step can need a row of the next.
 _PEER_NAMES = ("litdata", "grain", "zephon")
 
 
@@ -65,7 +66,10 @@ class ResumeCase:
         self._saved_directory = Path(tempfile.mkdtemp(dir=directory))
         step = max(10, int(position * corpus.row_count / GLOBAL_BATCH_SIZE))
         corpus.write_checkpoint(self._saved_directory, step)
-        row_ids = corpus.list_row_ids(step, range(_RANK, SPLIT_COUNT, _WORLD_SIZE))
+        split_ids = range(_RANK, SPLIT_COUNT, _WORLD_SIZE)
+        steps = [corpus.list_row_ids(step + i, split_ids) for i in range(_UPLOADED_STEP_COUNT)]
+        row_ids = steps[0]
+        self._shard_paths = {corpus.get_shard_path(row_id) for ids in steps for row_id in ids}
         uids = [row_id % LINKED_SHARD_ROW_COUNT for row_id in row_ids]
         self._expected = {"step": step, "row_ids": row_ids, "uids": uids}
         self._arguments = corpus.loader_arguments | {"world_size": _WORLD_SIZE}
@@ -80,10 +84,9 @@ class ResumeCase:
     def resume_from_minio(self, server: MinioServer) -> dict:
         """The measured rank and rank 0 have the latency; the other ranks read local data."""
         bucket, corpus = server.create_bucket(), self._corpus
-        shard_paths = set(map(corpus.get_shard_path, self._expected["row_ids"]))
         locations = {
             "index_location": upload_files(bucket, "index", corpus.index_directory),
-            "data_location": upload_files(bucket, "data", corpus.data_directory, shard_paths),
+            "data_location": upload_files(bucket, "data", corpus.data_directory, self._shard_paths),
         }
         checkpoint_location = upload_files(bucket, "checkpoints", self._saved_directory)
         arguments = self._arguments | {"checkpoint_location": checkpoint_location}
