@@ -12,6 +12,7 @@ from benchmarks.harness.workspace import Workspace
 
 PART_NAMES = (
     "resume",
+    "exclusions",
     "latency",
     "stall",
     "step_cost",

@@ -11,9 +11,8 @@ from xxhash import xxh3_64_digest, xxh3_128
 
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.index.layout import decode_object, encode_object, get_page_seed
-from exactstream.order.ragged import EMPTY_INTEGERS
 from exactstream.order.row_ranges import decode_ascending, encode_ascending
-from exactstream.order.shuffle import IntArray, compute_offsets, group_indices
+from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.order.state import CompiledRowIds
 from exactstream.storage import ObjectChangedError, Store
 
@@ -22,7 +21,10 @@ HEADER_NAME = "exactstream-row-ids"
 _MAX_PAGE_COUNT = 1 << 14
 _MIN_PAGE_ID_COUNT = 4096
 _CHECKSUM_BYTES = 8
-_MAX_CACHED_BYTES = 128 << 20
+# Enough for the 4,096 lanes of a worker: 48 MiB of pages, and 16 MiB of bitmaps.
+_MAX_CACHED_BYTES = 48 << 20
+_MAX_BITMAP_COUNT = 1 << 15
+_BITMAP_ROW_COUNT = 4096
 _LOCK_COUNT = 256
 
 
@@ -69,14 +71,20 @@ def read_list_header(store: Store, checksum: str | None = None) -> CompiledRowId
 
 
 class RowIdListReader:
-    """Reads the pages of one list on demand, and keeps the recent ones. It is thread-safe."""
+    """Reads the pages of one list on demand. It is thread-safe.
+
+    Recent pages stay compressed. Only the rows around each lane are expanded, into the bitmaps of
+    one matrix, so that a lookup needs no Python work for each page.
+    """
 
     def __init__(self, store: Store, header: CompiledRowIds) -> None:
         self._store = store
         self._header = header
         self._page_offsets = decode_ascending(header.page_offsets)
-        self._pages: OrderedDict[int, IntArray] = OrderedDict()
-        self._offset_type = np.min_scalar_type(header.rows_per_page)
+        self._pages: OrderedDict[int, bytes] = OrderedDict()
+        self._bitmaps = np.empty((_MAX_BITMAP_COUNT, _BITMAP_ROW_COUNT // 8), np.uint8)
+        self._bitmap_indices: dict[int, int] = {}
+        self._bitmap_lock = threading.Lock()
         self._byte_count = 0
         self._lock = threading.Lock()
         self._read_locks = [threading.Lock() for _ in range(_LOCK_COUNT)]
@@ -89,33 +97,58 @@ class RowIdListReader:
 
     def contains_rows(self, row_ids: IntArray) -> NDArray[np.bool_]:
         """Return whether each row is listed. Raises `DataError` if the list is damaged."""
-        numbers, offsets = np.divmod(row_ids, self._header.rows_per_page)
-        offsets, is_listed = offsets.astype(self._offset_type), np.zeros(len(row_ids), bool)
-        for indices in group_indices(numbers):
-            if len(page := self._get_page(numbers.item(indices[0]))):
-                values = offsets[indices]
-                is_listed[indices] = page.take(page.searchsorted(values), mode="clip") == values
+        is_listed = np.empty(len(row_ids), bool)
+        for start in range(0, len(row_ids), _MAX_BITMAP_COUNT):
+            part = slice(start, start + _MAX_BITMAP_COUNT)
+            numbers, offsets = np.divmod(row_ids[part], _BITMAP_ROW_COUNT)
+            with self._bitmap_lock:
+                values = self._bitmaps[self._load_bitmaps(numbers.tolist()), offsets >> 3]
+            is_listed[part] = values >> (offsets & 7) & 1
         return is_listed
 
-    def _get_page(self, number: int) -> IntArray:
+    def _load_bitmaps(self, numbers: list[int]) -> list[int]:
+        """Return the row of `_bitmaps` for each bitmap number. A full matrix is reused."""
+        indices = self._bitmap_indices
+        if len(missing := set(numbers).difference(indices)) + len(indices) > _MAX_BITMAP_COUNT:
+            indices.clear()
+            missing = set(numbers)
+        for number in missing:
+            self._bitmaps[len(indices)] = self._create_bitmap(number * _BITMAP_ROW_COUNT)
+            indices[number] = len(indices)
+        return list(map(indices.__getitem__, numbers))
+
+    def _create_bitmap(self, start_row_id: int) -> NDArray[np.uint8]:
+        is_listed = np.zeros(_BITMAP_ROW_COUNT, bool)
+        for number in self._list_pages(start_row_id, start_row_id + _BITMAP_ROW_COUNT):
+            offsets = decode_ascending(self._get_page(number))
+            shift = start_row_id - number * self._header.rows_per_page
+            start, stop = offsets.searchsorted([shift, shift + _BITMAP_ROW_COUNT])
+            is_listed[offsets[start:stop] - shift] = True
+        return np.packbits(is_listed, bitorder="little")
+
+    def _list_pages(self, start_row_id: int, stop_row_id: int) -> range:
+        length, numbers = self._header.rows_per_page, range(len(self._page_offsets) - 1)
+        return numbers[start_row_id // length : -(-stop_row_id // length)]
+
+    def _get_page(self, number: int) -> bytes:
         with self._lock:
             if (page := self._pages.get(number)) is not None:
                 self._pages.move_to_end(number)
                 return page
         with self._read_locks[number % _LOCK_COUNT]:
             if (page := self._pages.get(number)) is None:
-                page = self._read_page(number).astype(self._offset_type)
+                page = self._read_page(number)
                 with self._lock:
                     self._pages[number] = page
-                    self._byte_count += page.nbytes
+                    self._byte_count += len(page)
                     while self._byte_count > _MAX_CACHED_BYTES:
-                        self._byte_count -= self._pages.popitem(last=False)[1].nbytes
+                        self._byte_count -= len(self._pages.popitem(last=False)[1])
             return page
 
-    def _read_page(self, number: int) -> IntArray:
+    def _read_page(self, number: int) -> bytes:
         start, stop = self._page_offsets[number : number + 2].tolist()
         if start == stop:
-            return EMPTY_INTEGERS
+            return b""
         name, problem = _get_pages_name(self._header.checksum), "fails its checksum"
         try:
             data = self._store.read_range(name, start, stop)
@@ -124,7 +157,7 @@ class RowIdListReader:
         else:
             checksum, body = data[:_CHECKSUM_BYTES], data[_CHECKSUM_BYTES:]
             if checksum == xxh3_64_digest(body, get_page_seed(self._header.checksum, number)):
-                return decode_ascending(body)
+                return body
         raise DataError(
             f"excluded_row_ids: the compiled list {self._store.location}/{name} {problem}. A job "
             "needs every list that it ever had; compile the same row IDs again, and pass that "
