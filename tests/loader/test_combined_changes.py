@@ -43,7 +43,10 @@ def test_the_row_cache_changes_no_step(index_location, tmp_path, packing):
                 3,
                 2,
                 index_location=Source(
-                    index_location, subset=(0, 0.9), filter=keep_most_rows, excluded_row_ids=excluded
+                    index_location,
+                    subset=(0, 0.9),
+                    filter=keep_most_rows,
+                    excluded_row_ids=excluded,
                 ),
                 global_batch_size=8,
                 split_count=8,
@@ -75,7 +78,9 @@ def test_replicas_share_a_filter_that_cannot_be_pickled(index_location, tmp_path
 
     def read_replica(replica_index):
         topology = {"rank": 0, "world_size": 1, "replica_index": replica_index, "replica_count": 2}
-        with Loader(source, global_batch_size=8, checkpoint_location=tmp_path, **topology) as loader:
+        with Loader(
+            source, global_batch_size=8, checkpoint_location=tmp_path, **topology
+        ) as loader:
             return [row["id"] for batch in loader for row in batch.rows]
 
     with ThreadPoolExecutor(2) as executor:
@@ -85,7 +90,7 @@ def test_replicas_share_a_filter_that_cannot_be_pickled(index_location, tmp_path
 
 
 def test_token_files_need_no_transform_beside_a_source_with_one(tmp_path):
-    """Row `i` of the token file has the IDs `10 * i + 1` to `10 * i + 9`, and then the end token."""
+    """Row `i` of the token file has the IDs `10 * i + 1` to `10 * i + 9`, and the end token."""
     (tmp_path / "tokens").mkdir()
     token_ids = np.arange(1, 3001, dtype=np.uint16)
     np.save(tmp_path / "tokens/part.npy", token_ids * (token_ids % 10 > 0))
@@ -111,5 +116,7 @@ def test_several_fields_are_packed_around_skipped_rows(index_location):
     packing = PackingOptions(8, None)
     with Loader(source, global_batch_size=8, transform=transform, packing=packing) as loader:
         sequences = [sequence for batch in loader for sequence in batch.rows]
-    labels = [-label for s in sequences for label in s.fields["labels"][: s.document_boundaries[-1]]]
+    labels = [
+        -label for s in sequences for label in s.fields["labels"][: s.document_boundaries[-1]]
+    ]
     assert sorted(labels) == sorted([i for i in range(1, 600, 2) if i % 3] * 5)

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import time
 from collections import Counter
 
 import numpy as np
@@ -22,7 +23,7 @@ from exactstream import (
 )
 from exactstream.errors import ConfigurationError, DataError, TooManyBadRowsError
 from tests.loader.test_changes import create_documents, run_steps, tokenize_row
-from tests.support.loader_jobs import create_corpus
+from tests.support.loader_jobs import create_corpus, run_ranks
 
 IN_PROCESS = LoaderOptions(transform=TransformOptions(process_count=0))
 
@@ -196,3 +197,17 @@ def test_exclusions_cannot_grow_while_skips_are_pending(index_location, job):
         run_steps(extended, **job)
     assert [batch.step for (batch,) in run_steps(source, 1, 2, **job)] == [2, 5]
     assert 2 not in list_row_ids(run_steps(extended, **job))
+
+
+def test_ranks_without_checkpoints_rebalance_around_excluded_rows(tmp_path):
+    """Rank 1 has no excluded row of its own, and must not run ahead of the rebalance."""
+
+    def consume(loader):
+        time.sleep(0 if loader.rank else 1.5)
+        return list(loader)
+
+    source = Source(create_corpus(tmp_path, 4000), excluded_row_ids=range(10, 2000))
+    job = {"global_batch_size": 2, "split_count": 2, "shuffle": False, "prefetch_rows": 0}
+    options = LoaderOptions(rendezvous_location=tmp_path / "rendezvous")
+    steps = list(zip(*run_ranks(2, consume, source, options=options, **job), strict=True))
+    assert list_row_ids(steps) == [*range(10), *range(2000, 4000)]

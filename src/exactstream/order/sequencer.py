@@ -75,6 +75,8 @@ class Sequencer:
         self._max_skipped_count = sum(state.filtered_row_counts.values()) + sum(
             excluded.max_row_count for excluded in state.exclusions.values()
         )
+        if any(s.exclusion_key and s.name not in state.exclusions for s in settings.sources):
+            self._max_skipped_count = sys.maxsize  # Only a commit log puts exclusions in the state.
         self._phase_index = 0
         self._progress: Progress | None = None
         self._summary_request: SummaryRequest | None = None
