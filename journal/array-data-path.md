@@ -26,7 +26,7 @@ memory, and `malloc_trim` returns it.
 All figures are CPU time on a 32-core machine at a load of 60 to 100, where repeats differ by 30%.
 
 With index version 1 and corpora of 0.2 to 0.5 GB (`python -m benchmarks throughput --scale 0.15`), the geometric
-mean was 0.9 times the best peer, and a peer was faster in 8 of 12 cases. With 64 KiB blocks and four times that data:
+mean was 0.9 times the best peer, and a peer was faster in 7 of 12 cases. With 64 KiB blocks and four times that data:
 
 | µs per row | JSONL, 500 B | Arrow, 500 B | JSONL, 16 KB | Arrow, 16 KB |
 |---|---|---|---|---|
