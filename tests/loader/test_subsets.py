@@ -30,23 +30,22 @@ def test_adjacent_subsets_partition_the_rows_in_proportion(file_row_count):
     assert counts / row_count == pytest.approx([0.1, 0.6, 0.3], rel=0.1)
 
 
+@pytest.mark.parametrize("row_count", [119, 1000, 10_000, 100_000])
+@pytest.mark.parametrize(("start", "stop"), [(0, 0.5), (0.8, 1), (0.99, 1)])
+def test_one_file_gives_its_share_to_a_row(row_count, start, stop):
+    rows = select_subset([IndexedFile("part", 0, row_count, 0)], (start, stop))
+    assert rows.row_count == pytest.approx((stop - start) * row_count, abs=1)
+
+
 def test_golden_values():
     files = [IndexedFile("a.jsonl", 0, 3000, 0), IndexedFile("b/c.parquet", 0, 200_000, 0)]
     assert select_subset(files, (0.99, 1.0)).bounds.tolist() == [
-        240,
-        242,
-        1452,
-        1470,
-        3171,
-        3174,
-        3996,
-        4014,
-        19185,
-        19328,
-        33324,
-        34634,
-        174866,
-        176177,
+        2813,
+        2843,
+        90817,
+        92128,
+        162551,
+        163241,
     ]
 
 
@@ -56,10 +55,8 @@ def test_neither_the_seed_nor_a_new_index_changes_a_subset(tmp_path, monkeypatch
     index_location = create_corpus(tmp_path, 6000, block_bytes=1024)
     training, validation = (read_subset(index_location, s)[0] for s in [(0, 0.9), (0.9, 1)])
     assert sorted(training + validation) == list(range(6000))
-    assert 500 < len(validation) < 700
+    assert len(validation) == 600
     (tmp_path / "data/added.jsonl").write_text('{"id": -1}\n' * 500)
-    with (tmp_path / "data/shard-000.jsonl").open("a") as file:
-        file.write('{"id": -1}\n' * 500)
     build_index(tmp_path / "data", tmp_path / "new-index", block_bytes=4096)
     for arguments in [{"seed": 5}, {"shuffle": False}]:
         ids, _ = read_subset(tmp_path / "new-index", (0.9, 1), **arguments)
@@ -73,7 +70,7 @@ def test_a_small_subset_reads_about_its_share(tmp_path):
     index_location = create_corpus(tmp_path, 16_384, (), 1, create_row, block_bytes=4096)
     ids, byte_count = read_subset(index_location, (0.99, 1))
     assert len(ids) == pytest.approx(164, abs=3)
-    assert byte_count < 0.02 * (tmp_path / "data/shard-000.jsonl").stat().st_size
+    assert byte_count < 0.015 * (tmp_path / "data/shard-000.jsonl").stat().st_size
 
 
 def test_a_job_keeps_its_subset_and_can_add_a_disjoint_one(tmp_path):

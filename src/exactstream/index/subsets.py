@@ -1,8 +1,8 @@
 """Selects the rows of `Source(subset=)`. Changing a result here requires a new order version.
 
-A file's row indices are cut into *chunks* of fixed lengths. The rows of a chunk get consecutive,
-evenly spaced values from 0 to 1, rotated by a hash of the path and the chunk. A subset therefore
-has about one range in each chunk. See journal/changing-a-job.md.
+A file's rows are cut into *chunks*, of which only the last is short. The rows of a chunk get evenly
+spaced values from 0 to 1, rotated by a hash of the path and the chunk. A subset therefore has its
+share of each chunk, in one or two ranges. See journal/changing-a-job.md.
 """
 
 from collections.abc import Sequence
@@ -15,8 +15,7 @@ from exactstream.order.ragged import expand_ranges
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import compute_offsets, derive_keys
 
-# Short chunks give small files their share. Long ones waste less of the blocks at a range's ends.
-_FIRST_CHUNK_LENGTHS = (256, 1792, 14_336)
+# Shorter chunks would waste more of the blocks at the ends of each range.
 _CHUNK_LENGTH = 131_072
 _VALUE_BITS = 40
 
@@ -25,22 +24,16 @@ def select_subset(files: Sequence[IndexedFile], subset: tuple[float, float]) -> 
     """Return the row IDs whose value is at least `subset[0]` and below `subset[1]`."""
     row_counts = np.array([file.row_count for file in files], np.int64)
     path_keys = np.array([xxh3_64_intdigest(file.path.encode()) >> 2 for file in files], np.int64)
-    later_lengths = [_CHUNK_LENGTH] * (int(row_counts.max()) // _CHUNK_LENGTH + 1)
-    lengths = np.array([*_FIRST_CHUNK_LENGTHS, *later_lengths])
-    chunk_offsets, file_offsets = compute_offsets(lengths), compute_offsets(row_counts)
-    chunk_counts = chunk_offsets.searchsorted(row_counts)
+    file_offsets, chunk_counts = compute_offsets(row_counts), -(-row_counts // _CHUNK_LENGTH)
     chunks = expand_ranges(np.zeros_like(chunk_counts), chunk_counts)
-    first_row_ids = file_offsets[:-1].repeat(chunk_counts) + chunk_offsets[chunks]
-    lengths = lengths[chunks]
-    chunk_row_counts = np.minimum(lengths, file_offsets[1:].repeat(chunk_counts) - first_row_ids)
+    first_row_ids = file_offsets[:-1].repeat(chunk_counts) + chunks * _CHUNK_LENGTH
+    lengths = np.minimum(_CHUNK_LENGTH, file_offsets[1:].repeat(chunk_counts) - first_row_ids)
     keys = derive_keys(0, path_keys.repeat(chunk_counts) + chunks)
     rotations = (keys >> 64 - _VALUE_BITS).view(np.int64)
     # The second row describes the part of a range that wraps around to the chunk's start.
     rotations = np.stack([rotations, rotations - (1 << _VALUE_BITS)])
     starts, stops = (
-        ((rotations + round(bound * 2**_VALUE_BITS)) * lengths >> _VALUE_BITS).clip(
-            0, chunk_row_counts
-        )
+        ((rotations + round(bound * 2**_VALUE_BITS)) * lengths >> _VALUE_BITS).clip(0, lengths)
         + first_row_ids
         for bound in subset
     )
