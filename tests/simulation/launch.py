@@ -96,7 +96,7 @@ class Launch:
             part in text for part in _INTERNAL_ERROR_TEXTS
         ):
             return False
-        if isinstance(error, ConfigurationError) and "mismatch: skip_steps" in text:
+        if isinstance(error, ConfigurationError) and " skip_steps " in text:
             self.conflicts_with_skips = True
             own = describe_step_settings(self.settings.job)
             required = self.simulation.monitor.required_step_settings

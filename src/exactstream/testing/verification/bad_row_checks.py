@@ -8,7 +8,11 @@ from functools import cache
 import numpy as np
 
 from exactstream.order.state import DROPPED_STAGE, BadRow
-from exactstream.testing.verification.expected_rows import FAILED_STAGE_CODES, ExpectedRows
+from exactstream.testing.verification.expected_rows import (
+    FAILED_STAGE_CODES,
+    UNREAD_ROW,
+    ExpectedRows,
+)
 from exactstream.testing.verification.report import (
     EpochSummary,
     Violation,
@@ -72,6 +76,8 @@ def _is_correct(bad_row: BadRow, variants: list[ExpectedRows], file_offsets: lis
     location = (variants[0].paths[file_index], row_id - file_offsets[file_index])
     if (bad_row.path, bad_row.row_index) != location:
         return False
+    if any(rows.stage_codes[row_id] == UNREAD_ROW for rows in variants):
+        return True
     if bad_row.stage == DROPPED_STAGE:
         return len({rows.digests[row_id] for rows in variants}) > 1
     return any(
