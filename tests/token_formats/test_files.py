@@ -5,17 +5,20 @@ import json
 import pickle
 import shlex
 import tarfile
+from contextlib import closing
+from itertools import islice
 from pathlib import Path
 
 import numpy as np
 import pytest
 import zstandard
 
-from exactstream import TokenFileOptions, build_index
+from exactstream import Loader, TokenFileOptions, build_index
 from exactstream.cli import main
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.formats import megatron, token_array
 from exactstream.index import open_index
+from exactstream.storage import open_store
 from tests.token_formats.files import (
     EOS_TOKEN_ID,
     describe_value,
@@ -115,6 +118,29 @@ def test_wrong_options_are_refused_by_name(tmp_path, stored_dtype, options, caus
     write_flat_array(tmp_path / "a.bin", generate_documents(100, stored_dtype))
     with pytest.raises(DataError, match=rf"a\.bin.*{cause}"):
         read_rows(tmp_path, token_files=options)
+
+
+def test_large_token_ids_are_not_mistaken_for_pairs(tmp_path):
+    matrix = np.arange(10**7, 10**7 + 1000, dtype=np.uint32).reshape(-1, 10)
+    matrix[:, -1] = EOS_TOKEN_ID
+    write_flat_array(tmp_path / "a.bin", matrix)
+    check_token_rows(tmp_path, matrix, TokenFileOptions("uint32", EOS_TOKEN_ID))
+    check_token_rows(tmp_path, matrix, TokenFileOptions("uint32", None, 10, vocabulary_size=10**8))
+
+
+@pytest.mark.parametrize("name", ["megatron-uint16", "mds-encodings", "webdataset-gzip"])
+def test_rows_keep_their_types_through_a_resume_on_s3(bucket, name):
+    pytest.importorskip("PIL")
+    with closing(open_store(bucket.url)) as store:
+        for path in (FIXTURES / name).iterdir():
+            store.upload_file(f"data/{path.name}", path)
+    index, rows = build_index(f"{bucket.url}/data", f"{bucket.url}/index").index_location, {}
+    for step_count in (2, None):
+        with Loader(index, global_batch_size=1, checkpoint_location=f"{bucket.url}/job") as loader:
+            for batch in islice(loader, step_count):
+                rows[batch.row_ids[0]] = describe_value(batch.rows[0])
+            loader.save_checkpoint().result()
+    assert rows == dict(enumerate(LIBRARY_ROWS[name]))
 
 
 def test_dtype_must_agree_with_a_header(tmp_path):

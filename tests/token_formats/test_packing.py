@@ -101,6 +101,31 @@ def test_sources_with_different_dtypes_are_mixed(tmp_path):
     assert np.array_equal(np.bincount(tokens), np.bincount(expected))
 
 
+def has_even_length(row):
+    return len(row["token_ids"]) % 2 == 0
+
+
+def test_filter_needs_no_transform(tmp_path):
+    documents = generate_documents(200)
+    source = Source(index_documents(tmp_path, documents), filter=has_even_length)
+    expected = {i: list(tokens) for i, tokens in enumerate(documents) if len(tokens) % 2 == 0}
+    assert reassemble_rows(read_sequences(source, EOS_TOKEN_ID)) == expected
+
+
+def add_labels(row):
+    return row | {"labels": row["token_ids"].astype(np.int64)}
+
+
+def test_row_with_fields_gets_no_second_separator(tmp_path):
+    index = index_documents(tmp_path, documents := generate_documents(200))
+    sequences = read_sequences(index, EOS_TOKEN_ID, transform=add_labels)
+    assert reassemble_rows(sequences) == dict(enumerate(map(list, documents)))
+
+
+def encode_text(row):
+    return list(row["text"].encode())
+
+
 def test_text_source_still_needs_a_transform(tmp_path):
     (tmp_path / "text").mkdir()
     (tmp_path / "text/a.jsonl").write_text('{"text": "a"}\n')
@@ -110,3 +135,7 @@ def test_text_source_still_needs_a_transform(tmp_path):
     }
     with pytest.raises(ConfigurationError, match=r"packing needs a transform.*web"):
         read_sequences(sources, None)
+    sources["web"] = Source(tmp_path / "web", transform=encode_text)
+    sequences = read_sequences(sources, EOS_TOKEN_ID)
+    tokens = np.concatenate([s.token_ids[: s.document_boundaries[-1]] for s in sequences])
+    assert sorted(tokens) == sorted([*np.concatenate(generate_documents(5)), 97, EOS_TOKEN_ID])

@@ -63,7 +63,7 @@ def _read_header(
         if options.dtype is None:
             raise DataError(describe_missing_token_options(scan.path))
         dtype = np.dtype(options.dtype)
-        _check_token_width(np.frombuffer(head, dtype, len(head) // dtype.itemsize))
+        _check_token_width(np.frombuffer(head, dtype, len(head) // dtype.itemsize), options)
         return dtype, (-(-scan.size // dtype.itemsize),)
     try:
         is_version_1 = npy_format.read_magic(scan.stream) == (1, 0)
@@ -80,16 +80,17 @@ def _read_header(
     return dtype, shape
 
 
-def _check_token_width(tokens: NDArray[Any]) -> None:
+def _check_token_width(tokens: NDArray[Any], options: TokenFileOptions) -> None:
     """Raise if the file's first `tokens` are halves or pairs of the real ones."""
     if len(tokens) < _MIN_SAMPLE_TOKEN_COUNT or tokens.itemsize == 1:
         return
     prefix = f"token_files has dtype={str(tokens.dtype)!r}, but"
     values = tokens.view(tokens.dtype.str.replace("i", "u"))
     magnitudes = np.abs(tokens.astype(np.float64))
-    if np.mean(np.unique(magnitudes) >= _MAX_VOCABULARY_SIZE) > 0.5:
+    limit = max(_MAX_VOCABULARY_SIZE, options.vocabulary_size or 0)
+    if np.mean(np.unique(magnitudes) >= limit) > 0.5 and not _has_whole_eos_tokens(tokens, options):
         raise DataError(
-            f"{prefix} most token IDs then exceed {_MAX_VOCABULARY_SIZE}. The file has a narrower "
+            f"{prefix} most token IDs then exceed {limit}. The file has a narrower "
             "dtype or another byte order, or holds no tokens"
         )
     if tokens.itemsize == 2 and len(np.unique(tokens[tokens < 0])) > 2:  # Masks use one or two.
@@ -102,6 +103,12 @@ def _check_token_width(tokens: NDArray[Any]) -> None:
             f"{prefix} every second token ID is then at most {values[1::2].max()}. The file has "
             "a wider dtype"
         )
+
+
+def _has_whole_eos_tokens(tokens: NDArray[Any], options: TokenFileOptions) -> bool:
+    """Return whether `eos_token_id` is not mostly found in halves of `tokens`, as in pairs."""
+    halves = tokens.view(f"<u{tokens.itemsize // 2}")
+    return bool(4 * np.sum(tokens == options.eos_token_id) > np.sum(halves == options.eos_token_id))
 
 
 def _cut_blocks(

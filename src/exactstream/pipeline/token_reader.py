@@ -80,7 +80,8 @@ class TokenReader:
         for offset in offsets[self._is_token_source[row_sources[offsets]]].tolist():
             if isinstance(tokens := values[offset], dict):
                 tokens = tokens[TOKEN_COLUMN]
-            has_separator = len(tokens) and tokens.item(-1) == self._separator_token_id
+            token_ids = tokens[TOKEN_COLUMN] if tokens.dtype.names else tokens
+            has_separator = len(tokens) and token_ids.item(-1) == self._separator_token_id
             values[offset] = tokens[:-1] if has_separator else tokens
 
     def _forget_blocks(self, opened_ids: IntArray) -> None:
