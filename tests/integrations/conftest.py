@@ -12,6 +12,7 @@ if sys.version_info >= (3, 15):  # The pinned torch has no wheel for it.
             "examples",
             "huggingface",
             "lightning",
+            "packed_collator",
             "pytorch",
             "row_counts",
         )

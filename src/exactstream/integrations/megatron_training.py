@@ -1,0 +1,116 @@
+"""A dataset provider for `pretrain` of Megatron-LM, which is not part of `megatron-core`."""
+
+from collections.abc import Callable
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import torch
+from megatron.core.num_microbatches_calculator import get_num_microbatches
+from megatron.training.checkpointing import get_checkpoint_tracker_filename
+from megatron.training.global_vars import get_args, get_run_config, get_train_state
+
+from exactstream.errors import ConfigurationError
+from exactstream.integrations.megatron import MegatronLoader, MicrobatchIterator
+from exactstream.loader import Loader
+
+# Megatron would take an iteration's directory with an `mp_rank_00` for its legacy format.
+_STATE_DIRECTORY_NAME = "exactstream"
+
+
+class DatasetProvider(ExitStack[None]):
+    """Replaces `train_valid_test_datasets_provider`. Call `pretrain` inside its `with` block.
+
+    Megatron then stores the loader's state under `--save` before it marks a checkpoint as complete,
+    and the loader resumes at the iteration that Megatron has loaded.
+
+    Args:
+        create_loader: As for `MegatronLoader`.
+        create_validation_loader: The same for validation, with `epoch_count=None` and without a
+            `checkpoint_location`.
+
+    Example:
+        with DatasetProvider(create_loader) as provider:
+            pretrain(config, provider, ModelType.encoder_or_decoder, forward_step)
+    """
+
+    is_distributed = True  # Megatron calls the provider in every process.
+
+    def __init__(
+        self,
+        create_loader: Callable[..., Loader],
+        create_validation_loader: Callable[..., Loader] | None = None,
+    ) -> None:
+        super().__init__()
+        self._create_loader = create_loader
+        self._create_validation_loader = create_validation_loader
+        self._states: dict[str, dict[str, Any]] = {}  # By the text of Megatron's tracker file.
+
+    def __call__(
+        self, sample_counts: object, vp_stage: int | None = None
+    ) -> tuple[MicrobatchIterator, MicrobatchIterator | None, MicrobatchIterator | None]:
+        """Return the iterators for training, validation and the final test, which is validation's.
+
+        Raises:
+            ConfigurationError: Megatron's arguments do not fit, or its checkpoint has no state.
+        """
+        config = get_run_config()
+        self._check_arguments(config, vp_stage)
+        state = _read_state(config.checkpoint.load, get_train_state().iteration)
+        if config.checkpoint.save:
+            get_args().dataloader_save = str(Path(config.checkpoint.save, _STATE_DIRECTORY_NAME))
+        open_loader = partial(MegatronLoader, masks_documents=config.data.has_cu_seqlens())
+        size = config.train.micro_batch_size
+        source = open_loader(self._create_loader, microbatch_size=size, state=state)
+        iterator = self.enter_context(source).create_iterator(get_num_microbatches)
+        iterator.save_state = lambda: self._save_state(source, config.checkpoint.save)
+        if self._create_validation_loader is None:
+            return iterator, None, None
+        size = config.validation.eval_micro_batch_size
+        other = open_loader(self._create_validation_loader, microbatch_size=size, state=None)
+        validation_iterator = self.enter_context(other).create_iterator()
+        return iterator, validation_iterator, validation_iterator
+
+    def _check_arguments(self, config: Any, vp_stage: int | None) -> None:
+        if (loader_type := config.data.dataloader.dataloader_type) != "external":
+            raise ConfigurationError(f"--dataloader-type must be external, got {loader_type!r}")
+        if config.data.creates_attention_mask():
+            raise ConfigurationError(
+                "the batches have no attention_mask; pass --no-create-attention-mask-in-dataloader"
+            )
+        if config.validation.eval_iters and self._create_validation_loader is None:
+            raise ConfigurationError(
+                f"--eval-iters={config.validation.eval_iters} needs create_validation_loader"
+            )
+        if vp_stage is not None:
+            raise ConfigurationError(
+                "Megatron-LM cannot save a data loader's state with virtual pipeline stages. Turn "
+                "them off, or use MegatronLoader in a Megatron Core loop"
+            )
+
+    def _save_state(self, source: MegatronLoader, directory: str) -> dict[str, Any] | None:
+        tracker_path = Path(get_checkpoint_tracker_filename(directory))
+        if source.loader and source.loader.rank == 0 and tracker_path.exists():
+            saved_state = self._states.get(tracker_path.read_text().strip())
+            if saved_state:
+                source.loader.mark_state_saved(saved_state)
+        if state := source.state_dict():
+            self._states[str(get_train_state().iteration)] = state
+        return state
+
+
+def _read_state(directory: str | None, iteration: int) -> dict[str, Any] | None:
+    if not iteration:
+        return None
+    pattern = f"iter_{iteration:07d}/*/train_dataloader_dprank000.pt"
+    state_directory = Path(directory or "", _STATE_DIRECTORY_NAME)
+    # The subdirectory's name depends on the pipeline size, so an earlier run may have left another.
+    paths = sorted(state_directory.glob(pattern), key=lambda path: path.stat().st_mtime_ns)
+    if not paths:
+        raise ConfigurationError(
+            f"Megatron resumes at iteration {iteration}, but {state_directory / pattern} does not "
+            "exist. To start the data at step 0 with these weights, pass --finetune"
+        )
+    state: dict[str, Any] = torch.load(paths[-1], weights_only=True)["dataloader_state_dict"]
+    return state

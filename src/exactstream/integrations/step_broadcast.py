@@ -1,0 +1,91 @@
+"""Sends each step from the process that reads it to the others of its data-parallel rank."""
+
+import queue
+import threading
+from datetime import timedelta
+from typing import Any
+
+from torch import distributed
+
+from exactstream.errors import ConfigurationError, CoordinationError
+from exactstream.integrations.fixed_microbatches import Microbatches
+
+# A receiver waits through evaluations and saves. The trainer's own collectives detect a hang.
+_GROUP_TIMEOUT = timedelta(days=7)
+# It bounds the memory of a process that reads no batches, such as a middle pipeline stage.
+_MAX_QUEUED_STEP_COUNT = 16
+
+
+class StepBroadcast:
+    """A gloo group per data-parallel rank. Every process of the job creates one at the same time.
+
+    Receivers listen in a thread, because the last pipeline stage asks for a step only after the
+    first stage has processed it, and some processes never ask.
+    """
+
+    def __init__(self, data_parallel_rank: int, *, is_sender: bool) -> None:
+        members: list[Any] = [None] * distributed.get_world_size()
+        distributed.all_gather_object(members, (data_parallel_rank, is_sender))
+        groups: dict[int, list[int]] = {}
+        for process_index, (rank, _) in enumerate(members):
+            groups.setdefault(rank, []).append(process_index)
+        if (sender_count := members.count((data_parallel_rank, True))) != 1:
+            raise ConfigurationError(
+                f"data-parallel rank {data_parallel_rank} must have one process with tensor, "
+                f"pipeline and context rank 0, got {sender_count}"
+            )
+        self._sender_index = members.index((data_parallel_rank, True))
+        self._group, _ = distributed.new_subgroups_by_enumeration(  # type: ignore[no-untyped-call]
+            list(groups.values()), _GROUP_TIMEOUT, "gloo"
+        )
+        self._steps: queue.Queue[Microbatches | Exception] = queue.Queue()
+        self._has_overflowed = False
+        self._has_ended = False
+        self._receiver: threading.Thread | None = None
+        if not is_sender:
+            self._receiver = threading.Thread(
+                target=self._receive_steps, name="exactstream-steps", daemon=True
+            )
+            self._receiver.start()
+
+    def send_step(self, step: Microbatches) -> None:
+        """Send a step. An empty one ends the stream."""
+        if not self._has_ended:
+            self._has_ended = not step
+            distributed.broadcast_object_list([step], self._sender_index, self._group)
+
+    def receive_step(self) -> Microbatches:
+        """Wait for the next step.
+
+        Raises:
+            CoordinationError: The sender has failed, or is too many steps ahead.
+        """
+        if self._has_overflowed:
+            raise CoordinationError(
+                f"this process is over {_MAX_QUEUED_STEP_COUNT} steps behind process "
+                f"{self._sender_index}. A process must read the batches of every step, or of none"
+            )
+        step = self._steps.get()
+        if not step or isinstance(step, Exception):
+            self._steps.put(step)
+        if isinstance(step, Exception):
+            raise CoordinationError(f"process {self._sender_index} stopped sending steps") from step
+        return step
+
+    def close(self) -> None:
+        """End the stream, or wait until the sender has."""
+        if self._receiver:
+            self._receiver.join()
+        else:
+            self.send_step([])
+
+    def _receive_steps(self) -> None:
+        message: list[Any] = [None]
+        try:
+            while message != [[]]:
+                distributed.broadcast_object_list(message, self._sender_index, self._group)
+                self._has_overflowed |= self._steps.qsize() > _MAX_QUEUED_STEP_COUNT
+                if not self._has_overflowed:
+                    self._steps.put(message[0])
+        except Exception as error:
+            self._steps.put(error)

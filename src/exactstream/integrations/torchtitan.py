@@ -1,0 +1,170 @@
+"""A data loader for torchtitan's `Trainer`."""
+
+import sys
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import torch
+from torch import distributed
+from torchtitan.components.data.loader import BaseDataLoader
+from torchtitan.components.data.types import TokenizedTrainingMicrobatch
+from torchtitan.models.common.mtp import get_mtp_token_counts
+
+from exactstream.errors import ConfigurationError
+from exactstream.integrations.fixed_microbatches import (
+    Microbatches,
+    get_packing,
+    has_checkpoint_location,
+    read_microbatches,
+)
+from exactstream.integrations.pytorch import MeshPosition, pin_results
+from exactstream.loader import Loader
+from exactstream.order.packing import PackedSequence
+from exactstream.order.token_fields import IGNORED_LABEL
+from exactstream.packed_collator import PackedCollator
+
+_COLLATOR = PackedCollator(shift_labels=True)
+
+
+class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
+    """Feeds torchtitan from a packing `Loader`, whose state it stores in torchtitan's checkpoints.
+
+    The trainer builds one in every process from `config.dataloader`, and closes it.
+
+    Example:
+        config.dataloader = TorchtitanLoader.Config(create_loader=partial(Loader, index, ...))
+
+    Raises:
+        ConfigurationError: The loader's sequences do not fit the trainer's microbatches.
+    """
+
+    @dataclass(kw_only=True, slots=True)
+    class Config(BaseDataLoader.Config):  # type: ignore[misc]
+        create_loader: Callable[..., Loader]
+        """Passes its keyword arguments (`rank`, `world_size`, `replica_index` and
+        `replica_count`) to `Loader`. `global_batch_size` sequences must be one optimizer step."""
+
+        def to_dict(self) -> dict[str, Any]:
+            """Omit `create_loader` from the trainer's logs: its arguments may hold credentials."""
+            values: dict[str, Any] = BaseDataLoader.Config.to_dict(self)
+            del values["create_loader"]
+            return values
+
+    def __init__(
+        self,
+        config: Config,
+        *,
+        dp_world_size: int,
+        dp_rank: int,
+        max_context_length: int,
+        num_tokens_per_microbatch: int,
+        **_: Any,
+    ) -> None:
+        self.max_num_documents: int | None = config.max_num_documents
+        self._prediction_depth: int = config.num_mtp_layers
+        self._collate = pin_results(_collate_sequences)
+        self._microbatches: Microbatches = []  # The rest of the current step.
+        self._saved_states: list[dict[str, Any]] = []
+        position = _gather_position(dp_rank, dp_world_size)
+        self.loader = config.create_loader(**position)
+        self._needs_state = has_checkpoint_location(self.loader)
+        self._length = get_packing(self.loader).sequence_length
+        self._microbatch_size, remainder = divmod(num_tokens_per_microbatch, self._length)
+        if any(getattr(self.loader, name) != value for name, value in position.items()):
+            raise ConfigurationError(f"create_loader must pass {position} to Loader")
+        if remainder or self._length > max_context_length:
+            raise ConfigurationError(
+                f"sequence_length={self._length} must divide num_tokens_per_microbatch_per_dp_rank="
+                f"{num_tokens_per_microbatch}, and be at most {max_context_length=}"
+            )
+
+    def __iter__(self) -> Iterator[TokenizedTrainingMicrobatch]:
+        return self
+
+    def __next__(self) -> TokenizedTrainingMicrobatch:
+        if self._needs_state:  # The trainer found no model, but the loader may have a checkpoint.
+            self.loader.load_state_dict(None)
+            self._needs_state = False
+        if not self._microbatches:
+            self._microbatches = read_microbatches(self.loader, self._microbatch_size)
+        if not self._microbatches:
+            raise StopIteration
+        return self._create_microbatch(self._microbatches.pop(0))
+
+    def state_dict(self) -> dict[str, Any]:
+        """Commit a loader checkpoint. The trainer calls this in every process.
+
+        Raises:
+            ConfigurationError: The trainer's step ended inside one of the loader's.
+        """
+        if self._microbatches:
+            batch_size = self.loader.global_batch_size
+            raise ConfigurationError(
+                f"the trainer saves with {len(self._microbatches)} microbatches of a step unread. "
+                f"For global_batch_size={batch_size}, set training.num_tokens_per_train_step="
+                f"{batch_size * self._length}"
+            )
+        state = self.loader.state_dict()
+        if not self._needs_state and state not in self._saved_states:
+            if self._saved_states:  # The trainer completes each save before it starts the next.
+                self.loader.mark_state_saved(self._saved_states[0])
+            self._saved_states = [dict(state)]
+        return state
+
+    def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        self.loader.load_state_dict(state_dict)
+        self._needs_state = False
+
+    def close(self) -> None:
+        self.loader.__exit__(*sys.exc_info())
+
+    def _create_microbatch(self, sequences: list[PackedSequence]) -> TokenizedTrainingMicrobatch:
+        document_count = sum(len(sequence.row_ids) for sequence in sequences)
+        if document_count > (self.max_num_documents or document_count):
+            raise ConfigurationError(
+                f"a microbatch has {document_count} documents, but max_num_documents="
+                f"{self.max_num_documents}. Increase it in TorchtitanLoader.Config, and resume"
+            )
+        tensors = self._collate(sequences)
+        inputs = {"input": tensors.pop("input_ids"), "positions": tensors.pop("position_ids")}
+        inputs |= {name: tensors.pop(name) for name in ("labels", "padding_mask")}
+        loss_counts, routing_counts = get_mtp_token_counts(
+            target_mask=inputs["labels"] != IGNORED_LABEL,
+            positions=inputs["positions"],
+            padding_mask=inputs["padding_mask"],
+            num_mtp_layers=self._prediction_depth,
+        )
+        return TokenizedTrainingMicrobatch(
+            **inputs,
+            loss_token_counts=loss_counts if self._prediction_depth else loss_counts[0],
+            routing_token_counts=routing_counts,
+            model_kwargs=tensors,
+        )
+
+
+def _collate_sequences(sequences: list[PackedSequence]) -> dict[str, torch.Tensor]:
+    tensors = _COLLATOR(sequences)
+    del tensors["cu_seqlens"]  # torchtitan derives the documents from the positions.
+    token_counts = torch.tensor([[sequence.document_boundaries[-1]] for sequence in sequences])
+    tensors["padding_mask"] = torch.arange(len(sequences[0].token_ids)) >= token_counts
+    return {name: tensor.flatten() for name, tensor in tensors.items()}
+
+
+def _gather_position(rank: int, world_size: int) -> MeshPosition:
+    """Number the processes that share a data-parallel rank, which is all that torchtitan passes."""
+    ranks, process_index = [rank], 0
+    if distributed.is_initialized():
+        ranks, process_index = ranks * distributed.get_world_size(), distributed.get_rank()
+        distributed.all_gather_object(ranks, rank)
+    if set(ranks) != set(range(world_size)):
+        raise ConfigurationError(
+            f"the default process group must hold all {world_size} data-parallel ranks, but has "
+            f"{len(set(ranks))}. Replica groups that fail independently (torchft) are unsupported"
+        )
+    return MeshPosition(
+        rank=rank,
+        world_size=world_size,
+        replica_index=ranks[:process_index].count(rank),
+        replica_count=ranks.count(rank),
+    )

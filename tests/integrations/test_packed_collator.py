@@ -1,0 +1,85 @@
+"""`PackedCollator`, and the equal microbatches that torchtitan and Megatron take."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+import torch
+from transformers import LlamaConfig, LlamaForCausalLM
+
+from exactstream import Loader, PackedCollator, PackedSequence, PackingOptions
+from exactstream.errors import ConfigurationError
+from exactstream.integrations.fixed_microbatches import read_microbatches
+from tests.support.loader_jobs import create_corpus, run_ranks
+
+SEQUENCE = PackedSequence(np.array([1, 2, 3, 4, 5, 0], np.int32), [0, 3, 5], [8, 9], [0, 0], 1)
+
+
+def tokenize_row(row):
+    return [1 + (row["id"] + offset) % 31 for offset in range(2 + row["id"] % 7)]
+
+
+def test_shifted_labels_and_padding():
+    collator = PackedCollator(shift_labels=True, return_tensors="np")
+    arrays = collator([SEQUENCE, PackedSequence.create_padding(6)])
+    assert {name: array.tolist() for name, array in arrays.items()} == {
+        "input_ids": [[1, 2, 3, 4, 5, 0], [0] * 6],
+        "labels": [[2, 3, -100, 5, -100, -100], [-100] * 6],
+        "position_ids": [[0, 1, 2, 0, 1, 0], [0, 1, 2, 3, 4, 5]],
+        "cu_seqlens": [0, 3, 5, 6, 12],
+    }
+    assert [array.dtype for array in arrays.values()] == ["int64"] * 3 + ["int32"]
+
+
+def test_fields():
+    fields = {"labels": [1, -100, 3, 4, 5, 6], "weights": [0.5] * 6, "attention_mask": [1] * 6}
+    sequence = replace(SEQUENCE, fields={name: np.array(values) for name, values in fields.items()})
+    collator = PackedCollator(shift_labels=False)
+    tensors = collator([sequence, PackedSequence.create_padding(6)])
+    assert tensors["labels"][0].tolist() == [-100, -100, 3, -100, 5, -100]
+    assert tensors["weights"].tolist() == [[0.5] * 6, [0] * 6]
+    assert "attention_mask" not in tensors
+    with pytest.raises(ConfigurationError, match="row ID 8 lacks the field 'weights'"):
+        collator([sequence, SEQUENCE])
+    with pytest.raises(ConfigurationError, match=r"got \['dict'\]"):
+        collator([{"text": "a"}])
+
+
+def test_a_hugging_face_model_has_the_loss_of_the_separate_documents(tmp_path):
+    torch.manual_seed(0)
+    sizes = {"hidden_size": 16, "intermediate_size": 16, "num_attention_heads": 2}
+    model = LlamaForCausalLM(
+        LlamaConfig(vocab_size=32, num_hidden_layers=1, initializer_range=0.5, **sizes)
+    )
+    with Loader(
+        create_corpus(tmp_path, 12),
+        global_batch_size=12,
+        transform=tokenize_row,
+        packing=PackingOptions(16, None, split_documents=False),
+        collate=PackedCollator(shift_labels=False),
+    ) as loader:
+        (batch,) = loader
+    documents = [torch.tensor([tokenize_row({"id": row_id})]) for row_id in range(12)]
+    losses = [model(tokens, labels=tokens).loss.item() for tokens in documents]
+    expected = np.average(losses, weights=[tokens.numel() - 1 for tokens in documents])
+    assert model(**batch.collated, use_cache=False).loss.item() == pytest.approx(expected, 1e-5)
+
+
+def test_every_rank_gets_the_same_number_of_full_microbatches(tmp_path):
+    def read_steps(loader):
+        return list(iter(lambda: read_microbatches(loader, 2), []))
+
+    index_location = create_corpus(tmp_path, 100)
+    arguments = {"transform": tokenize_row, "packing": PackingOptions(8, None)}
+    arguments["checkpoint_location"] = tmp_path / "checkpoints"
+    ranks = run_ranks(3, read_steps, index_location, global_batch_size=12, **arguments)
+    assert {tuple(map(len, step)) for steps in ranks for step in steps} == {(2, 2)}
+    sequences = [row for steps in ranks for step in steps for rows in step for row in rows]
+    token_count = sum(len(tokenize_row({"id": row_id})) for row_id in range(100))
+    assert sum(8 - sequence.padding_token_count for sequence in sequences) == token_count
+    assert len(sequences) == 12 * -(-token_count // 96)
+    with pytest.raises(ConfigurationError, match="global_batch_size=3 must be a multiple"):
+        run_ranks(1, read_steps, index_location, global_batch_size=3, **arguments)
+    arguments["checkpoint_location"] = tmp_path / "other-checkpoints"
+    with pytest.raises(ConfigurationError, match="divides split_count=3, got 2"):
+        run_ranks(2, read_steps, index_location, global_batch_size=4, split_count=3, **arguments)

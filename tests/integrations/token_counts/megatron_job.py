@@ -1,0 +1,94 @@
+"""Megatron-LM's `pretrain_gpt.py` with a small GPT and this package's dataset provider."""
+
+import sys
+import typing
+from functools import partial
+from types import SimpleNamespace
+
+import torch
+import typing_extensions
+
+from tests.integrations.token_counts.cuda_on_cpu import redirect_cuda_to_cpu
+
+redirect_cuda_to_cpu()
+typing.override = typing_extensions.override  # Megatron needs it, and Python 3.11 lacks it.
+
+# ruff: noqa: E402
+import pretrain_gpt
+from megatron.core import parallel_state, tensor_parallel
+from megatron.core.models.common.embeddings.language_model_embedding import LanguageModelEmbedding
+from megatron.training import initialize, training
+from megatron.training.global_vars import get_train_state
+
+from exactstream.integrations.megatron_training import DatasetProvider
+from tests.integrations.token_counts.launch import (
+    GLOBAL_BATCH_SIZE,
+    MICROBATCH_SIZE,
+    SEQUENCE_LENGTH,
+    TENSOR_PARALLEL_SIZE,
+    VOCABULARY_SIZE,
+    count_tokens,
+)
+
+training.initialize_megatron = partial(training.initialize_megatron, allow_no_cuda=True)
+training.set_jit_fusion_options = training.warmup_training_kernels = lambda *_, **__: None
+initialize._compile_dependencies = lambda: None  # It builds the helpers of Megatron's datasets.
+
+_ARGUMENTS = f"""
+    --dataloader-type external --no-create-attention-mask-in-dataloader --calculate-per-token-loss
+    --micro-batch-size {MICROBATCH_SIZE} --global-batch-size {GLOBAL_BATCH_SIZE}
+    --seq-length {SEQUENCE_LENGTH} --max-position-embeddings {SEQUENCE_LENGTH}
+    --tensor-model-parallel-size {TENSOR_PARALLEL_SIZE} --distributed-backend gloo
+    --tokenizer-type NullTokenizer --vocab-size {VOCABULARY_SIZE}
+    --num-layers 2 --hidden-size 32 --num-attention-heads 4 --untie-embeddings-and-output-weights
+    --hidden-dropout 0 --attention-dropout 0 --lr 3e-3 --min-lr 1e-3 --adam-eps 1e-6
+    --eval-iters 1 --eval-interval 5 --log-interval 1000 --ckpt-format torch_dist
+    --transformer-impl local --no-gradient-accumulation-fusion --no-masked-softmax-fusion
+    --no-bias-gelu-fusion --no-bias-dropout-fusion --no-persist-layer-norm --no-rope-fusion
+"""
+
+
+def train_model(launch, step_count, stage_count=1):
+    """Return the token counts, followed by a column of the embedding; zeros on later stages."""
+    directory, embeddings = launch.directory / "model", []
+    sys.argv[1:] = [*_ARGUMENTS.split(), f"--save={directory}", f"--load={directory}"]
+    sys.argv += [f"--train-iters={step_count}", f"--pipeline-model-parallel-size={stage_count}"]
+    sys.argv += [f"--save-interval={launch.save_interval}"]
+
+    def count_inputs(module, _, inputs):
+        if module.training:
+            group = parallel_state.get_data_parallel_group()
+            count_tokens(module.token_counts, inputs["input_ids"], group)
+
+    def add_counter(parent, name, module):
+        if isinstance(module, LanguageModelEmbedding):
+            module.register_buffer("token_counts", torch.zeros(VOCABULARY_SIZE))
+            module.register_forward_pre_hook(count_inputs, with_kwargs=True)
+            embeddings.append(module)
+
+    def start_step(*arguments, train_step=training.train_step, **keywords):
+        launch.start_step(SimpleNamespace(step=get_train_state().iteration))
+        return train_step(*arguments, **keywords)
+
+    torch.nn.modules.module.register_module_module_registration_hook(add_counter)
+    training.train_step = start_step
+    arguments = pretrain_gpt.parse_and_validate_args()
+    config = pretrain_gpt.pretrain_cfg_container_from_args(
+        arguments,
+        pretrain_gpt.gpt_config_from_args(arguments, vocab_size_from_tokenizer=True),
+        data_cfg=pretrain_gpt.gpt_data_config_from_args(arguments),
+    )
+    pretrain_gpt.set_run_config(config)
+    forward_step = partial(
+        pretrain_gpt.forward_step, loss_func=pretrain_gpt.build_loss_func(config)
+    )
+    create_validation_loader = partial(
+        launch.create_loader, checkpoint_location=None, epoch_count=None
+    )
+    with DatasetProvider(launch.create_loader, create_validation_loader) as provider:
+        training.pretrain(config, provider, pretrain_gpt.ModelType.encoder_or_decoder, forward_step)
+    if not embeddings:
+        return torch.zeros(2 * VOCABULARY_SIZE)
+    weights = embeddings[0].word_embeddings.weight.detach()[:, 0].contiguous()
+    weights = tensor_parallel.gather_from_tensor_model_parallel_region(weights)
+    return torch.cat([embeddings[0].token_counts, weights[:VOCABULARY_SIZE]])
