@@ -86,14 +86,19 @@ class Source:
 class PackingOptions:
     """Packs the token IDs that the transform returns into sequences of `sequence_length`.
 
-    `separator_token_id` follows every row, unless it is None.
+    `separator_token_id` follows every row, unless it is None. With `split_documents=False`, a row
+    that does not fit in the rest of a sequence starts the next one, and padding fills that rest.
+    Only a row longer than `sequence_length` is then split.
     """
 
     sequence_length: int
     separator_token_id: int | None
     padding_token_id: int = 0
+    _: KW_ONLY
+    split_documents: bool = True
 
     def __post_init__(self) -> None:
+        check_type("split_documents", self.split_documents, bool)
         check_integer("sequence_length", self.sequence_length, 1, _MAX_INT32)
         check_integer("padding_token_id", self.padding_token_id, -_MAX_INT32, _MAX_INT32)
         if self.separator_token_id is not None:

@@ -106,10 +106,14 @@ def test_numpy_consumer_without_pytorch(corpus, tmp_path):
     assert {tuple(pair): counts[tuple(pair)] for pair in np.argwhere(counts)} == expected
 
 
-def count_row_tokens(corpus, tokenizer):
+def read_texts(corpus):
     paths = sorted(corpus.data_directory.iterdir())
     lines = [line for path in paths for line in path.read_bytes().splitlines()]
-    texts = {row_id: json.loads(lines[row_id])["text"] for row_id in corpus.good_row_ids}
+    return {row_id: json.loads(lines[row_id])["text"] for row_id in corpus.good_row_ids}
+
+
+def count_row_tokens(corpus, tokenizer):
+    texts = read_texts(corpus)
     return {row_id: len(tokenizer.encode(text).ids) + 1 for row_id, text in texts.items()}
 
 
@@ -148,3 +152,23 @@ def test_packed_mixture_with_a_resize_and_a_weight_change(tmp_path):
         assert abs(sum(code_counts[step] for step in steps) / (8 * len(steps)) - share) <= 0.07
     losses = {step.step: step.loss for step in merge_ranks(records)}
     assert losses[resume_step] < losses[0] - 0.1, "the model did not resume"
+
+
+def test_packed_fine_tuning_killed_and_resized(corpus, tmp_path):
+    command = ("train_packed.py", corpus.index_location, "--checkpoint-interval=3")
+    expected_records = run_workers(1, *command, tmp_path / "uninterrupted")
+    with Job(*command, tmp_path) as job:
+        job.start_workers(2)
+        job.read_through_step(4)
+        job.wait_until(lambda: list_checkpoints(tmp_path / "data"))
+        job.kill_processes(job.processes)
+        records = job.read_remaining_records()
+    steps = merge_ranks(records + run_workers(5, *command, tmp_path))
+    assert list_step_numbers(steps, 5)[0] >= 3
+    assert_same_training(steps, merge_ranks(expected_records))
+    target_count = 0
+    for text in read_texts(corpus).values():
+        prompt, _, response = text.encode().partition(b" ")
+        offsets = range(len(prompt) + 1, len(text.encode()) + 1) if response else ()
+        target_count += sum(offset % 256 > 0 for offset in offsets)  # A sequence's first has none.
+    assert sum(record["target_count"] for record in expected_records) == target_count

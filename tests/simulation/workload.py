@@ -48,6 +48,8 @@ class Workload:
             PackingSettings(random.randint(2, _MAX_SEQUENCE_LENGTH), None) if is_packed else None
         )
         split_count = random.randint(1, 8)
+        if packing and self.order_version > 1 and (split_count + packing.sequence_length) % 2 == 0:
+            packing = replace(packing, split_documents=False)
         self._settings = JobSettings(
             sources=(),
             global_batch_size=1,

@@ -18,6 +18,7 @@ from exactstream.order.invariants import check_state
 from exactstream.order.planner import Planner
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.state import BadRow, JobState, RowOutcome
+from exactstream.order.token_fields import create_records
 from exactstream.pipeline.row_batch import ObjectRows, TokenRows
 from tests.support.row_variants import EXCLUDED, FILTERED, RevisedLength
 from tests.support.sequential_model import Item
@@ -44,6 +45,12 @@ def create_results(sequencer, is_packed, queue_ids, counts, row_ids, get_lengths
         values.append(np.arange(first_token, first_token + (length or 0), dtype=np.int32))
         if length is None:
             bad_rows[offset] = create_bad_row("transform", offset)
+    if is_packed:  # Every source but "b" has a field besides its tokens.
+        pairs = zip(sources, values, strict=True)
+        values = [
+            v if sequencer.source_names[source] == "b" else create_records(v, {"weights": v + 1})
+            for source, v in pairs
+        ]
     batch = (TokenRows if is_packed else ObjectRows).from_list(values)
     skipped = (np.flatnonzero([n is kind for n in lengths]) for kind in (EXCLUDED, FILTERED))
     create_dropped_row = partial(create_bad_row, "dropped")
@@ -70,6 +77,9 @@ def list_items(step):
             first_tokens = token_ids[value.document_boundaries[:-1]].tolist()
             starts = list(zip(value.row_ids, value.token_offsets, strict=True))
             assert [divmod(token_id, TOKEN_STRIDE) for token_id in first_tokens] == starts
+            if value.fields:
+                is_token = np.arange(len(value.token_ids)) < value.document_boundaries[-1]
+                assert (value.fields["weights"] == (value.token_ids + 1) * is_token).all()
             value = token_ids[: len(token_ids) - value.padding_token_count]
         tokens = tuple(divmod(token_id, TOKEN_STRIDE) for token_id in value.tolist())
         items.append(Item(*source, split_id, tokens))

@@ -12,6 +12,8 @@ from tests.support.row_variants import EXCLUDED, FILTERED, RowVariant
 class RowPart(int):
     """A position of which a tail gave a split only the tokens at `offsets`."""
 
+    starts_sequence = False
+
     def __new__(cls, position, offsets, identity):
         part = super().__new__(cls, position)
         part.offsets, part.identity = offsets, identity
@@ -38,6 +40,7 @@ class ModelSource:
     token_offsets: list = field(default_factory=list)
     variant: RowVariant = field(default_factory=RowVariant)
     is_packed: bool = False
+    splits_rows: bool = True
     started_rows: dict = field(
         default_factory=dict
     )  # The identities that they were delivered with.
@@ -117,8 +120,40 @@ class ModelSource:
     def has_tokens(self):
         return any(map(self.count_tokens, range(len(self.splits))))
 
+    def iterate_breaks(self, split_id, item_length):
+        """If rows stay whole, yield (index, padding, items before) for each row after padding."""
+        token_count = -self.get_token_offset(split_id)
+        for index, position in enumerate([] if self.splits_rows else self.splits[split_id]):
+            length, space = len(self.get_offsets(position)), -token_count % item_length
+            is_first = isinstance(position, RowPart) and position.starts_sequence
+            if index and space and length and (length > space or is_first):
+                token_count += space
+                yield index, space, token_count // item_length
+            token_count += length
+
+    def find_first_break(self, split_id, item_length):
+        """Return the index of the row that ends the next sequence early and its padding, or 0s."""
+        index, padding, item_count = next(self.iterate_breaks(split_id, item_length), (0, 0, 1))
+        return (index, padding) if item_count == 1 else (0, 0)
+
+    def count_items(self, split_id, item_length):
+        padding = sum(padding for _, padding, _ in self.iterate_breaks(split_id, item_length))
+        return -(-(self.count_tokens(split_id) + padding) // item_length)
+
+    def take_item(self, split_id, item_length):
+        index, padding = self.find_first_break(split_id, item_length)
+        split = self.splits[split_id]
+        remaining_count = len(split) - index
+        tokens = self.take_tokens(split_id, item_length - padding)
+        if padding:
+            self.pass_rows(split[:-remaining_count])
+            del split[:-remaining_count]
+        return tokens
+
     def find_prefix_length(self, split_id, token_count):
         """Return how many positions hold the next `token_count` tokens; None if they all do not."""
+        if index := self.find_first_break(split_id, token_count)[0]:
+            return index + 1
         token_count += self.get_token_offset(split_id)
         for index, position in enumerate(self.splits[split_id]):
             token_count -= len(self.get_offsets(position))
@@ -200,8 +235,9 @@ class ModelSource:
             if not offsets:
                 empty_rows.append(RowPart(position, offsets, identity))
             while offsets:
-                if not space:
+                if not space or (not self.splits_rows and (offsets.start or len(offsets) > space)):
                     split, space = self.splits[next(split_ids)], item_length
                 split += [*empty_rows, RowPart(position, offsets[:space], identity)]
+                split[-1].starts_sequence = space == item_length
                 offsets, space, empty_rows = offsets[space:], max(0, space - len(offsets)), []
         split += empty_rows

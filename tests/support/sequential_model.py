@@ -91,6 +91,8 @@ class BaseModel:
     def set_item_format(self, settings):
         """Adopt `sequence_length`. Return whether it has changed."""
         sequence_length = settings.packing and settings.packing.sequence_length
+        for source in self.sources.values():
+            source.splits_rows = not settings.packing or settings.packing.split_documents
         has_changed = sequence_length != self.sequence_length
         self.sequence_length = sequence_length
         return has_changed
@@ -113,7 +115,7 @@ class BaseModel:
             self.advance_plan()
         split_id, name = self.remaining_slots.pop(0)
         source = self.sources[name]
-        return Item(name, source.epoch, split_id, source.take_tokens(split_id, self.item_length))
+        return Item(name, source.epoch, split_id, source.take_item(split_id, self.item_length))
 
     def finish_epoch(self):
         """Go from the last item of the job's epoch to the start of the next, or the job's end."""
@@ -123,7 +125,7 @@ class BaseModel:
             assert not self.remaining_slots
 
     def count_items(self, name, split_id):
-        return -(-self.sources[name].count_tokens(split_id) // self.item_length)
+        return self.sources[name].count_items(split_id, self.item_length)
 
     def end_passes(self):
         """Return whether any source's tail was consumed."""

@@ -1,6 +1,6 @@
 """The transformed rows of all of a rank's queues that no assembled round has consumed."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from itertools import starmap
 from typing import Any, NamedTuple, Protocol, Self, cast
 
@@ -31,11 +31,13 @@ from exactstream.order.ragged import (
 from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.order.state import DROPPED_STAGE, BadRow, PackingSettings
 from exactstream.order.token_ranges import RowPart, TokenRangeTable
+from exactstream.order.whole_rows import compute_padding
 
 # A record describes one position. Its length counts the units that the row gives its queue: tokens
 # when packing, and otherwise 1. A row that is not delivered has length 0. Only packing has the last
-# two fields; the checksum is 0 until it is needed.
-_ROW_ID, _LENGTH, _STATUS, _FIRST_TOKEN, _CHECKSUM = range(5)
+# three fields; the checksum is 0 until it is needed. The length includes the padding, which ends
+# the previous sequence if the row must start a new one.
+_ROW_ID, _LENGTH, _STATUS, _FIRST_TOKEN, _CHECKSUM, _PADDING = range(6)
 # A good row has status 0. Bad rows are numbered upward from there, and dropped ones below these.
 _EXCLUDED, _FILTERED = -1, -2
 _MAX_EXTRA_ROW_COUNT = 256
@@ -91,7 +93,7 @@ class ResultBuffer:
         self._queues = queues
         self._packing = packing
         self._separator_length = int(bool(packing and packing.separator_token_id is not None))
-        self._table = RaggedQueues(_CHECKSUM + 1 if packing else _FIRST_TOKEN)
+        self._table = RaggedQueues(_PADDING + 1 if packing else _FIRST_TOKEN)
         self._batches: list[RowBatch] = []
         self._bad_rows: dict[int, BadRow] = {}
         self._last_bad_row_number = 0
@@ -161,7 +163,13 @@ class ResultBuffer:
             lengths[filtered], records[filtered, _STATUS] = 0, _FILTERED
             self._has_filtered_rows |= len(filtered) > 0
         if self._packing:
-            self._apply_token_offsets(results, records)
+            part_offsets = self._apply_token_offsets(results, records)
+            if not self._packing.split_documents:
+                held_counts = self.count_units()[queue_ids]
+                records[:, _PADDING] = compute_padding(
+                    lengths, counts, held_counts, part_offsets, self.item_length
+                )
+                lengths += records[:, _PADDING]
         has_lengths = self._packing or bad_rows or has_skipped_rows
         unit_counts = sum_groups(lengths, counts) if has_lengths else counts
         if self._packing or self._has_filtered_rows:
@@ -209,6 +217,8 @@ class ResultBuffer:
                 bad_rows.sort(key=lambda entry: entry[0])
         self._queues.cursors.view("V32").put(queue_ids, cursors.view("V32"))
         self.unit_counts -= unit_offsets[new_starts] - unit_offsets[old_starts]
+        if self._packing and not self._packing.split_documents:
+            self._remove_delivered_padding(new_starts)
         self._table.remove_first_records(slice(None), new_starts - old_starts)
         self._compact_rows()
         return TakenItems(items, row_ids, cursors, bad_rows, filtered_indices)
@@ -305,9 +315,12 @@ class ResultBuffer:
         stops = unit_offsets.searchsorted(ends)
         rows = expand_ranges(firsts, stops - firsts)
         sequences = np.arange(len(starts)).repeat(stops - firsts)
-        if not (has_tokens := records[rows, _LENGTH] > 0).all():
+        row_starts = unit_offsets[rows] + records[rows, _PADDING]
+        part_stops = np.minimum(unit_offsets[rows + 1], ends[sequences])
+        if not (has_tokens := row_starts < part_stops).all():
             rows, sequences = rows[has_tokens], sequences[has_tokens]
-        row_starts, sequence_starts = unit_offsets[rows], starts[sequences]
+            row_starts, part_stops = row_starts[has_tokens], part_stops[has_tokens]
+        sequence_starts = starts[sequences]
         part_starts = np.maximum(row_starts, sequence_starts)
         fragments = Fragments(
             sequences,
@@ -315,16 +328,28 @@ class ResultBuffer:
             rows,
             records[rows, _ROW_ID],
             records[rows, _FIRST_TOKEN] + part_starts - row_starts,
-            np.minimum(unit_offsets[rows + 1], ends[sequences]) - part_starts,
+            part_stops - part_starts,
         )
         is_partial = unit_offsets[stops] > ends
         stops -= is_partial
         cursors[:, TOKEN_OFFSET], cursors[:, TOKEN_CHECKSUM] = ends - unit_offsets[stops], 0
+        if not packing.split_documents:
+            cursors[is_partial, TOKEN_OFFSET] -= records[stops[is_partial], _PADDING]
+            is_partial = cursors[:, TOKEN_OFFSET] > 0
         cursors[is_partial, TOKEN_CHECKSUM] = self._compute_checksums(stops[is_partial])
         if (is_padded := ends - starts < self.item_length).any():  # It consumes empty rows too.
             good_rows = (records[:, _STATUS] == 0).nonzero()[0]
             stops[is_padded] = good_rows[good_rows.searchsorted(queue_stops[is_padded]) - 1] + 1
         return build_sequences(self._get_tokens(), fragments, packing), stops
+
+    def _remove_delivered_padding(self, new_starts: IntArray) -> None:
+        """Remove the padding before each cursor's row, because a token offset excludes it."""
+        table = self._table
+        has_rows = new_starts < table.starts + table.counts
+        rows = new_starts[has_rows]
+        self.unit_counts[has_rows] -= table.records[rows, _PADDING]
+        table.records[rows, _LENGTH] -= table.records[rows, _PADDING]
+        table.records[rows, _PADDING] = 0
 
     def _compute_checksums(self, rows: IntArray) -> IntArray:
         records = self._table.records
@@ -340,8 +365,11 @@ class ResultBuffer:
         self._bad_rows[status] = bad_row
         return status
 
-    def _apply_token_offsets(self, results: RowResults, records: IntArray) -> None:
-        """Limit divided rows to their ranges, and drop the rest of a row that has changed."""
+    def _apply_token_offsets(self, results: RowResults, records: IntArray) -> Container[int]:
+        """Limit divided rows to their ranges, and drop the rest of a row that has changed.
+
+        Return the offsets of the records that have a range or a token offset.
+        """
         queue_ids, counts = results.queue_ids, results.counts
         parts: dict[int, RowPart] = {}  # By offset in `records`.
         if self.token_ranges:
@@ -357,7 +385,7 @@ class ResultBuffer:
                     checksum=fields[TOKEN_CHECKSUM], token_offset=fields[TOKEN_OFFSET]
                 )
         if not parts:
-            return
+            return parts
         offsets = np.fromiter(parts, np.int64)
         sources = self._queues.source_indices[queue_ids].repeat(counts)[offsets].tolist()
         keys = list(zip(sources, records[offsets, _ROW_ID].tolist(), strict=True))
@@ -366,9 +394,10 @@ class ResultBuffer:
         records[offsets, _CHECKSUM] = [checksums[key] for key in keys]
         for offset, part in parts.items():
             self._apply_part(results, offset, records[offset], part)
+        return parts
 
     def _apply_part(self, results: RowResults, offset: int, record: Any, part: RowPart) -> None:
-        row_id, length, status, _, checksum = record.tolist()
+        row_id, length, status, _, checksum, _ = record.tolist()
         if not status and part.matches_row(length, checksum):
             record[_FIRST_TOKEN], record[_LENGTH] = part.start, (part.stop or length) - part.start
             return

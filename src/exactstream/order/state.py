@@ -70,6 +70,7 @@ class PackingSettings(Struct, frozen=True):
     sequence_length: int
     separator_token_id: int | None
     padding_token_id: int = 0
+    split_documents: bool = True
 
 
 class JobSettings(Struct, frozen=True):

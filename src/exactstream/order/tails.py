@@ -26,7 +26,8 @@ class _RowPart(NamedTuple):
 class Tail:
     """The undelivered tokens of all splits of a source, concatenated in split order.
 
-    Without packing, a good row counts as one token and `item_length` is 1.
+    Without packing, a good row counts as one token and `item_length` is 1. Without `splits_rows`,
+    the first row of each sequence gets a `TokenRange`, which tells its rank where it starts.
     """
 
     def __init__(
@@ -35,8 +36,10 @@ class Tail:
         token_ranges: TokenRanges,
         summaries: SourceSummaries,
         item_length: int,
+        *,
+        splits_rows: bool = True,
     ) -> None:
-        self._item_length = item_length
+        self._splits_rows = splits_rows
         self._consumed_table = list(table)
         self._consumed_token_ranges: TokenRanges = {}
         self._parts: dict[int, _RowPart] = {}  # By position.
@@ -60,21 +63,29 @@ class Tail:
             if consumed := tuple(bounds for bounds in split_ranges if bounds.index < cursor):
                 self._consumed_token_ranges[split_id] = consumed
         token_count = sum(part.stop - part.start for part in self._parts.values())
-        self.item_count = -(-token_count // item_length)
+        stack = list(reversed(self._parts.values()))
+        self._items: list[list[_RowPart]] = []
+        while token_count:
+            self._items.append(_pop_tokens(stack, min(item_length, token_count), splits_rows))
+            token_count -= sum(part.stop - part.start for part in self._items[-1])
+        if self._items:
+            self._items[-1] += reversed(stack)
+        self.item_count = len(self._items)
 
     def distribute_items(self, split_ids: Sequence[int]) -> tuple[list[Ranges], TokenRanges]:
         """Return tables in which item `i` follows the consumed prefix of `split_ids[i]`."""
         table, token_ranges = list(self._consumed_table), dict(self._consumed_token_ranges)
-        stack = list(reversed(self._parts.values()))
+        first_parts = set()
         assigned: defaultdict[int, list[_RowPart]] = defaultdict(list)
-        for split_id in split_ids[:-1]:
-            assigned[split_id] += _pop_tokens(stack, self._item_length)
-        assigned[split_ids[-1]] += reversed(stack)
+        for split_id, parts in zip(split_ids, self._items, strict=True):
+            assigned[split_id] += parts
+            if not self._splits_rows:
+                first_parts.add(next(part for part in parts if part.start < part.stop))
         for split_id, parts in assigned.items():
             if added := tuple(
                 TokenRange(index, part.start, part.stop, part.row_length, part.checksum)
                 for index, part in enumerate(parts, count_positions(table[split_id]))
-                if part.stop - part.start < part.row_length
+                if part.stop - part.start < part.row_length or part in first_parts
             ):
                 token_ranges[split_id] = token_ranges.get(split_id, ()) + added
             table[split_id] += create_ranges(part.position for part in parts)
@@ -89,10 +100,17 @@ def _skip_tokens(part: _RowPart, token_count: int, checksum: int) -> _RowPart:
     return part._replace(start=start)
 
 
-def _pop_tokens(stack: list[_RowPart], token_count: int) -> list[_RowPart]:
-    parts = []
+def _pop_tokens(stack: list[_RowPart], token_count: int, splits_rows: bool) -> list[_RowPart]:
+    parts: list[_RowPart] = []
+    capacity = token_count
     while token_count:
         part = stack.pop()
+        needs_new_item = 0 < part.start < part.stop or part.stop - part.start > token_count
+        if needs_new_item and not splits_rows and token_count < capacity:
+            stack.append(part)
+            while parts[-1].start == parts[-1].stop:
+                stack.append(parts.pop())
+            break
         if (stop := part.start + token_count) < part.stop:
             stack.append(part._replace(start=stop))
             part = part._replace(stop=stop)

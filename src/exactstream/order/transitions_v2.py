@@ -146,6 +146,7 @@ class RulesV2:
                     tables.token_ranges.get(index, {}),
                     source_summaries,
                     packing.sequence_length if packing else 1,
+                    splits_rows=packing is None or packing.split_documents,
                 )
                 sources[index] = replace(source, is_in_tail=True, tail_item_count=tail.item_count)
                 if tail.item_count:

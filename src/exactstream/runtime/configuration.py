@@ -183,7 +183,12 @@ def describe_packing(packing: PackingOptions | None) -> PackingSettings | None:
         return None
     check_type("packing", packing, PackingOptions)
     separator = None if packing.separator_token_id is None else int(packing.separator_token_id)
-    return PackingSettings(int(packing.sequence_length), separator, int(packing.padding_token_id))
+    return PackingSettings(
+        int(packing.sequence_length),
+        separator,
+        int(packing.padding_token_id),
+        packing.split_documents,
+    )
 
 
 def check_token_sources(indexes: Iterable[Index]) -> None:
