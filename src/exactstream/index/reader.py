@@ -226,11 +226,12 @@ class Index:
         self.stores.append(store := open_store(location, self._storage_options))
         return store
 
-    def set_subset(self, subset: tuple[float, float]) -> None:
-        """Limit `selection`, also in `find_build`. Call it first. It reads the list of files."""
+    def set_subset(self, subset: tuple[float, float], file_table: bytes | None = None) -> None:
+        """Limit `selection`, also in `find_build`. Call it first. It needs the file table."""
         if subset != WHOLE_SUBSET and self.row_count:
             self._subset = subset
-            self.selection = RowSelection(self.row_count, select_subset(self.list_files(), subset))
+            files = decode_file_table(file_table or self.encode_file_table(), self.location).files
+            self.selection = RowSelection(self.row_count, select_subset(files, subset))
 
     def exclude_rows(self, exclusions: Exclusions | None) -> Index:
         """Return a view whose `selection` has `exclusions`. It shares this index's stores."""

@@ -9,11 +9,18 @@ from typing import Any
 from exactstream.errors import ConfigurationError
 from exactstream.formats import ReadOptions
 from exactstream.index import Index, open_index
+from exactstream.index.layout import get_file_table_name
 from exactstream.options import LoaderOptions, PackingOptions, Source, TransformOptions
 from exactstream.order.balance import MIN_UTILIZATION, compute_balance
 from exactstream.order.changes import check_weights
 from exactstream.order.packing import convert_token_ids
-from exactstream.order.state import DEFAULT_SOURCE_NAME, Changes, PackingSettings, SourceSettings
+from exactstream.order.state import (
+    DEFAULT_SOURCE_NAME,
+    WHOLE_SUBSET,
+    Changes,
+    PackingSettings,
+    SourceSettings,
+)
 from exactstream.pipeline.transform import TransformCaller
 from exactstream.runtime.environment import detect_rank
 from exactstream.runtime.shared_roots import read_shared_roots
@@ -119,13 +126,16 @@ def _open_source(options: LoaderOptions, source: Source, root_data: bytes | None
     )
     if not index.row_count:
         raise ConfigurationError(f"the index at {index.location} has no rows")
-    index.set_subset(check_subset(source.subset))
+    return index
+
+
+def _set_subset(source: Source, index: Index, file_table: bytes | None) -> None:
+    index.set_subset(check_subset(source.subset), file_table)
     if not index.selection.rows.row_count:
         raise ConfigurationError(
             f"subset={source.subset} selects none of the {index.row_count} rows of the index at "
             f"{index.location}; use a wider range"
         )
-    return index
 
 
 def open_sources(
@@ -137,7 +147,15 @@ def open_sources(
     roots = read_shared_roots(locations, options.storage, topology.worker, worker_count)
     pairs = list(zip(sources.values(), roots, strict=True))
     indexes = map_requests(lambda pair: _open_source(options, *pair), pairs, is_concurrent=True)
-    return dict(zip(sources, indexes, strict=True))
+    opened = dict(zip(sources, indexes, strict=True))
+    limited = [(s, opened[name]) for name, s in sources.items() if tuple(s.subset) != WHOLE_SUBSET]
+    locations = [source.index_location for source, _ in limited]
+    names = [get_file_table_name(index.fingerprint) for _, index in limited]
+    tables = read_shared_roots(locations, options.storage, topology.worker, worker_count, names)
+    map_requests(
+        lambda i: _set_subset(*limited[i], tables[i]), range(len(tables)), is_concurrent=True
+    )
+    return opened
 
 
 def describe_source(

@@ -34,20 +34,28 @@ _call_counts: Counter[tuple[str, int]] = Counter()
 
 
 def read_shared_roots(
-    locations: Sequence[Location], options: StorageOptions | None, worker: int, worker_count: int
+    locations: Sequence[Location],
+    options: StorageOptions | None,
+    worker: int,
+    worker_count: int,
+    names: Sequence[str] = (),
 ) -> Sequence[bytes | None]:
-    """Return the stored root of each index, or None where the caller must read it. Never raises."""
+    """Return the stored root of each index, or None where the caller must read it. Never raises.
+
+    `names` selects another object of each index, such as its file table.
+    """
+    objects = list(zip(locations, names or [ROOT_NAME] * len(locations), strict=True))
     is_remote = any("://" in str(location) for location in locations)
     if sys.platform == "linux" and is_remote and worker_count >= _MIN_WORKER_COUNT:
         # Workers of one launch have one parent. Another job's equal URL may name another endpoint.
-        identity = repr((os.getuid(), os.getppid(), detect_run_id(), worker_count, locations))
+        identity = repr((os.getuid(), os.getppid(), detect_run_id(), worker_count, objects))
         _call_counts[identity, worker] += 1
         key = xxhash.xxh3_128_hexdigest(os.fsencode(identity), _call_counts[identity, worker])
         address = f"\0exactstream-roots-{key}"
         with suppress(Exception):  # The caller's own read raises the error, if it persists.
             for _ in range(_ATTEMPT_COUNT):
                 if listener := _try_listening(address):
-                    return _read_and_serve(listener, locations, options, worker)
+                    return _read_and_serve(listener, objects, options, worker)
                 with suppress(ConnectionRefusedError):  # The other worker is about to listen.
                     return _request_roots(address, worker)
                 time.sleep(_RETRY_SECONDS)
@@ -75,16 +83,16 @@ def _request_roots(address: str, worker: int) -> list[bytes]:
 
 def _read_and_serve(
     listener: socket.socket,
-    locations: Sequence[Location],
+    objects: Sequence[tuple[Location, str]],
     options: StorageOptions | None,
     worker: int,
 ) -> list[bytes]:
-    def read_root(location: Location) -> bytes:
+    def read_object(location: Location, name: str) -> bytes:
         with closing(open_store(location, options)) as store:
-            return store.read_object(ROOT_NAME)
+            return store.read_object(name)
 
     try:
-        roots = map_requests(read_root, locations, is_concurrent=True)
+        roots = map_requests(lambda pair: read_object(*pair), objects, is_concurrent=True)
         arguments, name = (listener, msgspec.msgpack.encode(roots), worker), "exactstream-roots"
         threading.Thread(target=_serve_roots, args=arguments, name=name, daemon=True).start()
     except BaseException:
