@@ -8,6 +8,7 @@ import argparse
 import json
 import os
 import sys
+import traceback
 from concurrent.futures import ProcessPoolExecutor
 from itertools import product
 from pathlib import Path
@@ -34,6 +35,9 @@ def create_parser():
     campaign.add_argument("--epoch-count", type=int, default=10)
     campaign.add_argument("--max-process-count", type=int, default=7)
     campaign.add_argument("--relayed", action="store_true", help="launch 66 to 72 workers")
+    campaign.add_argument("--jobs", nargs="+", help="the default is all, at the same time")
+    campaign.add_argument("--stores", nargs="+", default=["posix", "minio"])
+    campaign.add_argument("--faults", nargs="+", help="inject these before the random ones")
     campaign.add_argument("--seed", type=int, default=0)
     commands.add_parser("create-corpus").add_argument("corpus_location", type=resolve_location)
     commands.add_parser("copy").add_argument("locations", nargs=2, type=resolve_location)
@@ -58,6 +62,9 @@ def create_parser():
     worker.add_argument("--step-count", type=int, help="stop after this many steps")
     worker.add_argument("--step-seconds", type=float, default=0.02, help="the mean step time")
     worker.add_argument("--timeout", type=float, default=5, help="checkpoint_seconds")
+    worker.add_argument("--default-options", action="store_true", help="ignores --timeout")
+    worker.add_argument("--prefetch-rows", type=int)
+    worker.add_argument("--transform-faults", action="store_true", help="allow TransformError")
     worker.add_argument("--read-only", action="store_true")
     worker.add_argument("--no-faults", action="store_true", help="any error is a violation")
     worker.add_argument("--reference", action="store_true", help=argparse.SUPPRESS)
@@ -66,7 +73,9 @@ def create_parser():
 
 def check_local_job(arguments, job_name, store_name):
     from tests.promises.campaign import RELAY_FAULT_NAMES, record_job
+    from tests.promises.process_faults import LAUNCH_OPTIONS
 
+    fault_names = (*RELAY_FAULT_NAMES, "kill_coordinator") if arguments.relayed else LAUNCH_OPTIONS
     directory = arguments.output_directory / f"{job_name}-{store_name}"
     fault_counts = record_job(
         job_name,
@@ -75,7 +84,7 @@ def check_local_job(arguments, job_name, store_name):
         # An epoch of a mixture has about twice as many steps.
         epoch_count=arguments.epoch_count // (2 if "mixed" in job_name else 1),
         max_process_count=arguments.max_process_count,
-        fault_names=(*RELAY_FAULT_NAMES, "kill_coordinator") if arguments.relayed else (),
+        fault_names=arguments.faults or fault_names,
         seconds=arguments.fault_seconds,
         seed=arguments.seed,
     )
@@ -96,10 +105,13 @@ def main():
         case "campaign":
             arguments.output_directory.mkdir(parents=True)
             job_names = records.RELAYED_JOB_NAMES if arguments.relayed else records.JOB_NAMES
-            cases = list(product(job_names, ("posix", "minio")))
+            cases = list(product(arguments.jobs or job_names, arguments.stores))
             with ProcessPoolExecutor(len(cases)) as pool:
                 futures = [pool.submit(check_local_job, arguments, *case) for case in cases]
-            return max(future.result() for future in futures)
+            for case, future in zip(cases, futures, strict=True):
+                if error := future.exception():
+                    print(case, *traceback.format_exception(error), file=sys.stderr)
+            return any(future.exception() or future.result() for future in futures)
         case "create-corpus":
             client.create_corpus(arguments.corpus_location)
         case "copy":

@@ -177,6 +177,23 @@ def supersede_last_run(sample):
     sample.worker.close.error_type = "RunSupersededError"
 
 
+@register_alteration("unexpected_error")
+def supersede_live_run_by_default(sample):
+    sample.worker.start.expects_faults = True
+    sample.worker.close.error_type = "RunSupersededError"
+    sample.logs.append([records.SurvivalExpected(sample.worker.start.launch_name)])
+
+
+@register_alteration("exit_time")
+def exit_late(sample):
+    sample.logs.append([records.Exited(sample.worker.start.launch_name, 61, 60)])
+
+
+@register_alteration("equal_batches")
+def move_row_to_other_rank(sample):
+    sample.run.workers[1].batches[1].items.append(sample.batch.items.pop())
+
+
 @register_alteration("incomplete")
 def remove_close(sample):
     sample.worker.log.remove(sample.worker.close)

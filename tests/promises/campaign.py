@@ -19,6 +19,8 @@ from exactstream.checkpoint.skips import list_pending_skips
 from exactstream.storage import open_store
 from tests.promises import client, records
 from tests.promises.launch import NO_FAULT_OPTIONS, Launch, record_reference
+from tests.promises.process_faults import LAUNCH_OPTIONS, ProcessFaults
+from tests.promises.row_cache_faults import RowCacheFaults
 from tests.support import minio
 from tests.support.fault_proxy import run_fault_proxy
 from tests.support.worker_processes import is_running
@@ -55,7 +57,7 @@ class ObjectStore:
         assert minio.wait_until_ready(self.server, process)
 
 
-class Campaign:
+class Campaign(ProcessFaults):
     """Each fault method takes a running launch. The launch is killed afterwards."""
 
     def __init__(self, job_name, epoch_count, directory, store, seed, max_process_count):
@@ -75,7 +77,7 @@ class Campaign:
         }
         self.launches = []
 
-    def start_launch(self, max_process_count=None, **options):
+    def start_launch(self, max_process_count=None, min_process_count=2, **options):
         choose = self.generator.choice
         if self.generator.random() < 0.3:
             batch_size = choose([7, 12, 24, 31])
@@ -86,6 +88,7 @@ class Campaign:
             self.options["state"] = json.dumps(choose(self.list_loadable_states()[-8:] or [None]))
         replica_count = options.setdefault("replica_count", choose([1, 1, 1, 2]))
         process_count = self.generator.randint(2, max_process_count or self.max_process_count)
+        process_count = max(process_count, min_process_count)
         if self.is_relayed and not max_process_count:
             process_count = self.generator.randint(*RELAYED_PROCESS_COUNTS)
         name = f"launch-{len(self.launches)}"
@@ -127,19 +130,20 @@ class Campaign:
         rollback = max(rollbacks, key=lambda record: record.time)
         target_id = rollback.checkpoint_id
         target = {"version": 1, "checkpoint_id": target_id, "step": int(target_id.split("-")[0])}
-        joins = records.select_records(logs, records.Joined)
-        later_runs = {str(join.run_number) for join in joins if join.time > rollback.time}
-        states = [save.state for save in saves if save.state]
-        return [target, *(s for s in states if s["checkpoint_id"].split("-")[1] in later_runs)]
+        later_logs = [log for log in logs if log and log[0].time > rollback.time]
+        saves = sorted(
+            records.select_records(later_logs, records.SaveFinished), key=lambda s: s.time
+        )
+        return [target, *(save.state for save in saves)]
 
-    def start_fault_target(self):
+    def start_fault_target(self, options):
         """Return a live launch of a job that has a checkpoint, or one that has finished the data.
 
         Overload alone can exceed a launch's short timeouts. That launch stays in the history, but
         a fault would find nothing in it to hit.
         """
         for _ in range(MAX_LAUNCHES_PER_FAULT):
-            launch = self.start_launch()
+            launch = self.start_launch(**options)
             launch.wait_for_steps(self.generator.randint(12, 40))
             while not (launch.has_exited_worker() or self.has_saved_checkpoint()):
                 launch.wait_for_steps(1)
@@ -283,6 +287,7 @@ class Campaign:
             self.supersede_paused_run,
             self.supersede_live_run,
             self.request_stop,
+            *(getattr(self, name) for name in LAUNCH_OPTIONS),
         ]
         if self.store:
             faults += [self.fail_store_requests, self.delay_commit_past_restart]
@@ -330,14 +335,19 @@ def record_job(
         campaign = Campaign(job_name, epoch_count, directory, store, seed, max_process_count)
         stack.callback(campaign.kill_launches)
         client.create_corpus(campaign.corpus_location)
+        cache_faults = RowCacheFaults(random.Random(seed))
         for inject_fault in campaign.iterate_faults(fault_names, seconds):
-            launch = campaign.start_fault_target()
+            launch = campaign.start_fault_target(LAUNCH_OPTIONS.get(inject_fault.__name__, {}))
             if 0 in launch.get_exit_codes():
                 break  # The data has ended.
             launch.track_descendants()
+            with (directory / "faults.log").open("a") as log_file:
+                print(time.time(), launch.name, inject_fault.__name__, file=log_file)
             inject_fault(launch)
             fault_counts[inject_fault.__name__] += 1
             campaign.kill_launches()
+            if name := cache_faults.inject_fault(campaign.checkpoint_location):
+                fault_counts[name] += 1
         campaign.kill_launches()
         campaign.finish_job()
     return fault_counts

@@ -8,6 +8,7 @@ FAULT_ERROR_TYPES = {
     "CheckpointError",
     "CheckpointOutcomeUnknownError",
     "CoordinationError",
+    "InjectedTrainingError",
     "RunSupersededError",
     "StorageError",
 }
@@ -198,13 +199,24 @@ def check_bad_row_counts(history):
 
 def check_completion(history):
     for worker in history.workers:
-        allowed = FAULT_ERROR_TYPES if worker.start.expects_faults else ()
+        allowed = FAULT_ERROR_TYPES if worker.start.expects_faults else set()
+        if worker.start.expects_transform_faults:
+            allowed = allowed | {"TransformError"}
+        survival_time = history.survival_times.get(worker.start.launch_name, 0)
+        if worker.close and worker.close.time < survival_time:
+            allowed = set()
         if worker.close and worker.close.error_type not in (None, *allowed):
             yield "unexpected_error", f"{worker.start.launch_name}: {worker.close}"
     run = history.last_run
     finished = [w for w in run.workers if w.close and w.end and w.end.stop_step is None]
     if len(finished) != run.process_count or not history.audits or not history.reference_runs:
         yield "incomplete", f"{run} did not finish, or there is no audit or no reference"
+
+
+def check_exit_times(history):
+    for record in history.exits:
+        if record.seconds > record.max_seconds:
+            yield "exit_time", str(record)
 
 
 CHECKS = (
@@ -222,6 +234,7 @@ CHECKS = (
     check_bad_rows,
     check_bad_row_counts,
     check_completion,
+    check_exit_times,
 )
 
 
@@ -254,5 +267,6 @@ def summarize_history(history):
         "checkpoint_count": len(history.checkpoints),
         "failed_checkpoint_count": len(failed_saves),
         "rollback_count": len(history.rollbacks),
+        "max_exit_seconds": max((round(r.seconds, 1) for r in history.exits), default=None),
         "violations": find_violations(history),
     }

@@ -1,5 +1,6 @@
 """A client of the public API that records its requests and their results."""
 
+import copy
 import os
 import random
 import secrets
@@ -17,12 +18,30 @@ import msgspec
 import exactstream
 from tests.promises import corpus, records
 
+HOST_ERRORS = {
+    "disk": OSError(5, "injected"),
+    "memory": MemoryError(),
+    "device": RuntimeError("injected device failure"),
+    "vocabulary": KeyError("injected"),
+    "tokenizer": ValueError("injected"),  # The type with which the transform rejects rows.
+}
 
-def create_transform(is_packed, failure_probability):
-    """Return a transform that also raises an environment error, once, on a few random rows."""
+
+class InjectedTrainingError(Exception):
+    """Raised in the training loop after SIGUSR2."""
+
+
+def create_transform(is_packed, failure_probability, host_fault_paths):
+    """Return a transform that also raises an environment error, once, on a few random rows.
+
+    It fails on all rows while one of `host_fault_paths` is a link to a key of `HOST_ERRORS`.
+    """
     failed_rows = set()
 
     def transform_row(row):
+        for path in host_fault_paths:
+            with suppress(FileNotFoundError):
+                raise copy.copy(HOST_ERRORS[path.readlink().name])
         if random.random() < failure_probability and row["first_token_id"] not in failed_rows:
             failed_rows.add(row["first_token_id"])
             raise random.choice([OSError, MemoryError, TimeoutError])("injected")
@@ -45,12 +64,25 @@ def create_loader(start, arguments):
     packing = exactstream.PackingOptions(
         corpus.SEQUENCE_LENGTH, corpus.SEPARATOR_TOKEN_ID, corpus.PADDING_TOKEN_ID
     )
-    pool_sizes = random.choice([{}] * 5 + [{"thread_count": 2}] * 3 + [{"process_count": 1}])
+    pool_sizes = [{}] * 4 + [{"thread_count": 2}] * 2 + [{"process_count": n} for n in range(3)]
+    options = {"retained_checkpoint_count": job.retained_checkpoint_count}
+    prefetch_rows = arguments.prefetch_rows
+    if not arguments.default_options:
+        prefetch_rows = prefetch_rows or random.choice([None, 0, 30, 500, 20_000])
+        options["prefetch"] = exactstream.PrefetchOptions(row_cache=True)  # Also for local data.
+        options["transform"] = exactstream.TransformOptions(**random.choice(pool_sizes))
+        options["timeouts"] = exactstream.TimeoutOptions(
+            join_seconds=10 * timeout, checkpoint_seconds=timeout, peer_seconds=2 * timeout
+        )
+    fault_paths = [
+        arguments.record_directory / f"{start.launch_name}-{rank}.host-fault"
+        for rank in (start.rank, "all")
+    ]
     return exactstream.Loader(
         sources if job.is_mixture else sources["web"].index_location,
         global_batch_size=start.global_batch_size,
         seed=11,
-        transform=create_transform(job.is_packed, 0 if arguments.reference else 0.001),
+        transform=create_transform(job.is_packed, 0 if arguments.reference else 0.001, fault_paths),
         checkpoint_location=arguments.checkpoint_location,
         rank=start.rank,
         world_size=start.world_size,
@@ -59,17 +91,12 @@ def create_loader(start, arguments):
         split_count=job.split_count,
         epoch_count=1 if job.is_mixture else job.epoch_counts["web"],
         drop_last=job.drop_last,
-        prefetch_rows=random.choice([0, 30, 500, 20_000]),
+        prefetch_rows=prefetch_rows,
         read_only=start.read_only,
-        supersede=True,  # The start record alone must keep the promises beside a live run.
+        # With `supersede`, the start record alone must keep the promises beside a live run.
+        supersede=not arguments.default_options,
         packing=packing if job.is_packed else None,
-        options=exactstream.LoaderOptions(
-            retained_checkpoint_count=job.retained_checkpoint_count,
-            transform=exactstream.TransformOptions(**pool_sizes),
-            timeouts=exactstream.TimeoutOptions(
-                join_seconds=10 * timeout, checkpoint_seconds=timeout, peer_seconds=2 * timeout
-            ),
-        ),
+        options=exactstream.LoaderOptions(**options),
     )
 
 
@@ -142,8 +169,12 @@ def consume_batches(loader, start, arguments, recorder):
             failure_probability = min(0.01, 0.07 / arguments.process_count) * start.expects_faults
             pending_saves.append(save_checkpoint(loader, step, recorder, failure_probability))
 
+    failure_signals = []
+    signal.signal(signal.SIGUSR2, lambda number, _: failure_signals.append(number))
     for batch_count, batch in enumerate(loader, 1):
         recorder.write_record(describe_batch(batch))
+        if failure_signals:
+            raise InjectedTrainingError
         time.sleep(random.expovariate(1) * arguments.step_seconds)
         step = batch.step + 1
         if not start.read_only and (step % 5 == 0 or batch.is_last_in_epoch):
@@ -192,6 +223,7 @@ def run_worker(arguments):
         arguments.read_only,
         arguments.state,
         not arguments.no_faults,
+        arguments.transform_faults,
     )
     recorder = records.Recorder(arguments.record_directory, arguments.launch_name)
     recorder.write_record(start)
@@ -241,16 +273,17 @@ def roll_back_job(checkpoint_location, record_directory, skip_count):
     records.Recorder(record_directory, "rollback").write_record(record)
 
 
-def copy_location(source_location, target_location):
-    """Copy all files between directories or S3 prefixes."""
+def open_object_store(location):
     from obstore.store import LocalStore, from_url
 
-    source, target = (
-        from_url(location, client_options={"allow_http": True})
-        if "://" in location
-        else LocalStore(location, mkdir=True)
-        for location in (str(source_location), str(target_location))
-    )
+    if "://" in str(location):
+        return from_url(location, client_options={"allow_http": True})
+    return LocalStore(location, mkdir=True)
+
+
+def copy_location(source_location, target_location):
+    """Copy all files between directories or S3 prefixes."""
+    source, target = map(open_object_store, (source_location, target_location))
     for entry in source.list().collect():
         target.put(entry["path"], bytes(source.get(entry["path"]).bytes()))
 

@@ -10,10 +10,11 @@ from pathlib import Path
 
 import zstandard
 
-FILE_COUNTS = {"web": 20, "code": 10, "math": 5}
+FILE_COUNTS = {"web": 20, "code": 10, "math": 5, "tiny": 1}
 EXTENSIONS = ("jsonl", "jsonl.gz", "jsonl.zst", "parquet", "arrow")
 UNDECODABLE_LINES = (b'{"text": "unterminated', b"[1, 2]", b'{"text": "\xff"}')
 MAX_TOKEN_COUNT = 1000
+MAX_ROW_COUNT = 100_000
 SEQUENCE_LENGTH, SEPARATOR_TOKEN_ID, PADDING_TOKEN_ID = 16, 1, 2
 
 
@@ -42,6 +43,10 @@ def digest_row(row):
     return f"{row['first_token_id']}:{zlib.crc32(row['text'].encode())}"
 
 
+def find_source(row):
+    return list(FILE_COUNTS)[row["first_token_id"] // MAX_TOKEN_COUNT // MAX_ROW_COUNT]
+
+
 def tokenize_row(row):
     """Return token IDs that occur in no other row."""
     return list(range(row["first_token_id"], row["first_token_id"] + row["token_count"]))
@@ -51,7 +56,7 @@ def tokenize_row(row):
 def generate_rows(source):
     """Return the rows of `source` in row ID order: long-tailed sizes, clustered bad rows."""
     generator = random.Random(source)
-    first_number = 1 + 100_000 * list(FILE_COUNTS).index(source)
+    first_number = 1 + MAX_ROW_COUNT * list(FILE_COUNTS).index(source)
     rows = []
     for file_index in range(FILE_COUNTS[source]):
         path = f"part {file_index // 8}/é-{file_index:02}.{EXTENSIONS[file_index % 5]}"

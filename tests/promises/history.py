@@ -99,6 +99,10 @@ class History:
         self.reference_runs = group_runs(list_workers(reference_logs))
         self.rollbacks = sorted(select_records(logs, records.RolledBack), key=lambda r: r.time)
         self.audits = sorted(select_records(logs, records.Audited), key=lambda r: r.time)
+        self.exits = select_records(logs, records.Exited)
+        self.survival_times = {
+            r.launch_name: r.time for r in select_records(logs, records.SurvivalExpected)
+        }
         self.checkpoint_observations = [
             *(save.checkpoint for w in self.workers for save in w.saves if save.checkpoint),
             *(run.resumed for run in self.runs if run.resumed),

@@ -5,11 +5,9 @@ import shutil
 import sys
 import tempfile
 
-import psutil
-
 from tests.promises import records
 from tests.promises.history import read_history
-from tests.support.worker_processes import WorkerProcesses
+from tests.support.worker_processes import WorkerProcesses, is_running
 
 HANG_TIMEOUT_SECONDS = 180
 ORPHAN_TIMEOUT_SECONDS = 30
@@ -31,13 +29,13 @@ class Launch(WorkerProcesses):
             for _ in self.ranks:
                 self.start_worker(command, os.environ | (environment or {}), stderr=error_file)
 
+    def find_children(self, command_substring):
+        self.track_descendants()
+        running = sorted(filter(is_running, self.descendants), key=lambda process: process.pid)
+        return [child for child in running if command_substring in " ".join(child.cmdline())]
+
     def find_relay(self):
-        children = psutil.Process(self.processes[0].pid).children(recursive=True)
-        (relay,) = (
-            c
-            for c in children
-            if "exactstream.coordination.transport.relay" in " ".join(c.cmdline())
-        )
+        (relay,) = self.find_children("exactstream.coordination.transport.relay")
         return relay
 
     def wait_for_exit(self):

@@ -28,9 +28,11 @@ def create_job(name, epoch_count):
     """Return a job in which `web` has `epoch_count` epochs of about 180 steps."""
     single = {"web": epoch_count}
     mixture = {"web": epoch_count, "code": epoch_count + 1, "math": epoch_count + 1}
+    repeating = {"web": epoch_count, "math": 3 * epoch_count, "tiny": 12 * epoch_count}
     return {
         "plain": Job(single),
         "packed-mixed": Job(mixture, is_packed=True),
+        "packed-mixed-repeating": Job(repeating, is_packed=True),
         "drop-last-retention": Job(single, drop_last=True, retained_checkpoint_count=3),
         "mixed-state-dict": Job(mixture, uses_state_dict=True),
         "relayed-plain": Job(single, split_count=96),
@@ -38,7 +40,13 @@ def create_job(name, epoch_count):
     }[name]
 
 
-JOB_NAMES = ("plain", "packed-mixed", "drop-last-retention", "mixed-state-dict")
+JOB_NAMES = (
+    "plain",
+    "packed-mixed",
+    "packed-mixed-repeating",
+    "drop-last-retention",
+    "mixed-state-dict",
+)
 RELAYED_JOB_NAMES = ("relayed-plain", "relayed-packed-mixed")
 
 
@@ -96,6 +104,7 @@ class Started(Record):
     read_only: bool
     state: dict | None
     expects_faults: bool
+    expects_transform_faults: bool = False
 
 
 class Joined(Record):
@@ -145,6 +154,20 @@ class RolledBack(Record):
     skipped_steps: list[int]
 
 
+class Exited(Record):
+    """A launch's last process, children included, ended `seconds` after a fatal fault."""
+
+    launch_name: str
+    seconds: float
+    max_seconds: float
+
+
+class SurvivalExpected(Record):
+    """No fault up to this time allows a worker of the launch to raise."""
+
+    launch_name: str
+
+
 class Audited(Record):
     start_time: float
     checkpoints: list[SavedCheckpoint]
@@ -160,6 +183,8 @@ AnyRecord = (
     | Ended
     | Closed
     | RolledBack
+    | Exited
+    | SurvivalExpected
     | Audited
 )
 

@@ -20,7 +20,7 @@ def list_token_ranges(item):
     return [(row_id, offset, offset + stop - start) for row_id, offset, (start, stop) in entries]
 
 
-def has_expected_content(item):
+def has_expected_content(item, sequence_length=corpus.SEQUENCE_LENGTH):
     rows = corpus.generate_rows(item.source)
     if isinstance(item.value, str):
         return item.value == corpus.digest_row(rows[item.row_id].get_fields())
@@ -28,7 +28,7 @@ def has_expected_content(item):
     for row_id, start, stop in list_token_ranges(item):
         expected += rows[row_id].get_token_ids()[start:stop]
     expected += [corpus.PADDING_TOKEN_ID] * item.value.padding_token_count
-    is_full = len(expected) == corpus.SEQUENCE_LENGTH
+    is_full = len(expected) == sequence_length
     return is_full and item.value.token_ids == expected and [item.row_id] == item.value.row_ids[:1]
 
 
@@ -61,6 +61,9 @@ def check_step_sizes(history):
             minimum = 1 if batches[0].is_last_in_epoch and not history.job.drop_last else maximum
             if not minimum <= sum(sizes) <= maximum:
                 yield "step_size", f"{run}, step {step}: {sum(sizes)} rows"
+            is_divisible = math.gcd(maximum, history.job.split_count) % len(sizes) == 0
+            if is_divisible and sum(sizes) == maximum and min(sizes) != max(sizes):
+                yield "equal_batches", f"{run}, step {step}: {sizes}"
 
 
 def check_replicas(history):
@@ -93,7 +96,7 @@ class DeliveryTally:
         self.offsets = defaultdict(dict)
         self.finished_row_ids = defaultdict(set)
         self.split_sequences = defaultdict(list)
-        self.padded_splits = set()
+        self.padded_epochs = set()
         self.has_unknown_steps = False  # A skipped step that no comparable run delivered.
 
     def add_item(self, item):
@@ -102,10 +105,10 @@ class DeliveryTally:
         self.split_sequences[split_key].append(item.row_id)
         if item.epoch >= self.job.epoch_counts[item.source]:
             yield "duplicate", f"{key} exceeds epoch_count"
-        if split_key in self.padded_splits:
-            yield "padding", f"split {split_key} continued after a padded sequence"
         if self.job.is_packed and item.value.padding_token_count:
-            self.padded_splits.add(split_key)
+            if key in self.padded_epochs:
+                yield "padding", f"{key} has a second padded sequence"
+            self.padded_epochs.add(key)
 
     def add_range(self, key, row_id, start, stop):
         offset = self.offsets[key].get(row_id, 0)
@@ -125,6 +128,8 @@ class DeliveryTally:
     def add_step(self, batches, global_batch_size):
         items = [item for batch in batches for item in batch.items]
         new_epochs = {(item.source, item.epoch) for item in items} - self.offsets.keys()
+        for key in {(item.source, item.epoch) for item in items} & self.padded_epochs:
+            yield "padding", f"{key} continued after the step of its padded sequence"
         for item in items:
             yield from self.add_item(item)
         # In a tail, several ranks can deliver parts of one row in the same step.
@@ -141,11 +146,9 @@ class DeliveryTally:
         if batches[0].is_last_in_epoch and not self.job.is_mixture:
             yield from self.check_epoch("web", batches[0].epoch)
 
-    def is_near_epoch_boundary(self, source):
-        """Return whether `source` is finished, or within three rounds of an epoch boundary."""
-        count = sum(len(rows) for key, rows in self.offsets.items() if key[0] == source)
-        margin = 3 * self.job.split_count
-        return (count + margin) % len(corpus.get_good_row_ids(source)) <= 2 * margin
+    def is_finished(self, source):
+        last_epoch = self.job.epoch_counts[source] - 1
+        return self.finished_row_ids[source, last_epoch] == corpus.get_good_row_ids(source)
 
 
 def check_mixture_shares(tally, start, batches):
@@ -153,11 +156,7 @@ def check_mixture_shares(tally, start, batches):
     counts = Counter(item.source for batch in batches for item in batch.items)
     if counts.keys() - weights.keys():
         yield "paused_source", f"counts {dict(counts)}, weights {start.weights}"
-    if (
-        len(weights) < 2
-        or tally.has_unknown_steps
-        or any(map(tally.is_near_epoch_boundary, weights))
-    ):
+    if len(weights) < 2 or tally.has_unknown_steps or any(map(tally.is_finished, weights)):
         return
     factor = 5 if start.job.split_count % start.global_batch_size else 2
     for name, weight in weights.items():

@@ -20,6 +20,7 @@ def find_violations_after(alter_sample, record_directory):
     [
         ("plain", "minio", 2, ["roll_back_live_run", "kill_store"]),
         ("packed-mixed", "posix", 1, ["kill_coordinator", "supersede_paused_run"]),
+        ("packed-mixed-repeating", "minio", 1, ["fail_host_briefly", "kill_pipeline_process"]),
     ],
 )
 def test_history_keeps_the_promises(job_name, store_name, epoch_count, fault_names, tmp_path):
@@ -31,7 +32,7 @@ def test_history_keeps_the_promises(job_name, store_name, epoch_count, fault_nam
         max_process_count=3,
         fault_names=fault_names,
     )
-    assert list(fault_counts) == fault_names
+    assert [name for name in fault_counts if not name.startswith("row_cache")] == fault_names
     history = read_history(tmp_path / "records")
     assert len(history.rollbacks) == fault_counts["roll_back_live_run"]
     assert any(run.start.read_only for run in history.runs)
