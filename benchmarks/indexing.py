@@ -32,18 +32,21 @@ FORMAT_CASES = [
     ("jsonl.zst", False),
     ("jsonl.zst", True),
     ("parquet", False),
+    ("parquet", True),
     ("arrow", False),
 ]
 
 
-def measure_file(path: Path, scratch_directory: Path, always_copy: bool) -> dict[str, float]:
+def measure_file(path: Path, scratch_directory: Path, prefer_in_place: bool) -> dict[str, float]:
     """Index one file, in which each row's `uid` is its index, and read rows of random blocks."""
     data_directory, index_directory = scratch_directory / "data", scratch_directory / "index"
     data_directory.mkdir()
     for number in range(LINK_COUNT):
         (data_directory / f"{number}-{path.name}").symlink_to(path.resolve())
     start_time = time.process_time()
-    summary = build_index(data_directory, index_directory, always_copy=always_copy, process_count=1)
+    summary = build_index(
+        data_directory, index_directory, prefer_in_place=prefer_in_place, process_count=1
+    )
     byte_rate = summary.decoded_byte_count / LINK_COUNT / (time.process_time() - start_time)
     with open_index(index_directory) as index:
         row_ids = random.Random(0).sample(range(index.row_count // LINK_COUNT), SAMPLED_BLOCK_COUNT)
@@ -67,9 +70,9 @@ def measure_file(path: Path, scratch_directory: Path, always_copy: bool) -> dict
 def compare_files(title: str, cases: list[tuple[Path, bool]], scratch_directory: Path) -> None:
     results = defaultdict(list)
     for _ in range(REPEAT_COUNT):
-        for path, always_copy in cases:
-            name = path.name.partition(".")[2] + ", always_copy" * always_copy
-            results[name].append(measure_file(path, scratch_directory, always_copy))
+        for path, prefer_in_place in cases:
+            name = path.name.partition(".")[2] + ", prefer_in_place" * prefer_in_place
+            results[name].append(measure_file(path, scratch_directory, prefer_in_place))
     rows = []
     for name, trials in results.items():
         rates, *columns = zip(*(trial.values() for trial in trials), strict=True)
@@ -139,7 +142,7 @@ def main() -> None:
         "--compare",
         type=Path,
         nargs="+",
-        help="only compare the default with always_copy on these files, whose rows have a uid",
+        help="only compare the default with prefer_in_place on these files, whose rows have a uid",
     )
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:

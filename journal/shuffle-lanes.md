@@ -53,3 +53,9 @@ block per jump. That was not built.
 
 The first count of block loads ignored rereads, and the first corpus had lanes of exactly ten blocks. Each made
 mirroring look useless.
+
+## Validation loss
+
+The table is in `docs/performance/order.md`; it was measured at c77a3d5. The target was 0.3% above a full
+permutation. Three of the four cases meet it, and rows with the small corpus's 32 KiB blocks miss it at 0.33%.
+That is two standard errors from zero, and the larger blocks, which should be worse, give -0.02%.
