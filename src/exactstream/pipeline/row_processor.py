@@ -187,9 +187,10 @@ class RowProcessor:
 
     def _remove_cached_tokens(self, started: _StartedTask, rows: list[Any]) -> list[Any]:
         """Return the `rows` to transform. When packing, the row cache holds results instead."""
-        if self._settings.packing is None:
+        if self._settings.packing is None or self._row_cache is None:
             return rows
         is_cached = self._scheduler.cache.is_from_row_cache(started.task.entry_ids[started.offsets])
+        is_cached &= ~self._row_cache.has_filter[started.row_sources[started.offsets]]
         if not is_cached.any():
             return rows
         offsets, started.offsets = started.offsets[is_cached].tolist(), started.offsets[~is_cached]

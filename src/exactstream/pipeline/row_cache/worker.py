@@ -30,7 +30,8 @@ _CHECK_ROW_BYTES = 4 << 10
 _MAX_CANDIDATE_COUNT = 256  # Per source.
 _CHECKED_ROW_COUNT = 2  # Per source and worker.
 
-# Pickled rows or, when packing, the encoded candidates for check rows by offset in the task.
+# Pickled rows or, when packing, the encoded candidates for check rows and the encoded rows of
+# sources with a filter, by offset in the task.
 RowCopies = bytes | dict[int, bytes]
 
 logger = logging.getLogger(__name__)
@@ -39,6 +40,7 @@ logger = logging.getLogger(__name__)
 class WorkerRowCache:
     """Decides what is cached: rows before the transform, or their tokens when packing.
 
+    A source with a filter has its rows cached also when packing, so that each run's filter decides.
     Bad rows are left out, so that every run reaches its own verdict. Only the prefetch thread calls
     the methods of this class; any thread may use `writer`.
     """
@@ -59,6 +61,8 @@ class WorkerRowCache:
         self._indexes = indexes
         self._is_packed = is_packed
         self._needs_check_rows = is_packed and has_transform
+        sources = sequencer.schedule.phase.sources
+        self.has_filter = np.array([source.settings.has_filter for source in sources])
         self._recorder = RowRecorder(sequencer, cached_rows.keys, cached_rows.max_bytes)
         self._candidate_counts: Counter[int] = Counter()  # By source index.
         self._has_high_latency = False
@@ -111,6 +115,9 @@ class WorkerRowCache:
                 self._candidate_counts[source] += 1
                 if data := encode_value(row):
                     candidates[offset] = data
+        for index in self.has_filter[row_sources[offsets]].nonzero()[0].tolist():
+            if data := encode_value(rows[index]):
+                candidates[offsets.item(index)] = data
         return candidates
 
     def record_task(
@@ -126,11 +133,15 @@ class WorkerRowCache:
             tokens = result.values.list_rows(value_indices)
             lengths = np.fromiter(map(len, tokens), np.int64, row_count)
             self._update_check_rows(task, {i: d for i, d in copies.items() if lengths[i]}, tokens)
+            has_filter = self.has_filter[task.source_indices].repeat(task.counts)
+            for offset in has_filter.nonzero()[0].tolist():
+                if offset in copies:
+                    tokens[offset] = decode_value(copies[offset])
+                else:
+                    value_indices[offset] = -1
             copies = pickle.dumps(tokens, protocol=5)
         value_indices[list(result.bad_rows)] = -1
         value_indices[result.skipped.excluded_offsets] = -1
-        if self._is_packed:  # Otherwise the filter runs again on the cached row.
-            value_indices[result.skipped.filtered_offsets] = -1
         fields = (task.row_ids, lengths, value_indices)
         self._recorder.record_rows(self._sequencer, task.queue_ids, task.counts, fields, copies)
 
