@@ -22,6 +22,7 @@ _INTEGER_FIELDS = (
     "decoded_sizes",
     "last_queue_ids",
     "expiry_indices",
+    "_expected_flags",
     "_held_sizes",
     "_unread_counts",
 )
@@ -42,7 +43,7 @@ class BlockCache:
     """
 
     def __init__(self) -> None:
-        self.states = self.keys = self.planned_counts = EMPTY_INTEGERS
+        self.states = self.keys = self.planned_counts = self._expected_flags = EMPTY_INTEGERS
         self.stored_sizes = self.decoded_sizes = self._held_sizes = EMPTY_INTEGERS
         self.last_queue_ids = self.expiry_indices = self._unread_counts = EMPTY_INTEGERS
         self.blocks: Any = np.empty(0, object)
@@ -62,11 +63,11 @@ class BlockCache:
         return self.keys.item(entry_id) >> _SOURCE_SHIFT
 
     def find_absent_entry(self, key: int) -> int | None:
-        """Return the entry of a block that has planned rows and is not yet requested."""
+        """Return the entry of a block that is planned or expected, and not yet requested."""
         entry_id = self._entry_ids.get(key)
-        if entry_id is None or self.states[entry_id] != ABSENT or not self.planned_counts[entry_id]:
+        if entry_id is None or self.states[entry_id] != ABSENT:
             return None
-        return entry_id
+        return entry_id if self.planned_counts[entry_id] or self._expected_flags[entry_id] else None
 
     def plan_rows(
         self, source_index: int, block_ids: IntArray, table: BlockTable, is_retained: bool
@@ -83,7 +84,18 @@ class BlockCache:
             blocks = table.list_blocks(distinct_ids[new])
             entry_ids[new] = self._add_entries(keys[new], blocks, is_retained)
         self.planned_counts[entry_ids] += np.bincount(inverse)
+        self._expected_flags[entry_ids] = 0
         return entry_ids[inverse]
+
+    def expect_blocks(self, source_index: int, block_ids: IntArray, table: BlockTable) -> IntArray:
+        """Add and return the missing entries of `block_ids`. Only a neighbor's read fetches one."""
+        keys = np.unique(block_ids) + (source_index << _SOURCE_SHIFT)
+        if not len(keys := keys[[key not in self._entry_ids for key in keys.tolist()]]):
+            return EMPTY_INTEGERS
+        blocks = table.list_blocks(keys - (source_index << _SOURCE_SHIFT))
+        entry_ids = self._add_entries(keys, blocks, False)
+        self._expected_flags[entry_ids] = 1
+        return entry_ids
 
     def plan_cached_rows(self, rows: list[Any]) -> int:
         """Return a new extracted entry for planned `rows` from the row cache. It has no block."""

@@ -1,6 +1,9 @@
 """Decides how far ahead of the consumer to transform and to read, and how fast to read."""
 
 import math
+from collections import deque
+
+from exactstream.storage.hedging import BYTES_PER_LATENCY
 
 _INITIAL_STEPS_PER_SECOND = 2.0
 _RATE_STEP_COUNT = 16
@@ -18,9 +21,15 @@ _MIN_NEAR_STEP_COUNT = 2
 _UNPACED_SECONDS = 5.0
 _QUEUE_SECONDS = 600.0
 _QUEUE_RAMP_STEPS = 8
-_FILL_RATE_FACTOR = 3.0  # All reads together take this multiple of the consumed bandwidth.
+_FILL_RATE_FACTOR = 4.0  # All reads together take this multiple of the consumed bandwidth.
 _MAX_BURST_SECONDS = 0.05
 _MAX_DEBT_SECONDS = 5.0
+# One read per worker can be more than a store serves. The excess only queues there, and delays
+# commits, so a read that has queued for a time is followed by a pause of a multiple of that time.
+_TOLERATED_QUEUE_SECONDS = 0.03
+_QUEUE_PAUSE_FACTOR = 8.0
+_MAX_PAUSE_SECONDS = 2.0
+_LATENCY_SAMPLE_COUNT = 3  # Their minimum ignores a single slow read.
 
 
 class DepthController:
@@ -85,6 +94,21 @@ class ReadPacer:
     def __init__(self, extra_bytes_per_second: float) -> None:
         self.next_time = -math.inf
         self._extra_bytes_per_second = extra_bytes_per_second
+        self._min_latency = math.inf
+        self._latencies: deque[float] = deque(maxlen=_LATENCY_SAMPLE_COUNT)
+
+    def record_latency(
+        self, seconds: float, byte_count: int, concurrency: float, now: float
+    ) -> None:
+        """Pause if recent reads have queued in the store. `concurrency` reads share the pause."""
+        self._latencies.append(seconds / (1 + byte_count / BYTES_PER_LATENCY))
+        self._min_latency = min(self._min_latency, self._latencies[-1])
+        queue_seconds = min(self._latencies) - self._min_latency - _TOLERATED_QUEUE_SECONDS
+        if queue_seconds > 0:
+            pause_seconds = min(
+                _QUEUE_PAUSE_FACTOR * queue_seconds / concurrency, _MAX_PAUSE_SECONDS
+            )
+            self.next_time = max(self.next_time, now + pause_seconds)
 
     def record_read(self, byte_count: float, consumed_bytes_per_second: float, now: float) -> None:
         """Charge a read of any urgency against the rate."""

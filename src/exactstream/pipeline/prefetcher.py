@@ -61,6 +61,7 @@ class PrefetchedStep(NamedTuple):
 class _FinishedRead(NamedTuple):
     request: ReadRequest
     future: Future[Any]
+    end_time: float
 
 
 def _load_cached_rows(settings: PipelineSettings, state: JobState) -> CachedRows | None:
@@ -244,7 +245,9 @@ class Prefetcher:
             event = self._inbox.get(wait_seconds > 0, wait_seconds)
             while not self._is_closed:
                 if isinstance(event, _FinishedRead):
-                    self._scheduler.finish_read(event.request, event.future.result())
+                    self._scheduler.finish_read(
+                        event.request, event.future.result(), event.end_time
+                    )
                 elif isinstance(event, ProbeRequest):
                     self._probes.add_request(event)
                 elif event is not None:
@@ -295,7 +298,7 @@ class Prefetcher:
 
     def _report_read(self, request: ReadRequest, future: Future[Any]) -> None:
         if not self._is_closed:
-            self._inbox.put(_FinishedRead(request, future))
+            self._inbox.put(_FinishedRead(request, future, time.monotonic()))
 
     def _wake_thread(self, _future: Future[Any]) -> None:
         self._inbox.put(None)

@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from exactstream.order.layout import LayoutCache
+from exactstream.order.layout_base import Layout
 from exactstream.order.ragged import (
     EMPTY_INTEGERS,
     RaggedQueues,
@@ -24,6 +25,10 @@ from exactstream.pipeline.row_cache.reader import FIRST_PAGE_ID, NOT_CACHED, Cac
 
 ENTRY_ID, ROW_INDEX, ROW_ID = range(3)  # The fields of a planned row.
 EXCLUDED_ROW_INDEX = -1  # Such a row's entry has no block, so nothing is read for it.
+# A block's read includes the adjacent blocks of this many further positions of its queue. With 16
+# lanes and 4 rows a block, that saves two requests in three. See journal/row-cache.md.
+_EXPECTED_QUEUE_ROWS = 192
+_MAX_EXPECTED_ROWS = 4096  # Of all queues.
 
 
 class RowPlan:
@@ -187,6 +192,8 @@ class RowPlan:
             if self.reads_ahead[source_index]:
                 offsets = expand_ranges(self.table.counts[queue_ids], counts)[rows]
                 self.reads.add_blocks(entry_ids, self.estimate_deadlines(row_queue_ids, offsets))
+                if source.blocks_per_segment > 1 and not (is_small or layout.permutes_blocks):
+                    self._expect_blocks(source_index, layout, queue_ids, indices + counts)
             records.T[:, rows] = (entry_ids, row_indices, row_ids)
             self.page_byte_count -= block_table.byte_count
             block_table.evict_pages(layout.lane_count * self._queue_counts.item(source_index))
@@ -195,6 +202,32 @@ class RowPlan:
             self.table.append_records(queue_ids, counts, records)
         if len(waiting_ids):
             self._queue_pages(waiting_ids, is_demanded=False)
+
+    def _expect_blocks(
+        self, source_index: int, layout: Layout, queue_ids: IntArray, indices: IntArray
+    ) -> None:
+        """Let reads include the blocks of the positions from `indices` on, whose pages are held.
+
+        A queue's plan ends at the first lane that lacks a page, which is too early for merging.
+        """
+        queues, source = self._sequencer.queues, self._sources[source_index]
+        block_table = self._block_tables[source_index]
+        max_count = self._max_idle_bytes * source.row_count // source.stored_byte_count
+        count = int(min(_EXPECTED_QUEUE_ROWS, min(max_count, _MAX_EXPECTED_ROWS) // len(queues)))
+        if count * source.block_count < layout.lane_count * source.row_count:
+            return  # Most lanes would not reach their next block.
+        counts = np.minimum(count, queues.lengths[queue_ids] - indices)
+        positions = queues.list_positions(queue_ids, indices, counts)
+        segment_ids, offsets = layout.locate_positions(positions)
+        rows = np.delete(np.arange(len(positions)), block_table.find_missing_pages(segment_ids)[0])
+        if not len(rows):
+            return
+        block_ids, _, row_ids = block_table.locate_rows(layout, segment_ids[rows], offsets[rows])
+        if excluded := source.selection.excluded:
+            block_ids = block_ids[~excluded.contains_rows(row_ids)]
+        entry_ids = self.cache.expect_blocks(source_index, block_ids, block_table)
+        self.cache.last_queue_ids[entry_ids] = queue_ids[0]
+        self.cache.expiry_indices[entry_ids] = indices[0] + 2 * count
 
     def _plan_excluded_rows(self, records: IntArray, offsets: IntArray, row_ids: IntArray) -> None:
         records[offsets, ENTRY_ID] = self.cache.plan_cached_rows([None] * len(offsets))

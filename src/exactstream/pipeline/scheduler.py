@@ -247,14 +247,19 @@ class Scheduler:
         while (deadline := reads.get_next_deadline()) < math.inf and self._can_read(deadline, now):
             request = reads.take_request()
             self._read_times[request] = now
+            if cached_rows := self._settings.cached_rows:
+                request.byte_count += cached_rows.count_page_bytes(request.page_id)
             if self._has_high_latency:
                 byte_count = request.byte_count or self._source_sizes.item(1, request.source_index)
                 self._pacer.record_read(byte_count, rate * self._stored_bytes, now)
             yield request
 
-    def finish_read(self, request: ReadRequest, result: Any) -> None:
-        """Store a page, or a list with the content of each block."""
-        del self._read_times[request]
+    def finish_read(self, request: ReadRequest, result: Any, end_time: float | None = None) -> None:
+        """Store a page, or a list with the content of each block, which arrived at `end_time`."""
+        start_time = self._read_times.pop(request)
+        if end_time is not None:
+            seconds, concurrency = end_time - start_time, self._count_concurrent_reads()
+            self._pacer.record_latency(seconds, request.byte_count, concurrency, end_time)
         if request.page_id is not None:
             self._plan.add_page(request.source_index, request.page_id, result)
             self._is_idle = False
@@ -450,8 +455,13 @@ class Scheduler:
         row_count = offsets.item(count) if count < len(offsets) else len(entry_ids)
         return row_count, entry_ids[offsets[:count]]
 
+    def _count_concurrent_reads(self) -> float:
+        """Return the limit for the reads that no step awaits."""
+        rows_per_second = self._depth.steps_per_second * self._get_batch_size() * self._row_rate
+        return max(1.0, _READ_SECONDS * rows_per_second)
+
     def _can_read(self, deadline: float, now: float) -> bool:
-        cache, options, batch_size = self.cache, self._settings.prefetch, self._get_batch_size()
+        cache, options = self.cache, self._settings.prefetch
         if len(self._read_times) >= options.request_count:
             return False
         is_demanded = self._has_untaken_demands and deadline <= self._plan.demand_deadline
@@ -470,9 +480,8 @@ class Scheduler:
         queued_step_count = self.sequencer.builder.step_count - self._depth.step_count
         if not self._has_high_latency or (is_demanded and queued_step_count <= REQUIRED_STEP_COUNT):
             return True
-        rows_per_second = self._depth.steps_per_second * batch_size * self._row_rate
         recent_times = [t for t in self._read_times.values() if t + _STALLED_READ_SECONDS > now]
-        if recent_times and len(recent_times) + 0.5 >= _READ_SECONDS * rows_per_second:
+        if recent_times and len(recent_times) + 0.5 >= self._count_concurrent_reads():
             self.next_read_time = recent_times[0] + _STALLED_READ_SECONDS
             return False
         if deadline < self._near_item:

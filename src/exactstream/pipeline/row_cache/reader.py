@@ -79,6 +79,13 @@ class CachedRows:
         rows = [self._rows[number] for number in row_numbers.tolist()]
         return [row_id for row_id, _ in rows], [partial(decode_value, data) for _, data in rows]
 
+    def count_page_bytes(self, page_id: int | None) -> int:
+        """Return the stored size of one of this cache's pages, or 0 for any other `page_id`."""
+        if page_id is None or page_id < FIRST_PAGE_ID:
+            return 0
+        chunks = self._pages[page_id - FIRST_PAGE_ID]
+        return chunks[-1].stop - chunks[0].start
+
     def read_page(self, page_id: int) -> CachePage:
         """Return the page's chunks up to the first that is missing or damaged."""
         chunks, page = self._pages[page_id - FIRST_PAGE_ID], []

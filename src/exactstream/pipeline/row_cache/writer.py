@@ -22,10 +22,10 @@ from exactstream.pipeline.row_encoding import encode_value
 from exactstream.storage import Store
 
 # The first round of each tier after the *head*, which goes to the coordinator if it is small.
-_TIER_ROUNDS = (3, 10)
-_MAX_HEAD_BYTES = 192 << 20  # Of all splits, before compression.
+_TIER_ROUNDS = (4, 24)
+_MAX_HEAD_BYTES = 256 << 20  # Of all splits, before compression.
 _MIN_HEAD_COMPRESSION_RATIO = 2.5  # A head that is that large must shrink by this factor.
-_MAX_SPLIT_HEAD_BYTES = 96 << 10
+_MAX_SPLIT_HEAD_BYTES = 128 << 10
 _INTERVAL_SECONDS = 5.0  # Between two caches. A cache also serves the next steps' checkpoints.
 _COMMIT_SECONDS = 1.0  # The longest that an upload waits so as not to compete with the commit.
 
