@@ -18,7 +18,7 @@ from benchmarks.harness.report import format_range, print_table
 from exactstream import Loader, LoaderOptions, Source, cli, list_checkpoints
 from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.manifest import read_manifest
-from exactstream.checkpoint.run_log import RunDescription, RunLog
+from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.storage import open_store
 from tests.support.fault_proxy import run_fault_proxy
 from tests.support.loader_jobs import create_corpus
@@ -42,7 +42,7 @@ def create_history(index: Path, location: str, checkpoint_count: int) -> None:
     with closing(open_store(location)) as store:
         manifest = read_manifest(store, read_last_record(store).latest)
         settings, writer_id = manifest.settings_changes[-1].settings, secrets.token_hex(16)
-        run = RunDescription(settings, 1, writer_id, time.time(), None, _RETAINED_COUNT)
+        run = RunLogSettings(settings, 1, writer_id, time.time(), None, _RETAINED_COUNT)
         run_log = RunLog(store, run)
         point = run_log.start_run(run_log.read_resume_point())
         for _ in range(checkpoint_count - 1):

@@ -23,7 +23,7 @@ from benchmarks.harness.corpus import create_once
 from benchmarks.harness.report import format_range, print_table
 from exactstream import BadRow, list_checkpoints
 from exactstream.checkpoint.bad_rows import encode_bad_rows
-from exactstream.checkpoint.run_log import RunDescription, RunLog
+from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.order.state import JobSettings, SourceSettings
 from exactstream.storage import open_store
 from exactstream.testing.events import BatchReceived, RunJoined
@@ -135,7 +135,7 @@ def distribute_event(event, ranks: list[int], world_size: int) -> Iterator[tuple
 def write_checkpoints(checkpoint_count: int, directory: Path) -> None:
     """Commit checkpoints with the coordinator's code. Their bad rows lie in 60,000 files."""
     settings = JobSettings((SourceSettings("default", "fingerprint", 2_400_000_000),), 64, 64)
-    log = RunLog(open_store(directory), RunDescription(settings, 1, "benchmark", time.time()))
+    log = RunLog(open_store(directory), RunLogSettings(settings, 1, "benchmark", time.time()))
     state = log.start_run(log.read_resume_point()).state
     for checkpoint_index in range(checkpoint_count):
         first_number = checkpoint_index * CHECKPOINT_BAD_ROW_COUNT

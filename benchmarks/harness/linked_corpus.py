@@ -11,7 +11,7 @@ from benchmarks.harness.corpus import Corpus, create_once
 from benchmarks.harness.workspace import Workspace
 from benchmarks.readers.common import LINKED_SHARD_ROW_COUNT, SEED, link_shards
 from exactstream import Source, build_index
-from exactstream.checkpoint.run_log import RunDescription, RunLog
+from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.index import open_index
 from exactstream.order.layout import create_layout, read_row_ids
 from exactstream.order.resume import create_initial_state
@@ -77,7 +77,7 @@ class LinkedCorpus:
         """Commit computed cursors, since iterating to a late step would take hours."""
         settings = self._create_settings()
         with closing(open_store(location)) as store:
-            log = RunLog(store, RunDescription(settings, _SAVED_WORLD_SIZE, "writer", time.time()))
+            log = RunLog(store, RunLogSettings(settings, _SAVED_WORLD_SIZE, "writer", time.time()))
             state = log.start_run(log.read_resume_point()).state
             log.write_file_tables()
             cursors = SourceCursors([step] * SPLIT_COUNT, [0] * SPLIT_COUNT)

@@ -9,8 +9,8 @@ import psutil
 
 from benchmarks.harness.checks import check_answer
 from exactstream import Loader, PackingOptions, Source
+from exactstream.estimation import PlanRequest, compute_plan
 from exactstream.index import open_index
-from exactstream.planning import PlanRequest, compute_plan
 
 _SEQUENCE_LENGTH = 4096
 _LIST_BYTES = 160_000  # Of the result of `create_token_list` for a mean row.

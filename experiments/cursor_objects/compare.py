@@ -16,7 +16,7 @@ from benchmarks.scale.hosts import HostPool
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.checkpoint.encoding import read_referenced_object
 from exactstream.checkpoint.manifest import read_manifest
-from exactstream.checkpoint.run_log import RunDescription, RunLog
+from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.coordination.collector import CheckpointCollector
 from exactstream.coordination.messages import CursorReport, RunSettings
 from exactstream.order.planner import Planner
@@ -82,7 +82,7 @@ def compare_designs(location, options, worker_count, arguments):
     source = SourceSettings("default", "corpus", 2_400_000_000)
     job = JobSettings((source,), 2 * worker_count, max(4096, 2 * worker_count))
     settings, store = RunSettings(job, worker_count), open_store(location, options)
-    run_log = RunLog(store, RunDescription(job, worker_count, "writer", time.time()))
+    run_log = RunLog(store, RunLogSettings(job, worker_count, "writer", time.time()))
     state = run_log.start_run(run_log.read_resume_point()).state
     collector = CheckpointCollector(settings, Planner(job, state, worker_count, None), 1, None)
     create_host = partial(WorkerHost, settings, location, options, arguments.threads)

@@ -28,7 +28,7 @@ from exactstream.pipeline.prefetcher import PipelineSettings
 from exactstream.pipeline.process.launcher import PipelineLauncher
 from exactstream.pipeline.transform_isolation import copy_tokenizers
 from exactstream.runtime import configuration, exclusions, misuse
-from exactstream.runtime.launch import RunConfiguration, prepare_coordinator
+from exactstream.runtime.launch import LoaderResources, prepare_coordinator
 from exactstream.runtime.metrics import collect_metrics
 from exactstream.runtime.run import OTHER_PROCESS_MESSAGE, Run, is_failure
 from exactstream.storage import Location, open_store
@@ -165,7 +165,7 @@ class Loader:
         store = None
         if checkpoint_location is not None:
             store = open_store(checkpoint_location, options.storage)
-        self._configuration = RunConfiguration(
+        self._resources = LoaderResources(
             pipeline,
             launcher,
             topology,
@@ -186,7 +186,7 @@ class Loader:
     @property
     def global_batch_size(self) -> int:
         """The size of the next step."""
-        job = self._configuration.pipeline.job
+        job = self._resources.pipeline.job
         if not job.batch_size_changes:
             return job.global_batch_size
         self._run.wait_until_started()
@@ -244,7 +244,7 @@ class Loader:
             self._needs_world_size_check = not misuse.check_detected_world_size(self.world_size)
         if not self._run.has_iterated:
             misuse.check_caller()
-            if self._configuration.saves_checkpoints and not self._is_state_loaded:
+            if self._resources.saves_checkpoints and not self._is_state_loaded:
                 misuse.check_implicit_resume(self.resumed_checkpoint)
         if (entry := self._run.take_step()) is None:
             raise StopIteration
@@ -280,7 +280,7 @@ class Loader:
             continues after a failure, but raises after three in a row.
         """
         boundary = self._get_boundary(after_batch)
-        is_stored = self._configuration.topology.worker == 0
+        is_stored = self._resources.topology.worker == 0
         metadata_json = encode_metadata(metadata if is_stored else None)
         return self._run.saver.save_checkpoint(boundary, metadata_json, commit_after)
 
@@ -318,7 +318,7 @@ class Loader:
         """
         if self._run.has_iterated:
             raise ConfigurationError("load_state_dict must be called before the first batch")
-        if self._configuration.checkpoint_store is None:
+        if self._resources.checkpoint_store is None:
             raise ConfigurationError("load_state_dict needs a checkpoint_location")
         checkpoint_id = NO_CHECKPOINT if state is None else _get_checkpoint_id(state)
         if checkpoint_id != _describe_state(self.resumed_checkpoint)["checkpoint_id"]:
@@ -341,7 +341,7 @@ class Loader:
 
     def get_metrics(self) -> LoaderMetrics:
         """Return this worker's counters. Any thread may call this, and it never blocks."""
-        return collect_metrics(self._run, self._configuration.pipeline)
+        return collect_metrics(self._run, self._resources.pipeline)
 
     def close(self) -> None:
         """Wait for pending checkpoints and stop. During an exception, wait only a few seconds.
@@ -352,20 +352,20 @@ class Loader:
 
     def _close_run(self, error: BaseException | None) -> None:
         if self._finalizer.detach():
-            _close_resources(self._run, self._configuration, error)
+            _close_resources(self._run, self._resources, error)
 
     def _start_run(self, checkpoint_id: str | None) -> None:
-        self._run = Run(self._configuration, checkpoint_id)
+        self._run = Run(self._resources, checkpoint_id)
         self._batch_owner = object()
         # Closing can wait for other ranks, which the garbage collector's caller must not.
-        arguments = (self._run, self._configuration, None)
+        arguments = (self._run, self._resources, None)
         closer = threading.Thread(target=_close_resources, args=arguments, daemon=True)
         self._finalizer.detach()
         self._finalizer = weakref.finalize(self, closer.start)
         self._finalizer.atexit = False
 
     def _get_boundary(self, after_batch: Batch | None) -> StepBoundary:
-        if not self._configuration.saves_checkpoints:
+        if not self._resources.saves_checkpoints:
             raise ConfigurationError("checkpoints need a checkpoint_location and read_only=False")
         self._run.check_usable()
         if after_batch is None:
@@ -398,7 +398,7 @@ def _get_checkpoint_id(state: Mapping[str, Any]) -> str:
     return checkpoint_id
 
 
-def _close_resources(run: Run, resources: RunConfiguration, error: BaseException | None) -> None:
+def _close_resources(run: Run, resources: LoaderResources, error: BaseException | None) -> None:
     if not run.is_in_own_process:
         return
     try:

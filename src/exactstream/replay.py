@@ -19,7 +19,7 @@ import msgspec
 import numpy as np
 
 from exactstream.checkpoint.bad_rows import iterate_segments
-from exactstream.checkpoint.history import History
+from exactstream.checkpoint.history import CheckpointHistory
 from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.records import CheckpointEntry
@@ -89,7 +89,7 @@ class StepReplayer:
 
     def __init__(self, store: Store) -> None:
         self._store = store
-        history = History(read_records(store))
+        history = CheckpointHistory(read_records(store))
         self._lineage = history.list_lineage()
         self._retained = [e for e in self._lineage if e.checkpoint_id not in history.expired_ids]
         if not self._retained:

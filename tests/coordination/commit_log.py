@@ -5,7 +5,7 @@ import secrets
 from msgspec.structs import replace
 
 from exactstream.checkpoint.bad_rows import encode_bad_rows
-from exactstream.checkpoint.run_log import RunDescription, RunLog
+from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.order.resume import create_initial_state
 from exactstream.order.state import BadRow, JobSettings, SourceCursors, SourceSettings
 
@@ -14,8 +14,8 @@ JOB = JobSettings((SourceSettings("default", "fingerprint", 1000),), 4, 4)
 
 def create_run_log(store, *, launch_time=0.0, world_size=1, retained_count=None):
     writer_id = secrets.token_hex(16)
-    description = RunDescription(JOB, world_size, writer_id, launch_time, None, retained_count)
-    return RunLog(store, description)
+    log_settings = RunLogSettings(JOB, world_size, writer_id, launch_time, None, retained_count)
+    return RunLog(store, log_settings)
 
 
 def start_run(store, **arguments):

@@ -182,7 +182,7 @@ def test_names_from_numpy_arrays_work(arguments):
 def test_excess_idle_connections_are_closed_at_once(join_worker, monkeypatch):
     monkeypatch.setattr("exactstream.coordination.channel._SILENT_HEARTBEAT_COUNT", 75)
     loader, _ = join_worker(0)
-    (entry,) = StoreRendezvous(loader._configuration.checkpoint_store, "").list_entries()
+    (entry,) = StoreRendezvous(loader._resources.checkpoint_store, "").list_entries()
     with ExitStack() as stack:
         connections = [
             stack.enter_context(socket.create_connection(("127.0.0.1", entry.address.port)))
@@ -201,7 +201,7 @@ def test_slow_commit_between_refusals_resets_the_failure_count(arguments, monkey
     release = threading.Event()
     with Loader(**arguments) as loader:
         next(loader)
-        store = loader._configuration.checkpoint_store
+        store = loader._resources.checkpoint_store
         create_object = store.create_object
         monkeypatch.setattr(store, "create_object", lambda *a: release.wait() and create_object(*a))
         save_failing_checkpoint()

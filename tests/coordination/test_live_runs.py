@@ -95,7 +95,7 @@ def test_relaunch_does_not_wait_for_a_run_that_lost_its_store(arguments, monkeyp
     release = threading.Event()
     with Loader(**arguments) as old, ExitStack() as stack:
         stack.callback(release.set)
-        store = old._configuration.checkpoint_store
+        store = old._resources.checkpoint_store
         read_object = store.read_object
         monkeypatch.setattr(store, "read_object", lambda name: release.wait() and read_object(name))
         with Loader(**arguments, options=NO_WAIT) as new:

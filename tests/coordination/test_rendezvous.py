@@ -102,7 +102,7 @@ def test_workers_in_a_process_group_make_no_request_for_the_address(start_worker
             "gloo", "file://{tmp_path}/group", rank=arguments["rank"], world_size=2
         )
         with Loader(**arguments) as loader:
-            print(loader._configuration.checkpoint_store.statistics.request_count)
+            print(loader._resources.checkpoint_store.statistics.request_count)
             torch.distributed.barrier()
     """
     workers = [start_worker(program, rank=rank, world_size=2) for rank in range(2)]

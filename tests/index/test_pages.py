@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from exactstream.formats.base import BlockRecord, Extent, FileRecord
-from exactstream.index.layout import Page
+from exactstream.index.layout import IndexPage
 from exactstream.index.pages import describe_block, pack_columns
 from exactstream.index.segment import LoadedPage
 
@@ -26,7 +26,9 @@ def test_records_survive_packing(block_count):
     generator = random.Random(block_count)
     records = [generate_record(generator) for _ in range(block_count)]
     values, encoded_records = zip(*map(describe_block, records), strict=True)
-    page = Page([FileRecord("a", 1, "jsonl", "", b"")], [0], [0], records=b"".join(encoded_records))
+    page = IndexPage(
+        [FileRecord("a", 1, "jsonl", "", b"")], [0], [0], records=b"".join(encoded_records)
+    )
     page.columns = pack_columns(np.array(values))
     blocks = list(map(LoadedPage(page, 1 << 40).get_block, range(block_count)))
     assert records == [

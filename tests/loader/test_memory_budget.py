@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from exactstream import Loader, LoaderOptions, PrefetchOptions, TransformOptions
+from exactstream.estimation import PlanRequest, compute_plan
 from exactstream.index import open_index
 from exactstream.pipeline.memory import estimate_object_bytes
-from exactstream.planning import PlanRequest, compute_plan
 from tests.support.loader_jobs import create_corpus, wait_until
 
 

@@ -8,7 +8,7 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from exactstream.checkpoint.bad_rows import iterate_segments
-from exactstream.checkpoint.history import History, read_retained
+from exactstream.checkpoint.history import CheckpointHistory, read_retained
 from exactstream.checkpoint.log import read_record, read_records
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.records import CommitRecord, RollbackRecord, StartRecord
@@ -169,7 +169,7 @@ class Monitor:
 
     def check_location(self):
         """Check what `list_checkpoints` and `iterate_bad_rows` would return."""
-        history = History(read_records(self))
+        history = CheckpointHistory(read_records(self))
         retained_ids = [entry.checkpoint_id for entry in history.list_retained()]
         check_equal(retained_ids, self.list_retained_ids(), "promise 1: the listed checkpoints")
         from_snapshot = read_retained(self, history.last_record).list_retained()

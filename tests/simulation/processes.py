@@ -4,7 +4,7 @@ import math
 from functools import partial
 
 from exactstream.checkpoint.history import append_rollback
-from exactstream.checkpoint.run_log import RunDescription, RunLog
+from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.coordination.channel import decode_frame, get_idle_timeout_seconds
 from exactstream.coordination.coordinator import Coordinator
 from exactstream.coordination.messages import ErrorDescription, Leave
@@ -29,7 +29,7 @@ class CoordinatorHost:
         self.process = process
         self.token = f"{simulation.random.getrandbits(64):016x}"
         self.run = RunHistory(launch, len(simulation.monitor.latest_ids) - 1)
-        description = RunDescription(
+        log_settings = RunLogSettings(
             launch.settings.job,
             launch.settings.world_size,
             self.token,
@@ -38,7 +38,7 @@ class CoordinatorHost:
             launch.retained_checkpoint_count,
             simulation.workload.describe_corpora(),
         )
-        run_log = RunLog(SimulatedStore(simulation, process), description)
+        run_log = RunLog(SimulatedStore(simulation, process), log_settings)
         self.coordinator = Coordinator(
             launch.settings, self.token, launch.timeouts, run_log, process.submit_task
         )

@@ -17,7 +17,7 @@ from benchmarks.scale.coordinator.hosts import (
 )
 from benchmarks.scale.coordinator.trainer import STEP_SECONDS
 from benchmarks.scale.hosts import HostPool
-from exactstream.checkpoint.run_log import RunDescription, RunLog
+from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.coordination.messages import RunSettings
 from exactstream.order.splits import count_positions
 from exactstream.order.state import DEFAULT_SOURCE_NAME, JobSettings, SourceSettings
@@ -105,7 +105,7 @@ def start_hosts(worker_count: int, arguments: argparse.Namespace):
     settings = RunSettings(JobSettings((source,), 2 * worker_count, split_count), worker_count)
     with tempfile.TemporaryDirectory(prefix="exactstream-coordinator-") as location:
         # An earlier run's checkpoint makes the join a resume.
-        run_log = RunLog(open_store(location, None), RunDescription(settings.job, 1, "earlier", 0))
+        run_log = RunLog(open_store(location, None), RunLogSettings(settings.job, 1, "earlier", 0))
         run_log.commit_checkpoint(run_log.start_run(run_log.read_resume_point()).state, "null", [])
         choices = (arguments.busy, arguments.in_process, arguments.relays)
         client_host_count = min(arguments.processes, worker_count - 1)

@@ -16,7 +16,7 @@ import psutil
 
 from benchmarks.scale.coordinator.trainer import STEP_SECONDS, Trainer, run_step
 from exactstream.checkpoint.bad_rows import encode_bad_rows
-from exactstream.checkpoint.run_log import RunDescription, RunLog
+from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.coordination.messages import CursorReport, Heartbeat, Leave, RunSettings
 from exactstream.coordination.transport import early_start, host
 from exactstream.coordination.transport.address import Address
@@ -90,7 +90,7 @@ class RankZeroHost:
 
     def _start_network(self, location: str) -> None:
         settings, in_store = self._settings, open_rendezvous(location)
-        run = RunDescription(settings.job, settings.world_size, secrets.token_hex(16), time.time())
+        run = RunLogSettings(settings.job, settings.world_size, secrets.token_hex(16), time.time())
         rendezvous = Rendezvous(in_store=in_store, in_checkpoints=in_store)
         self._network = NetworkThread(
             settings, 0, LoaderOptions(), self._client, rendezvous, RunLog(in_store.store, run)

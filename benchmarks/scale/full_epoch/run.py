@@ -8,7 +8,7 @@ import numpy as np
 
 from benchmarks.scale.hosts import HostPool
 from exactstream.checkpoint.records import CheckpointEntry
-from exactstream.checkpoint.run_log import RunDescription, RunLog
+from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.coordination.collector import CheckpointCollector
 from exactstream.coordination.messages import CheckpointOutcome, RunSettings
 from exactstream.order.events import PlannerEvent, SummaryRequest
@@ -23,8 +23,8 @@ def _raise_refusal(_: int, outcome: CheckpointOutcome) -> None:
 
 class Run:
     def __init__(self, settings: JobSettings, world_size: int, store: Store, hosts: HostPool):
-        description = RunDescription(settings, world_size, secrets.token_hex(16), time.time())
-        self._log = RunLog(store, description)
+        log_settings = RunLogSettings(settings, world_size, secrets.token_hex(16), time.time())
+        self._log = RunLog(store, log_settings)
         self.start = self._log.start_run(self._log.read_resume_point()).state
         self.step = self.start.step
         self.exhausted_rounds: set[int] = set()  # Each starts with a rebalance or the tail.

@@ -10,7 +10,7 @@ from exactstream.checkpoint import names
 from exactstream.checkpoint.bad_rows import iterate_chunks
 from exactstream.checkpoint.encoding import PendingObjects
 from exactstream.checkpoint.exclusions import read_exclusions, write_exclusions
-from exactstream.checkpoint.history import History, read_checkpoint
+from exactstream.checkpoint.history import CheckpointHistory, read_checkpoint
 from exactstream.checkpoint.log import (
     append_record,
     find_record,
@@ -87,7 +87,9 @@ def _copy_checkpoint(
     object_id = names.create_checkpoint_id(entry.step, 0, 0, writer_id)
     objects, segment = PendingObjects(), None
     if entry.bad_row_count:
-        chunks = list(iterate_chunks(source, History(read_records(source)).list_lineage(entry)))
+        chunks = list(
+            iterate_chunks(source, CheckpointHistory(read_records(source)).list_lineage(entry))
+        )
         segment = objects.add_object(f"{names.BAD_ROW_DIRECTORY}/{object_id}", chunks)
     manifest = replace(manifest, settings_changes=read_settings_changes(source, manifest))
     reference, _ = add_manifest(objects, object_id, manifest)

@@ -55,7 +55,7 @@ class RetainedCheckpoints:
         return list(self.retained.values())
 
 
-class History(RetainedCheckpoints):
+class CheckpointHistory(RetainedCheckpoints):
     """Every checkpoint of a whole commit log, including the expired ones."""
 
     def __init__(self, records: Iterable[LogRecord]) -> None:
@@ -225,4 +225,4 @@ def iterate_bad_rows(
 ) -> Iterator[BadRow]:
     """Yield each bad row consumed up to the latest checkpoint, once per epoch."""
     with closing(open_store(checkpoint_location, storage_options)) as store:
-        yield from iterate_segments(store, History(read_records(store)).list_lineage())
+        yield from iterate_segments(store, CheckpointHistory(read_records(store)).list_lineage())

@@ -74,7 +74,9 @@ NO_CHECKPOINT = ""  # As `requested_checkpoint_id`: start from step 0.
 
 
 @dataclass(frozen=True)
-class RunDescription:
+class RunLogSettings:
+    """The arguments of `RunLog`: which checkpoint to resume, and what to store in new records."""
+
     settings: JobSettings
     world_size: int
     writer_id: str
@@ -91,9 +93,12 @@ class ResumePoint(NamedTuple):
 
 
 class RunLog:
-    """All methods block on storage, and must be called one at a time."""
+    """Appends one run's records to the commit log. Only the coordinator uses it.
 
-    def __init__(self, store: Store, run: RunDescription) -> None:
+    All methods block on storage, and must be called one at a time.
+    """
+
+    def __init__(self, store: Store, run: RunLogSettings) -> None:
         self.store = store
         self.run_number = 0
         self._run = run

@@ -26,9 +26,9 @@ from exactstream.cli.output import (
     print_line,
     print_table,
 )
+from exactstream.estimation import JobPlan, PlanRequest, compute_plan
 from exactstream.options import LoaderOptions
 from exactstream.order.forecast import JobForecast
-from exactstream.planning import JobPlan, PlanRequest, compute_plan
 from exactstream.runtime.configuration import MAX_SPLIT_COUNT, open_sources
 from exactstream.validation import check_number, check_optional_count
 

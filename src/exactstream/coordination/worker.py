@@ -195,19 +195,19 @@ class WorkerSession:
             return
         self._timer_time = now
         self._listener.check_timers(now)
-        heartbeat, silence_seconds = self._listener.get_heartbeat(), now - self._receive_time
+        heartbeat, receive_idle_seconds = self._listener.get_heartbeat(), now - self._receive_time
         if now - self._heartbeat_time >= get_heartbeat_seconds(self._timeouts):
             self._heartbeat_time = now
             self.send_heartbeat()
-        idle_seconds = min(silence_seconds, now - self._attach_time)
+        idle_seconds = min(receive_idle_seconds, now - self._attach_time)
         if self.channel.connection and idle_seconds > get_idle_timeout_seconds(self._timeouts):
             self.detach_connection("it does not answer")
-        if silence_seconds > self._timeouts.checkpoint_seconds:
+        if receive_idle_seconds > self._timeouts.checkpoint_seconds:
             self._abandon_checkpoints(f"no answer from {self.describe_awaited()}")
         self._abandon_stalled_commits(now)
         if error := self._find_timeout(heartbeat, now):
             self.finish_session(error)
-        elif self._leave_time is not None and silence_seconds > _LEAVE_IDLE_SECONDS:
+        elif self._leave_time is not None and receive_idle_seconds > _LEAVE_IDLE_SECONDS:
             self.finish_session(None)
 
     def finish_session(self, error: Exception | None) -> None:

@@ -52,7 +52,7 @@ class Root(msgspec.Struct):
     token_row_count: int = 0  # The rows in Megatron files and flat token arrays.
 
 
-class Page(msgspec.Struct, array_like=True, gc=False):
+class IndexPage(msgspec.Struct, array_like=True, gc=False):
     """The block records of consecutive segments.
 
     Version 1 has `row_counts`, `record_sizes` and a record for every block. Version 2 replaces both

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from exactstream.formats.base import BlockRecord, IntArray
-from exactstream.index.layout import Page, pack_integers, unpack_integers
+from exactstream.index.layout import IndexPage, pack_integers, unpack_integers
 
 COLUMN_COUNT = 7
 ROW_COUNT, RECORD_SIZE, DECODED_SIZE, START, SIZE, CHECKSUM, IS_IN_SIDECAR = range(COLUMN_COUNT)
@@ -36,7 +36,7 @@ def pack_columns(blocks: IntArray) -> list[bytes]:
     return list(map(pack_integers, columns))
 
 
-def unpack_columns(page: Page) -> list[IntArray]:
+def unpack_columns(page: IndexPage) -> list[IntArray]:
     """Return the columns of a page of any version."""
     if not page.columns:
         matrix = np.zeros((COLUMN_COUNT, len(page.row_counts)), np.int64)

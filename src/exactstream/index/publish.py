@@ -127,9 +127,9 @@ def _iterate_task_results(tasks: Sequence[ScanTask], store: Store) -> Iterator[S
 
 def _iterate_pages(
     files: Iterable[tuple[DataFile, ScannedFile]], blocks_per_page: int
-) -> Iterator[tuple[layout.Page, IntArray]]:
+) -> Iterator[tuple[layout.IndexPage, IntArray]]:
     """Yield each page without its columns, and the matrix of its blocks."""
-    page, block_count, first_row_id = layout.Page(), 0, 0
+    page, block_count, first_row_id = layout.IndexPage(), 0, 0
     parts: list[IntArray] = []
     for file, scanned in files:
         file_record = FileRecord(
@@ -140,7 +140,7 @@ def _iterate_pages(
         while len(remaining):
             if block_count == blocks_per_page:
                 yield page, np.concatenate(parts)
-                page, block_count, parts = layout.Page(), 0, []
+                page, block_count, parts = layout.IndexPage(), 0, []
             part = remaining[: blocks_per_page - block_count]
             record_stop = record_offset + int(part[:, RECORD_SIZE].sum())
             page.files.append(file_record)
@@ -155,7 +155,7 @@ def _iterate_pages(
 
 
 def _write_pages(
-    pages: Iterable[tuple[layout.Page, IntArray]], root: layout.Root, store: Store
+    pages: Iterable[tuple[layout.IndexPage, IntArray]], root: layout.Root, store: Store
 ) -> None:
     """Store the pages, and set the fields of `root` that describe them."""
     segment_row_counts: list[int] = []

@@ -405,7 +405,7 @@ class Index:
             raise layout.create_damage_error(path, "it is missing or truncated") from error
         seed = layout.get_page_seed(root.fingerprint, page_number)
         first_row_id = self.segment_row_offsets.item(page_number * root.segments_per_page)
-        page = LoadedPage(layout.decode_object(data, layout.Page, path, seed), first_row_id)
+        page = LoadedPage(layout.decode_object(data, layout.IndexPage, path, seed), first_row_id)
         if root.table_byte_count <= _MAX_CACHED_TABLE_BYTES:
             self._pages[page_number] = page
         return page

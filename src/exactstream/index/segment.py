@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from exactstream.formats.base import Block, BlockRecord, Extent
-from exactstream.index.layout import Page
+from exactstream.index.layout import IndexPage
 from exactstream.index.pages import unpack_columns
 
 _decode_record = msgspec.msgpack.Decoder(BlockRecord).decode
@@ -26,7 +26,7 @@ class LoadedPage:
 
     __slots__ = ("_first_row_id", "_page", "_table", "byte_count", "row_counts")
 
-    def __init__(self, page: Page, first_row_id: int) -> None:
+    def __init__(self, page: IndexPage, first_row_id: int) -> None:
         row_counts, *columns = unpack_columns(page)
         self._page = replace(page, row_counts=[], record_sizes=[], columns=[])
         self._first_row_id = first_row_id

@@ -79,7 +79,7 @@ class DistributedCheckpointer:
         self._upload: Future[Any] | None = None
         self._is_collecting_state = False
         self._process_group = _create_process_group()
-        store = cast(Store, loader._configuration.checkpoint_store)
+        store = cast(Store, loader._resources.checkpoint_store)
         self._location = ModelLocation(model_location, store)
         self._writer_id, self._positions = self._join_processes()
 

@@ -10,13 +10,13 @@ Microbatches = list[list[PackedSequence]]
 
 def get_packing(loader: Loader) -> PackingSettings:
     """Return the loader's packing, or raise `ConfigurationError` if it has none."""
-    if (packing := loader._configuration.pipeline.job.packing) is None:
+    if (packing := loader._resources.pipeline.job.packing) is None:
         raise ConfigurationError("this trainer needs a Loader with packing=PackingOptions(...)")
     return packing
 
 
 def has_checkpoint_location(loader: Loader) -> bool:
-    return loader._configuration.checkpoint_store is not None
+    return loader._resources.checkpoint_store is not None
 
 
 def read_microbatches(loader: Loader, microbatch_size: int) -> Microbatches:

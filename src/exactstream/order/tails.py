@@ -15,7 +15,7 @@ from exactstream.order.state import TokenRange, TokenRanges
 from exactstream.order.transitions import SourceSummaries
 
 
-class _RowPart(NamedTuple):
+class _RemainingTokens(NamedTuple):
     position: int
     start: int
     stop: int
@@ -42,13 +42,15 @@ class Tail:
         self._splits_rows = splits_rows
         self._consumed_table = list(table)
         self._consumed_token_ranges: TokenRanges = {}
-        self._parts: dict[int, _RowPart] = {}  # By position.
+        self._parts: dict[int, _RemainingTokens] = {}  # By position.
         for split_id, summary in sorted(summaries.items()):
             ranges, cursor = table[split_id], summary.cursor
             rest = slice_ranges(ranges, cursor, count_positions(ranges))
             checksum, *checksums = summary.checksums or [0] * (len(summary.row_lengths) + 1)
             rows = zip(list_positions(rest).tolist(), summary.row_lengths, checksums, strict=True)
-            parts = [_RowPart(position, 0, length, length, c) for position, length, c in rows]
+            parts = [
+                _RemainingTokens(position, 0, length, length, c) for position, length, c in rows
+            ]
             split_ranges = token_ranges.get(split_id, ())
             for bounds in split_ranges:
                 if (offset := bounds.index - cursor) >= 0:
@@ -64,7 +66,7 @@ class Tail:
                 self._consumed_token_ranges[split_id] = consumed
         token_count = sum(part.stop - part.start for part in self._parts.values())
         stack = list(reversed(self._parts.values()))
-        self._items: list[list[_RowPart]] = []
+        self._items: list[list[_RemainingTokens]] = []
         while token_count:
             self._items.append(_pop_tokens(stack, min(item_length, token_count), splits_rows))
             token_count -= sum(part.stop - part.start for part in self._items[-1])
@@ -76,7 +78,7 @@ class Tail:
         """Return tables in which item `i` follows the consumed prefix of `split_ids[i]`."""
         table, token_ranges = list(self._consumed_table), dict(self._consumed_token_ranges)
         first_parts = set()
-        assigned: defaultdict[int, list[_RowPart]] = defaultdict(list)
+        assigned: defaultdict[int, list[_RemainingTokens]] = defaultdict(list)
         for split_id, parts in zip(split_ids, self._items, strict=True):
             assigned[split_id] += parts
             if not self._splits_rows:
@@ -92,16 +94,18 @@ class Tail:
         return table, token_ranges
 
 
-def _skip_tokens(part: _RowPart, token_count: int, checksum: int) -> _RowPart:
+def _skip_tokens(part: _RemainingTokens, token_count: int, checksum: int) -> _RemainingTokens:
     """Remove the first tokens of `part`, or all if `checksum` says that they were other tokens."""
     start = part.start + token_count
     if start and checksum and abs(checksum) != part.checksum:
-        return _RowPart(part.position, start, start, start, -abs(checksum))
+        return _RemainingTokens(part.position, start, start, start, -abs(checksum))
     return part._replace(start=start)
 
 
-def _pop_tokens(stack: list[_RowPart], token_count: int, splits_rows: bool) -> list[_RowPart]:
-    parts: list[_RowPart] = []
+def _pop_tokens(
+    stack: list[_RemainingTokens], token_count: int, splits_rows: bool
+) -> list[_RemainingTokens]:
+    parts: list[_RemainingTokens] = []
     capacity = token_count
     while token_count:
         part = stack.pop()

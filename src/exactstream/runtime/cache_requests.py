@@ -9,7 +9,7 @@ from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.prefetcher import PipelineSettings
 from exactstream.pipeline.row_cache.chunks import RowCacheSettings
 from exactstream.pipeline.row_cache.writer import CacheCommand, CacheRelease, CacheRequest
-from exactstream.runtime.launch import RunConfiguration
+from exactstream.runtime.launch import LoaderResources
 
 _CLOSE_SECONDS = 3.0  # About what the cache saves the next run.
 
@@ -18,14 +18,14 @@ class CacheRequests:
     """Any thread may call the methods. Only `wait_for_cache` blocks, and no commit waits for it."""
 
     def __init__(
-        self, configuration: RunConfiguration, send_command: Callable[[CacheCommand], None]
+        self, resources: LoaderResources, send_command: Callable[[CacheCommand], None]
     ) -> None:
-        self._configuration = configuration
+        self._resources = resources
         self._send_command = send_command
         self._is_writer = (
-            configuration.saves_checkpoints
-            and configuration.topology.replica_index == 0
-            and configuration.options.prefetch.row_cache is not False
+            resources.saves_checkpoints
+            and resources.topology.replica_index == 0
+            and resources.options.prefetch.row_cache is not False
         )
         self._saved_step = self._finished_step = -1
         self._change = threading.Condition()
@@ -34,10 +34,10 @@ class CacheRequests:
         self, pipeline: PipelineSettings, splits: list[SplitCache]
     ) -> PipelineSettings:
         """Return `pipeline` with the cache's settings and the assignment's `splits`."""
-        store, options = self._configuration.checkpoint_store, self._configuration.options
+        store, options = self._resources.checkpoint_store, self._resources.options
         if store is None or options.prefetch.row_cache is False:
             return pipeline
-        is_saved = self._configuration.saves_checkpoints and options.prefetch.row_cache
+        is_saved = self._resources.saves_checkpoints and options.prefetch.row_cache
         settings = RowCacheSettings(store.location, options.storage, is_saved, splits)
         return dataclasses.replace(pipeline, row_cache=settings)
 

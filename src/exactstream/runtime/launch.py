@@ -11,7 +11,7 @@ from functools import partial
 import xxhash
 
 from exactstream.checkpoint.corpora import CorpusFiles
-from exactstream.checkpoint.run_log import RunDescription, RunLog
+from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.coordination.messages import RunSettings
 from exactstream.coordination.transport import early_start
 from exactstream.coordination.transport.rendezvous import (
@@ -38,7 +38,9 @@ _reader_counts: Counter[tuple[str, int]] = Counter()
 
 
 @dataclass(frozen=True)
-class RunConfiguration:
+class LoaderResources:
+    """What a `Loader` opens once and passes to each of its runs. The loader closes it."""
+
     pipeline: PipelineSettings
     launcher: PipelineLauncher
     topology: Topology
@@ -56,17 +58,17 @@ def prepare_coordinator(topology: Topology) -> None:
         early_start.prepare_coordinator_process()
 
 
-def create_rendezvous(configuration: RunConfiguration, worker_count: int) -> Rendezvous:
+def create_rendezvous(resources: LoaderResources, worker_count: int) -> Rendezvous:
     """Choose where rank 0 publishes its address, or raise `ConfigurationError` if nowhere."""
-    options, store = configuration.options, configuration.checkpoint_store
-    identity = _describe_launch(configuration) if worker_count > 1 else "single worker"
+    options, store = resources.options, resources.checkpoint_store
+    identity = _describe_launch(resources) if worker_count > 1 else "single worker"
     in_store = in_checkpoints = None
     if store is not None:
-        prefix = WRITER_KEY_PREFIX if configuration.saves_checkpoints else ""
+        prefix = WRITER_KEY_PREFIX if resources.saves_checkpoints else ""
         in_store = StoreRendezvous(store, prefix + _compute_key(identity))
-        in_checkpoints = in_store if configuration.saves_checkpoints else None
+        in_checkpoints = in_store if resources.saves_checkpoints else None
     if worker_count == 1:
-        return Rendezvous(None, None, in_checkpoints, configuration.supersede)
+        return Rendezvous(None, None, in_checkpoints, resources.supersede)
     if store is not None and (in_checkpoints or options.rendezvous_location is not None):
         identity += f" {store.location}"  # Other jobs may use the same location or process group.
     key = _compute_key(identity)
@@ -76,18 +78,18 @@ def create_rendezvous(configuration: RunConfiguration, worker_count: int) -> Ren
         return Rendezvous(in_process_group=in_group)  # A read-only loader then writes nothing.
     if in_store is None:
         raise ConfigurationError(
-            f"the workers of world_size={configuration.topology.world_size} cannot find each "
+            f"the workers of world_size={resources.topology.world_size} cannot find each "
             "other: pass checkpoint_location, initialize torch.distributed first, or set "
             "LoaderOptions.rendezvous_location"
         )
     in_group = find_process_group_rendezvous(key, min_group_size=worker_count)
-    return Rendezvous(in_store, in_group, in_checkpoints, configuration.supersede)
+    return Rendezvous(in_store, in_group, in_checkpoints, resources.supersede)
 
 
-def _describe_launch(configuration: RunConfiguration) -> str:
-    topology, identity = configuration.topology, detect_run_id()
-    if not configuration.saves_checkpoints:
-        fingerprints = [source.fingerprint for source in configuration.pipeline.job.sources]
+def _describe_launch(resources: LoaderResources) -> str:
+    topology, identity = resources.topology, detect_run_id()
+    if not resources.saves_checkpoints:
+        fingerprints = [source.fingerprint for source in resources.pipeline.job.sources]
         identity = f"{identity} {fingerprints} {topology.world_size}"
         _reader_counts[identity, topology.worker] += 1
         identity += f" {_reader_counts[identity, topology.worker]}"
@@ -98,8 +100,8 @@ def _compute_key(identity: str) -> str:
     return xxhash.xxh3_64_hexdigest(os.fsencode(identity))
 
 
-def create_run_log(configuration: RunConfiguration, settings: RunSettings) -> RunLog | None:
-    if configuration.checkpoint_store is None or configuration.topology.worker:
+def create_run_log(resources: LoaderResources, settings: RunSettings) -> RunLog | None:
+    if resources.checkpoint_store is None or resources.topology.worker:
         return None
     corpora = {
         name: CorpusFiles(
@@ -107,17 +109,17 @@ def create_run_log(configuration: RunConfiguration, settings: RunSettings) -> Ru
             partial(describe_corpus_difference, index=index),
             list_shared_files,
             partial(pin_source, index),
-            partial(extend_source_exclusions, index, configuration.exclusion_requests[name]),
+            partial(extend_source_exclusions, index, resources.exclusion_requests[name]),
         )
-        for name, index in configuration.pipeline.indexes.items()
+        for name, index in resources.pipeline.indexes.items()
     }
-    description = RunDescription(
+    log_settings = RunLogSettings(
         settings.job,
         settings.world_size,
         secrets.token_hex(16),
         time.time(),
         settings.requested_checkpoint_id,
-        configuration.options.retained_checkpoint_count,
+        resources.options.retained_checkpoint_count,
         corpora,
     )
-    return RunLog(configuration.checkpoint_store, description)
+    return RunLog(resources.checkpoint_store, log_settings)

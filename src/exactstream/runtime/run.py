@@ -25,7 +25,7 @@ from exactstream.pipeline.row_cache.writer import CacheCommand, CacheEvent, Cach
 from exactstream.pipeline.transform_calls import CallMonitor
 from exactstream.runtime.cache_requests import CacheRequests
 from exactstream.runtime.configuration import warn_about_balance
-from exactstream.runtime.launch import RunConfiguration, create_rendezvous, create_run_log
+from exactstream.runtime.launch import LoaderResources, create_rendezvous, create_run_log
 from exactstream.runtime.replaced_indexes import select_indexes
 from exactstream.runtime.saver import CheckpointSaver
 from exactstream.runtime.skip_filter import SkipFilter
@@ -65,8 +65,8 @@ class Run:
 
     prefetcher: Prefetcher | PipelineClient  # Set before `wait_until_started` returns.
 
-    def __init__(self, configuration: RunConfiguration, checkpoint_id: str | None = None) -> None:
-        topology, timeouts = configuration.topology, configuration.options.timeouts
+    def __init__(self, resources: LoaderResources, checkpoint_id: str | None = None) -> None:
+        topology, timeouts = resources.topology, resources.options.timeouts
         self.resumed_checkpoint: Checkpoint | None = None
         self.run_number = 0
         self.split_count = 0
@@ -77,11 +77,11 @@ class Run:
         self.dropped_row_ids: dict[int, list[int]] = {}
         self.call_monitors: list[CallMonitor] = []
         self.thread_timer = ThreadTimer()
-        self._cache_requests = CacheRequests(configuration, self.handle_event)
+        self._cache_requests = CacheRequests(resources, self.handle_event)
         self.saver = CheckpointSaver(
             self._send_report, self._request_cache, timeouts.commit_after_seconds
         )
-        self._configuration = configuration
+        self._resources = resources
         self._skip_filter = SkipFilter()
         self._process_id = os.getpid()
         self._create_time = time.monotonic()
@@ -92,16 +92,16 @@ class Run:
         self._error: Exception | None = None
         self._close_lock = threading.Lock()
         settings = RunSettings(
-            configuration.pipeline.job,
+            resources.pipeline.job,
             topology.world_size,
             topology.replica_count,
-            configuration.saves_checkpoints,
+            resources.saves_checkpoints,
             checkpoint_id,
         )
-        rendezvous = create_rendezvous(configuration, settings.worker_count)
-        run_log = create_run_log(configuration, settings)
+        rendezvous = create_rendezvous(resources, settings.worker_count)
+        run_log = create_run_log(resources, settings)
         self._network = NetworkThread(
-            settings, topology.worker, configuration.options, self, rendezvous, run_log
+            settings, topology.worker, resources.options, self, rendezvous, run_log
         )
         self._network.start()
         self.saver.start_threads()
@@ -250,7 +250,7 @@ class Run:
         """Record the bad and dropped rows of a step, whether it is delivered or skipped."""
         step = entry.step
         self.bad_row_count += len(step.bad_rows)
-        if self._configuration.saves_checkpoints:
+        if self._resources.saves_checkpoints:
             self.saver.record_step(step)
         if step.dropped_row_ids:
             self.dropped_row_ids[step.epoch] = step.dropped_row_ids
@@ -278,9 +278,9 @@ class Run:
         if self.split_count:
             self.prefetcher.close()
         send_event = partial(self._send_event, generation)
-        pipeline = select_indexes(self._configuration.pipeline, state)
+        pipeline = select_indexes(self._resources.pipeline, state)
         pipeline = self._cache_requests.add_settings(pipeline, self._network.session.row_cache)
-        self.prefetcher, self.call_monitors = self._configuration.launcher.start_pipeline(
+        self.prefetcher, self.call_monitors = self._resources.launcher.start_pipeline(
             pipeline, state, self._network.session.token, send_event, self._fail_run
         )
         self._network.session.row_cache.clear()
@@ -291,8 +291,8 @@ class Run:
         if self.resumed_checkpoint:
             self._skip_filter = SkipFilter(self.resumed_checkpoint.skipped_steps)
         self.run_number = run_number
-        if self._configuration.topology.worker == 0:
-            pipeline = self._configuration.pipeline
+        if self._resources.topology.worker == 0:
+            pipeline = self._resources.pipeline
             logger.info("Run %d starts at step %d", run_number, self.prefetcher.boundary.step)
             warn_about_balance(
                 pipeline.world_size, self.split_count, pipeline.job.global_batch_size

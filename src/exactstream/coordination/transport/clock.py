@@ -7,7 +7,7 @@ class RunningClock:
     """Monotonic seconds that exclude most of any pause of this process.
 
     After SIGSTOP, or a long call that holds the GIL, the peers' messages are still unread. Counting
-    that time as their silence would disconnect healthy peers and refuse checkpoints.
+    that time as their idle time would disconnect healthy peers and refuse checkpoints.
     """
 
     def __init__(self, max_interval_seconds: float) -> None:

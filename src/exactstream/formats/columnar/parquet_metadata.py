@@ -85,7 +85,7 @@ class PageHeader(msgspec.Struct):
     v2: _DataPageHeaderV2 | None = _map_field(8, default=None)
 
 
-class Page(NamedTuple):
+class ParquetPage(NamedTuple):
     """A page at `offset` of the file. `data` includes the header."""
 
     offset: int
@@ -156,7 +156,7 @@ def split_schema(footer: Footer) -> list[list[SchemaElement]]:
     return columns
 
 
-def iterate_pages(source: SourceFile, chunk: ChunkMetadata) -> Iterator[Page]:
+def iterate_pages(source: SourceFile, chunk: ChunkMetadata) -> Iterator[ParquetPage]:
     """Yield the pages of a column chunk, after checking the CRC of those that have one."""
     offset, stop = chunk.offset, chunk.offset + chunk.compressed_size
     remaining_value_count = chunk.value_count
@@ -165,7 +165,7 @@ def iterate_pages(source: SourceFile, chunk: ChunkMetadata) -> Iterator[Page]:
         page_size = header.span[1] + header.compressed_size
         if offset + page_size > stop:
             raise ValueError(f"the page at byte {offset} exceeds its column chunk")
-        page = Page(offset, header, source.read_range(offset, page_size))
+        page = ParquetPage(offset, header, source.read_range(offset, page_size))
         if header.crc is not None and zlib.crc32(page.body) != header.crc & 0xFFFFFFFF:
             raise ValueError(f"the page at byte {offset} fails its CRC checksum")
         if data_header := {_DATA_PAGE: header.v1, _DATA_PAGE_V2: header.v2}.get(header.page_type):

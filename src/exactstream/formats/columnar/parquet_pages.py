@@ -10,7 +10,7 @@ from exactstream.formats.columnar import parquet_metadata as metadata
 from exactstream.formats.columnar.builder import MAX_IN_PLACE_ROW_COUNT, BlockBuilder, ColumnRecord
 from exactstream.formats.columnar.layout import PageChunk, PageColumn
 from exactstream.formats.columnar.parquet_chunks import ChunkReader, iterate_batches
-from exactstream.formats.columnar.parquet_metadata import Page
+from exactstream.formats.columnar.parquet_metadata import ParquetPage
 from exactstream.formats.columnar.parquet_slices import can_slice_pages, slice_page
 from exactstream.formats.columnar.thrift import ThriftReader
 
@@ -23,7 +23,7 @@ _MAX_SLICED_PAGE_BYTES = 256 << 20  # DuckDB writes pages of 100 MiB.
 class _PageRun:
     """Consecutive data pages that hold whole rows."""
 
-    pages: list[Page] = field(default_factory=list)
+    pages: list[ParquetPage] = field(default_factory=list)
     row_count: int = 0
     decoded_size: int = 0
 
@@ -37,9 +37,9 @@ class PageScanner:
     chunk: metadata.ChunkMetadata
     chunk_reader: ChunkReader
     list_depth: int
-    _dictionary: Page | None = None
+    _dictionary: ParquetPage | None = None
 
-    def iterate_blocks(self, pages: Iterator[Page]) -> Iterator[tuple[int, ColumnRecord]]:
+    def iterate_blocks(self, pages: Iterator[ParquetPage]) -> Iterator[tuple[int, ColumnRecord]]:
         """Yield each block's row count and column. Stop early if the next would be too large."""
         block = _PageRun()
         for row_pages in self._group_pages(pages):
@@ -72,9 +72,9 @@ class PageScanner:
         if block.pages:
             yield block.row_count, self._create_column(block)
 
-    def _group_pages(self, pages: Iterator[Page]) -> Iterator[list[Page]]:
+    def _group_pages(self, pages: Iterator[ParquetPage]) -> Iterator[list[ParquetPage]]:
         """Yield the shortest runs of data pages that hold whole rows."""
-        group: list[Page] = []
+        group: list[ParquetPage] = []
         for page in pages:
             if page.is_dictionary:
                 if self._dictionary or group:
@@ -90,7 +90,7 @@ class PageScanner:
         if group:
             yield group
 
-    def _starts_row(self, page: Page) -> bool:
+    def _starts_row(self, page: ParquetPage) -> bool:
         """Return whether the page's first repetition level is known to be 0."""
         if not self.list_depth or not page.value_count:
             return page.value_count > 0
@@ -109,17 +109,17 @@ class PageScanner:
         reader.read_varint()
         return reader.read_bytes(1)[0] % (1 << self.list_depth.bit_length()) == 0
 
-    def _get_dictionary(self, pages: list[Page]) -> Page | None:
+    def _get_dictionary(self, pages: list[ParquetPage]) -> ParquetPage | None:
         return self._dictionary if any(page.uses_dictionary for page in pages) else None
 
-    def _is_complete(self, block: _PageRun, next_pages: list[Page]) -> bool:
+    def _is_complete(self, block: _PageRun, next_pages: list[ParquetPage]) -> bool:
         if block.decoded_size < self.builder.block_bytes:
             return False
         shared = self._get_dictionary(block.pages) and self._get_dictionary(next_pages)
         stored_size = next_pages[0].offset - block.pages[0].offset
         return not shared or len(shared.data) <= stored_size * _MAX_DICTIONARY_FRACTION
 
-    def _find_page_to_slice(self, pages: list[Page]) -> Page | None:
+    def _find_page_to_slice(self, pages: list[ParquetPage]) -> ParquetPage | None:
         """Return the page that holds the values of `pages` in sequence, if it is large."""
         if pages[1:] or not can_slice_pages(self.builder, self.column_index, self.chunk.codec):
             return None
@@ -132,7 +132,7 @@ class PageScanner:
         size = page.header.uncompressed_size
         return page if self.builder.block_bytes // 2 <= size <= _MAX_SLICED_PAGE_BYTES else None
 
-    def _join_pages(self, pages: list[Page]) -> tuple[PageChunk, list[tuple[int, bytes]]]:
+    def _join_pages(self, pages: list[ParquetPage]) -> tuple[PageChunk, list[tuple[int, bytes]]]:
         """Return the chunk that `pages` form, and the offset and bytes of each of its extents."""
         parts = [(pages[0].offset, b"".join(page.data for page in pages))]
         if dictionary := self._get_dictionary(pages):
@@ -141,7 +141,7 @@ class PageScanner:
         size = sum(len(data) for _, data in parts)
         return PageChunk(self.chunk.physical_type, self.chunk.codec, value_count, size), parts
 
-    def _decode_pages(self, pages: list[Page], size_limit: int) -> "pa.Array | None":
+    def _decode_pages(self, pages: list[ParquetPage], size_limit: int) -> "pa.Array | None":
         """Return the rows of `pages`, or None if they exceed `size_limit`."""
         if sum(page.header.uncompressed_size for page in pages) > size_limit:
             return None

@@ -14,7 +14,7 @@ import pyarrow.compute as pc
 from exactstream.formats.base import IntArray, create_extent
 from exactstream.formats.columnar.builder import BlockBuilder, ColumnRecord
 from exactstream.formats.columnar.layout import ColumnKind
-from exactstream.formats.columnar.parquet_metadata import SNAPPY, UNCOMPRESSED, Page
+from exactstream.formats.columnar.parquet_metadata import SNAPPY, UNCOMPRESSED, ParquetPage
 from exactstream.formats.columnar.snappy import FRAGMENT_BYTES, SnappyPage
 
 _LENGTH_PREFIX_BYTES = 4
@@ -28,7 +28,7 @@ def can_slice_pages(builder: BlockBuilder, column_index: int, codec: int) -> boo
 
 
 def slice_page(
-    builder: BlockBuilder, column_index: int, array: pa.Array, page: Page, codec: int
+    builder: BlockBuilder, column_index: int, array: pa.Array, page: ParquetPage, codec: int
 ) -> list[tuple[int, ColumnRecord]] | None:
     """Return the row count and column of each block, or None if `page` cannot be cut.
 

@@ -97,7 +97,7 @@ class StepBuffer:
         return record
 
 
-class _Extent(NamedTuple):
+class _RecordRange(NamedTuple):
     start: int
     stop: int
     total_byte_count: int  # Of all earlier records.
@@ -109,7 +109,7 @@ class RecordWriter:
     def __init__(self, memory: SharedMemory) -> None:
         self.record_count = 0
         self._memory = memory
-        self._extents: deque[_Extent] = deque()
+        self._record_ranges: deque[_RecordRange] = deque()
         self._free_ranges = [(_HEADER_BYTES, 1 << 62)]  # Ascending, and never adjacent.
         self._pointer_offset = self._total_byte_count = 0
 
@@ -125,15 +125,17 @@ class RecordWriter:
         checksum = _compute_checksum(view[_POINTER.size :], offset, self.record_count)
         pointer = self._memory.get_view(self._pointer_offset, _POINTER.size)
         pointer[:] = _POINTER.pack(offset, record_bytes, checksum)
-        self._extents.append(_Extent(offset, offset + byte_count, self._total_byte_count))
+        self._record_ranges.append(
+            _RecordRange(offset, offset + byte_count, self._total_byte_count)
+        )
         self._pointer_offset = offset
         self._total_byte_count += byte_count
         self.record_count += 1
 
     def release_records(self, stop_number: int) -> None:
         """Reuse the memory of the records before `stop_number`, except the last one's pointer."""
-        while self.record_count - len(self._extents) < stop_number - 1:
-            start, stop, _ = self._extents.popleft()
+        while self.record_count - len(self._record_ranges) < stop_number - 1:
+            start, stop, _ = self._record_ranges.popleft()
             index = bisect_left(self._free_ranges, (start, stop))
             if self._free_ranges[index][0] == stop:
                 stop = self._free_ranges.pop(index)[1]
@@ -145,7 +147,7 @@ class RecordWriter:
         """Return the size of the records from `record_number` on, none of which is released."""
         if record_number >= self.record_count:
             return 0
-        extent = self._extents[record_number - self.record_count]
+        extent = self._record_ranges[record_number - self.record_count]
         return self._total_byte_count - extent.total_byte_count
 
     def _allocate_bytes(self, byte_count: int) -> int:

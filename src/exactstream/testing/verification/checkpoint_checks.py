@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass
 
-from exactstream.checkpoint.history import History
+from exactstream.checkpoint.history import CheckpointHistory
 from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.records import RollbackRecord
 from exactstream.storage import Location, StorageOptions, open_store
@@ -43,7 +43,10 @@ def read_stored_checkpoints(
         records = read_records(store)
     latest = records[-1].latest if records else None
     return StoredCheckpoints(
-        [create_checkpoint_reference(e.to_checkpoint()) for e in History(records).entries.values()],
+        [
+            create_checkpoint_reference(e.to_checkpoint())
+            for e in CheckpointHistory(records).entries.values()
+        ],
         create_checkpoint_reference(latest.to_checkpoint()) if latest else None,
         {
             record.number: record.latest.checkpoint_id
