@@ -4,6 +4,7 @@ import contextlib
 import os
 from collections import defaultdict
 from functools import wraps
+from importlib import import_module
 from types import SimpleNamespace
 
 import torch
@@ -73,3 +74,6 @@ def redirect_cuda_to_cpu():
         torch.get_rng_state()
     )
     torch.cuda.set_rng_state = lambda state, *_: torch.set_rng_state(state)
+    # Otherwise the tensor-parallel ranks would initialize replicated parameters differently.
+    generators = import_module("megatron.core.tensor_parallel.random")
+    generators._set_cuda_rng_state = lambda state, *_, **__: torch.set_rng_state(state)

@@ -10,8 +10,8 @@ import typing_extensions
 
 from tests.integrations.token_counts.cuda_on_cpu import redirect_cuda_to_cpu
 
-redirect_cuda_to_cpu()
 typing.override = typing_extensions.override  # Megatron needs it, and Python 3.11 lacks it.
+redirect_cuda_to_cpu()
 
 # ruff: noqa: E402
 import pretrain_gpt
