@@ -1,6 +1,6 @@
 # The baseline for speed work
 
-The tag `baseline` is commit `d27958987293`. This command, which takes 30 s, prints resume time, stall
+The baseline is commit `d27958987293`. This command, which takes 30 s, prints resume time, stall
 share and rows/s on that commit and on later ones, and fails unless the epoch is exact:
 
 ```sh

@@ -98,3 +98,48 @@ in the loader's place.
 - Job 124, unexplained: rank 0 of 9 raised with `commit_after` pending. Rank 7 logged the checkpoint's
   refusal and then neither an error nor an exit, so it was in the harness's barrier or in `close()`.
   It did not recur in over 100 similar launches. A hung launch now writes its threads' stacks to its logs.
+
+## Campaign results
+
+On commit 30a9e13, one run took 505 s on 12 cores of an overloaded machine, and 1,280 of its 1,304
+faults took effect:
+
+| Fault | Count | Longest time until the last exit |
+|---|---|---|
+| SIGKILL of rank 0, another worker or all | 199 | 30 s |
+| SIGSTOP of the same: for under a second, beyond the checkpoint timeout | 196, 185 | 12 s |
+| A stopped run continues after a newer one has started, with a new, a reused or no run ID | 183 | 10 s |
+| A new launch meets a dead coordinator's workers, or a run that is still committing | 42, 22 | 33 s |
+| Rollback during a run | 40 | 4 s |
+| A connection closes, drops messages silently, or breaks inside a message | 37, 30, 17 | 8 s |
+| Injected `ENOSPC`, `EIO` | 11, 16 | 2 s |
+| An S3 request is reset, hangs, gets a 503 or loses its response | 47 | 7 s |
+| The transform fails on one rank or all, with one of 8 exception types: for up to 0.5 s, for up to 100 calls | 27, 23 | 14 s; the run continues |
+| The same, until the workers exit | 25 | 3 s after the last retry |
+| The script raises or calls `sys.exit`, also with a pending checkpoint or outside `with` | 99 | 8 s |
+| SIGKILL of one rank, with default timeouts | 81 | 24 s |
+
+The 126 jobs that finished had no gap, duplicate, partial checkpoint or lost checkpoint in 3,468 epochs,
+2,651,904 delivered rows and 3,162 acknowledged checkpoints. In one of the other two, a worker did not
+exit within 120 s of rank 0's exception.
+
+## Results on several machines
+
+These results of release 0.1 are from 12 AMD EPYC virtual machines with ext4: one for MinIO, eight with 8 to 24
+workers in lock-step, and three for a control and a competing launch. The jobs saved a checkpoint
+after every step, so each fault came right after an acknowledgement. A power loss killed a machine's
+processes without closing their connections, and dropped its unsynced writes.
+
+| Fault | Count | Result |
+|---|---|---|
+| Power loss with checkpoints on MinIO: of all machines, the workers, or the server | 13, 6, 10 | None of 1,378 acknowledged checkpoints lost. A job outlived its server's power losses. |
+| Power loss with checkpoints on the machine's file system | 136 | None of 31,990 lost. |
+| Control: the same without `fsync` | 3 | All 784 lost, and `verify` reports it. |
+| One-way partition of 6 or 12 s between rank 0 and workers or MinIO, in each direction | 4 | The run continued. One checkpoint was refused, naming the ranks. |
+| One-way partition from MinIO, while a launch with clocks 10 minutes behind takes over | 1 | The old run raised `RunSupersededError`. |
+| Rank 0's machine is destroyed and replaced, with an empty disk | 1 | The next launch resumed the last acknowledged checkpoint. |
+| Clocks up to 17 minutes apart, with jumps of up to 18 minutes during the run | 8 machines | No effect. |
+| Rank 0's clock is one hour ahead | 1 | S3 rejects its requests, and the error names `RequestTimeTooSkewed`. |
+| Full disk: file system, MinIO | 8, 1 | The error names the cause. No saved checkpoint was lost. |
+
+`verify` passed for every job but the control. NFS, Lustre and cloud object stores were not tested.

@@ -32,7 +32,8 @@ and clock skew change between launches.
 
 100,000 schedules had no failure. They held 345,020 launches, 492,257 commits, 10,061 rollbacks and
 2,282,275 checked steps, with 426,230 faults of 27 kinds in 39 protocol states (736 distinct pairs).
-The command prints the count for each state and kind.
+The command prints the count for each state and kind. At release 0.1, the same command had 426,448 faults and
+no violation, and took 288 s on 12 cores.
 
 | State | Faults |
 |---|---|

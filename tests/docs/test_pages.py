@@ -1,5 +1,6 @@
 """The `python` and `sh` blocks of the documentation run, and its links resolve."""
 
+import ast
 import os
 import re
 import subprocess
@@ -13,9 +14,11 @@ import pytest
 from exactstream import build_index
 from exactstream.storage import open_store
 from exactstream.testing.corpus import generate_corpus
+from tests.token_formats.files import generate_documents, write_mds, write_megatron
 
 REPOSITORY = Path(__file__).parents[2]
 PAGES = sorted([*REPOSITORY.glob("*.md"), *REPOSITORY.glob("docs/**/*.md")])
+PYTORCH_PAGE_NAMES = ("README.md", "integrations.md", "tutorial.md", "megatron.md")
 
 
 def list_blocks(page, language):
@@ -40,21 +43,28 @@ def run_command(arguments, directory):
     assert result.returncode == 0, result.stdout[-2000:] + result.stderr[-4000:]
 
 
+def skip_without_pytorch(page):
+    if page.name in PYTORCH_PAGE_NAMES and sys.version_info >= (3, 15):
+        pytest.skip("the pinned torch has no wheel for this Python version")
+
+
 @select_pages("python")
 def test_python_blocks_run(page, tmp_path, bucket):
-    if page.name == "integrations.md" and sys.version_info >= (3, 15):
-        pytest.skip("the pinned torch has no wheel for this Python version")
+    skip_without_pytorch(page)
     for seed, name in enumerate(["web", "code"]):
         generate_corpus(tmp_path / name, row_count=600, shard_count=2, seed=seed)
-        if page.name != "README.md":
-            build_index(tmp_path / name, tmp_path / f"{name}-index", pattern="*.jsonl")
+        build_index(tmp_path / name, tmp_path / f"{name}-index", pattern="*.jsonl")
     (tmp_path / "corpus").mkdir()
     pyarrow.parquet.write_table(pyarrow.table({"tokens": [[1, 2]]}), tmp_path / "corpus/a.parquet")
+    (tmp_path / "megatron").mkdir()
+    write_megatron(tmp_path / "megatron/web_text_document.bin", generate_documents(2000))
+    (tmp_path / "mds").mkdir()
+    write_mds(tmp_path / "mds/shard.00000.mds", [b"first text", b"second text"])
     open_store(bucket.url).write_object("web/a.jsonl", b'{"text": "a"}\n')
     script = ""
     for number, code in enumerate(list_blocks(page, "python")):
         code, names = code.replace("s3://corpus", bucket.url), "{}"
-        if page.name == "integrations.md":
+        if page.name in ("README.md", "integrations.md"):
             script += "from tests.docs.training_names import create_names\n"
             names = f"create_names({code!r}, 'run-{number}')"
         script += f"exec({code!r}, {names})\n"
@@ -63,6 +73,10 @@ def test_python_blocks_run(page, tmp_path, bucket):
 
 @select_pages("sh")
 def test_shell_blocks_run(page, tmp_path):
+    skip_without_pytorch(page)
+    for code in list_blocks(page, "py"):
+        if match := re.match(r"# (\w+\.py)\n", code):
+            (tmp_path / match[1]).write_text(code)
     run_command(["bash", "-euo", "pipefail", "-c", "".join(list_blocks(page, "sh"))], tmp_path)
 
 
@@ -75,3 +89,16 @@ def test_links_resolve(page):
         if anchor:
             headings = re.findall(r"^#+ (.*)", target.read_text().lower(), re.MULTILINE)
             assert anchor in [re.sub(r"[^\w -]", "", h).replace(" ", "-") for h in headings], link
+
+
+def test_runbook_quotes_existing_messages():
+    texts = [
+        node.name if isinstance(node, ast.ClassDef) else str(node.value)
+        for path in REPOSITORY.glob("src/**/*.py")
+        for node in ast.walk(ast.parse(path.read_text()))
+        if isinstance(node, ast.Constant | ast.ClassDef)
+    ]
+    cells = re.findall(r"^\| (.*?) \|", (REPOSITORY / "docs/runbook.md").read_text(), re.MULTILINE)
+    phrases = re.findall(r"`(.*?)`", " ".join(cells))
+    assert phrases
+    assert [phrase for phrase in phrases if not any(phrase in text for text in texts)] == []
