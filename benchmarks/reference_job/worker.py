@@ -75,9 +75,10 @@ def list_fragments(batch, variant: str) -> list[tuple]:
     fragments, source_indices = [], map(list(SOURCES).index, batch.source_names)
     for source, epoch, row in zip(source_indices, batch.source_epochs, batch.rows, strict=True):
         bounds = pairwise(row.document_boundaries)
-        for row_id, offset, (start, stop) in zip(
-            row.row_ids, row.token_offsets, bounds, strict=True
-        ):
+        # In release 0.1, only a sequence's first row can start at an offset.
+        offsets = [row.first_token_offset] + [0] * (len(row.row_ids) - 1)
+        offsets = getattr(row, "token_offsets", offsets)
+        for row_id, offset, (start, stop) in zip(row.row_ids, offsets, bounds, strict=True):
             digest = compute_token_digest(row.token_ids[start:stop], offset)
             fragments.append((source, epoch, row_id, digest, offset, stop - start))
     return fragments

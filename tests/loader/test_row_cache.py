@@ -160,7 +160,9 @@ def test_resume_does_not_transform_cached_tokens_again(job, tmp_path):
         (tmp_path / f"call-{row['id']}").touch()
         return tokenize_row(row)
 
-    run_job(2, 20, 16, transform=tokenize_row, packing=PACKING, **job)
+    run_job(2, 20, 16, transform=log_and_tokenize, packing=PACKING, **job)
+    for path in tmp_path.glob("call-*"):
+        path.unlink()
     items = run_job(1, 12, transform=log_and_tokenize, packing=PACKING, **job)
     row_ids = {row_id for *_, (_, row_ids) in items for row_id in row_ids if row_id >= 256}
     assert len(row_ids) > 50  # The first 256 rows can belong to the auditor's sample.
@@ -182,12 +184,24 @@ def test_cached_row_that_now_fails_is_listed_with_its_file(job, tmp_path):
     assert (row.path, row.row_index) == (f"shard-{bad_id // 1000:03d}.jsonl", bad_id % 1000)
 
 
-def test_tokens_of_another_transform_are_never_delivered(job):
-    """With one token per sequence no row is partly delivered, so only the check row differs."""
+@pytest.mark.parametrize("changed_part", ["file", "closure"])
+def test_tokens_of_another_transform_are_never_delivered(job, tmp_path, changed_part):
+    """No row is partly delivered, and the auditor's sample, the first 32 rows, does not change.
+
+    A check row reveals the changed file. The changed set spares the check row.
+    """
+
+    def create_transform(changed_ids):
+        return lambda row: [1 + (row["id"] >= 32 and (row["id"] in changed_ids or path.exists()))]
+
+    path, changed_ids = tmp_path / "vocabulary", set(range(32, 3000))
     job |= {"packing": PackingOptions(1, None)}
-    run_job(1, 20, 16, transform=lambda row: [1], **job)
-    # The auditor's sample is among the first rows, and does not reveal the change.
-    with Loader(transform=lambda row: [1 + (row["id"] >= 32)], **job) as loader:
+    items = run_job(1, 20, 16, transform=create_transform(set()), **job)
+    changed_ids -= {row_id for *_, row_id, _ in items}
+    if changed_part == "file":
+        path.touch()
+        changed_ids.clear()
+    with Loader(transform=create_transform(changed_ids), **job) as loader:
         rows = [row for batch in islice(loader, 10) for row in batch.rows]
     assert {row.token_ids[0] for row in rows if row.row_ids[0] >= 32} == {2}
     with pytest.raises(TransformError):

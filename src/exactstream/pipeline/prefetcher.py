@@ -68,7 +68,9 @@ def _load_cached_rows(settings: PipelineSettings, state: JobState) -> CachedRows
     if settings.row_cache is None:
         return None
     content_key = compute_content_key(settings.job, state)
-    keys = LayoutKeys(content_key, settings.lists_as_numpy, settings.transform_pool is not None)
+    keys = LayoutKeys(
+        content_key, settings.lists_as_numpy, settings.row_cache.transform_fingerprint
+    )
     return CachedRows(settings.row_cache, keys, MEMORY_SHARE * settings.prefetch.max_bytes)
 
 

@@ -9,6 +9,7 @@ from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.prefetcher import PipelineSettings
 from exactstream.pipeline.row_cache.chunks import RowCacheSettings
 from exactstream.pipeline.row_cache.writer import CacheCommand, CacheRelease, CacheRequest
+from exactstream.pipeline.transform_fingerprint import compute_transform_fingerprint
 from exactstream.runtime.launch import LoaderResources
 
 _CLOSE_SECONDS = 3.0  # About what the cache saves the next run.
@@ -38,7 +39,9 @@ class CacheRequests:
         if store is None or options.prefetch.row_cache is False:
             return pipeline
         is_saved = self._resources.saves_checkpoints and options.prefetch.row_cache
-        settings = RowCacheSettings(store.location, options.storage, is_saved, splits)
+        pool = pipeline.transform_pool if pipeline.job.packing else None
+        fingerprint = compute_transform_fingerprint(pool.caller) if pool else 0
+        settings = RowCacheSettings(store.location, options.storage, is_saved, splits, fingerprint)
         return dataclasses.replace(pipeline, row_cache=settings)
 
     def request_cache(self, run_number: int, boundary: StepBoundary) -> None:

@@ -25,12 +25,14 @@ class RowCacheSettings:
     Attributes:
         is_saved: Whether the worker saves rows. None saves those of sources with high latency.
         splits: What the coordinator found for the worker's splits. The reader empties the list.
+        transform_fingerprint: 0 unless the cache holds a transform's results.
     """
 
     checkpoint_location: str
     storage: StorageOptions | None
     is_saved: bool | None
     splits: list[SplitCache] = dataclasses.field(default_factory=list)
+    transform_fingerprint: int = 0
 
     def open_store(self) -> Store:
         return open_store(self.checkpoint_location, self.storage)
@@ -39,8 +41,8 @@ class RowCacheSettings:
 class LayoutKeys:
     """Computes `RowChunk.layout_key` for a source's current pass."""
 
-    def __init__(self, content_key: int, lists_as_numpy: bool, has_transform: bool) -> None:
-        self._job_fields = (content_key, lists_as_numpy, has_transform)
+    def __init__(self, content_key: int, lists_as_numpy: bool, transform_fingerprint: int) -> None:
+        self._job_fields = (content_key, lists_as_numpy, transform_fingerprint)
         self._keys: dict[str, tuple[tuple[int, int], int]] = {}
 
     def get_key(self, source: SourcePhase) -> int:
