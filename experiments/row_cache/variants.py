@@ -21,6 +21,7 @@ VARIANTS = {
     "roots-per-worker": [("runtime/shared_roots.py", "_MIN_WORKER_COUNT", "1e9")],
     "unmerged-reads": [("pipeline/row_plan.py", "_EXPECTED_QUEUE_ROWS", "0")],
     "no-pauses": [("pipeline/depth.py", "_QUEUE_PAUSE_FACTOR", "0")],
+    "reads-during-commits": [("pipeline/prefetcher.py", "_COMMIT_PAUSE_SECONDS", "0")],
     "one-lane": [("order/defaults.py", "_MAX_LANE_COUNT", "1")],
     "unpaced-reads": [
         ("pipeline/depth.py", "_QUEUE_PAUSE_FACTOR", "0"),

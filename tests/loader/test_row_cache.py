@@ -21,6 +21,7 @@ from exactstream import (
 )
 from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.manifest import read_manifest
+from exactstream.checkpoint.row_cache import MAX_ROUND_COUNT
 from exactstream.errors import DataError, RunSupersededError, TransformError
 from exactstream.pipeline.row_cache import writer
 from exactstream.storage import open_store
@@ -256,9 +257,9 @@ def test_frequent_checkpoints_write_each_row_once_and_keep_few_objects(job, monk
     with Loader(**job | {"options": IN_PROCESS}) as loader:
         for _ in range(40):
             consume_steps(loader, 4, 16)
-    assert 160 * 8 * 500 / 2 < sum(written_counts) < (160 + 64) * 8 * 600
+    assert 160 * 8 * 500 / 2 < sum(written_counts) < (160 + MAX_ROUND_COUNT) * 8 * 600
     assert len(list_cache_files(location, "heads")) == 3
-    assert len(list_cache_files(location, "rows")) <= 64 / 4 + 3
+    assert len(list_cache_files(location, "rows")) <= MAX_ROUND_COUNT / 4 + 3
     for _ in range(3):
         run_job(2, 4, 4, **job)
     assert len({path.name.split("-")[0] for path in list_cache_files(location)}) == 2

@@ -23,7 +23,7 @@ from exactstream.storage.timeout import read_with_timeout
 from exactstream.threads import map_requests
 
 CACHE_PREFIX = "row-cache"
-MAX_ROUND_COUNT = 64  # The most items that the cache holds per split.
+MAX_ROUND_COUNT = 128  # The most items that the cache holds per split.
 KEPT_CACHE_COUNT = 3  # Per run. The newest may belong to a checkpoint or model that is never saved.
 _PART_PREFIX = f"{CACHE_PREFIX}/heads"
 _PART_NAME = re.compile(rf"{_PART_PREFIX}/([0-9]+)-([0-9a-f]{{16}})-([0-9]+)-[0-9]+")

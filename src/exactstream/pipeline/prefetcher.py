@@ -24,7 +24,7 @@ from exactstream.pipeline.read_queue import ReadRequest
 from exactstream.pipeline.row_cache.chunks import MEMORY_SHARE, LayoutKeys, RowCacheSettings
 from exactstream.pipeline.row_cache.reader import FIRST_PAGE_ID, CachedRows
 from exactstream.pipeline.row_cache.worker import WorkerRowCache
-from exactstream.pipeline.row_cache.writer import CacheCommand, CacheEvent
+from exactstream.pipeline.row_cache.writer import CacheCommand, CacheEvent, CacheRequest
 from exactstream.pipeline.row_processor import RowProcessor
 from exactstream.pipeline.scheduler import REQUIRED_STEP_COUNT, Scheduler, SchedulerSettings
 from exactstream.pipeline.transform_pool import TransformPool
@@ -32,6 +32,7 @@ from exactstream.threads import DaemonThreadPool
 
 _POLL_SECONDS = 0.25
 _COUNTER_SECONDS = 0.05
+_COMMIT_PAUSE_SECONDS = 0.6  # The longest that distant reads wait for a commit.
 _CLOSE_SECONDS = 0.5  # How long `close` waits for the thread to release its memory.
 
 logger = logging.getLogger(__name__)
@@ -135,7 +136,7 @@ class Prefetcher:
         self._queued_item_count = self._taken_item_count = self._taken_global_item_count = 0
         self._queued_byte_count = self._taken_byte_count = 0
         self._buffered_item_count = self._buffered_byte_count = 0
-        self._counter_time = 0.0
+        self._counter_time = self._pause_end_time = 0.0
         self._thread = threading.Thread(target=self._run, name="exactstream-prefetch", daemon=True)
         self._thread.start()
 
@@ -189,7 +190,10 @@ class Prefetcher:
         if not isinstance(event, CacheCommand):
             self._inbox.put(event)
         elif self._cache_writer:
+            pause_seconds = _COMMIT_PAUSE_SECONDS if isinstance(event, CacheRequest) else 0.0
+            self._pause_end_time = time.monotonic() + pause_seconds
             self._cache_writer.handle_command(event)
+            self._inbox.put(None)
 
     def close(self) -> None:
         """Stop the thread and release its memory. A running transform call finishes first."""
@@ -283,6 +287,7 @@ class Prefetcher:
     def _start_reads(self, now: float) -> bool:
         """Submit reads with high latency, and perform others. Return whether one has finished."""
         scheduler, has_finished = self._scheduler, False
+        scheduler.pause_end_time = self._pause_end_time
         for request in scheduler.take_reads(now):
             read = self._processor.reader.prepare_read(request)
             if self._cached_rows and request.page_id and request.page_id >= FIRST_PAGE_ID:

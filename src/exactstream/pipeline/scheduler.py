@@ -105,6 +105,7 @@ class Scheduler:
         )
         self.cache = self._plan.cache
         self.row_cache_byte_count = 0  # The caller updates it, and it counts against the budget.
+        self.pause_end_time = -math.inf  # Until then, only the reads of near steps start.
         self.next_read_time = math.inf  # When `take_reads` has more, unless an event comes first.
         # By source: the decoded and stored bytes per row, the decoded bytes per block and in all.
         self._source_sizes = np.zeros((4, len(names)))
@@ -486,7 +487,8 @@ class Scheduler:
             return False
         if deadline < self._near_item:
             return True
-        if (is_demanded or self._is_filling) and now < self._pacer.next_time:
-            self.next_read_time = self._pacer.next_time
+        next_time = max(self._pacer.next_time, self.pause_end_time)
+        if (is_demanded or self._is_filling) and now < next_time:
+            self.next_read_time = next_time
             return False
         return is_demanded or self._is_filling
