@@ -37,6 +37,7 @@ _MAX_TASK_SECONDS = 0.25
 _PLANNED_ROW_COUNT = 16_384  # Beyond the demands, for the same reason.
 _MIN_PLANNED_QUEUE_ROWS = 16
 _READ_SECONDS = 0.25  # Reads that no step awaits are as concurrent as the rows of this duration.
+_DEMANDED_RATE_FACTOR = 2  # Until the transformed rows, which a row cache holds, reach their depth.
 _STALLED_READ_SECONDS = 1.0  # An older read does not count against that limit.
 
 
@@ -252,7 +253,8 @@ class Scheduler:
                 request.byte_count += cached_rows.count_page_bytes(request.page_id)
             if self._has_high_latency:
                 byte_count = request.byte_count or self._source_sizes.item(1, request.source_index)
-                self._pacer.record_read(byte_count, rate * self._stored_bytes, now)
+                factor = _DEMANDED_RATE_FACTOR if self._has_untaken_demands else 1
+                self._pacer.record_read(byte_count, factor * rate * self._stored_bytes, now)
             yield request
 
     def finish_read(self, request: ReadRequest, result: Any, end_time: float | None = None) -> None:

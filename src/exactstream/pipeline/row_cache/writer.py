@@ -97,6 +97,9 @@ class CacheEncoder:
         referenced: dict[tuple[int, int], RowChunk] = {}
         for (tier, split_id), rows in sorted(groups.items()):
             keys = [(row.layout_key, row.position) for row in rows]
+            for key in keys if tier == 0 else ():  # The first step must not await a large chunk.
+                if key in written and written[key].tier:
+                    del written[key]
             new_rows = {
                 k: _encode_row(r) for k, r in zip(keys, rows, strict=True) if k not in written
             }
