@@ -21,6 +21,10 @@ from exactstream.storage import Store
 from exactstream.threads import map_requests
 
 MAX_SEGMENT_COUNT = 1 << 18
+# A lane reads a page per segment, and merges only one segment's blocks into a request. Segments
+# therefore have this many blocks, if that leaves one for each of 16 lanes of 2,048 splits.
+_PREFERRED_SEGMENT_BLOCKS = 8
+_MIN_SEGMENT_COUNT = 1 << 15
 _MIN_BLOCKS_PER_PAGE = 256
 _MAX_INLINE_TABLE_BYTES = 512 << 10
 _TABLE_OBJECT_BYTES = 32 << 20
@@ -61,7 +65,10 @@ def publish_index(plan: BuildPlan, store: Store) -> layout.Root:
             "kind separately with pattern (--pattern), and mix the indexes as sources"
         )
     root.file_count = len(files)
-    root.blocks_per_segment = -(-root.block_count // MAX_SEGMENT_COUNT)
+    root.blocks_per_segment = max(
+        -(-root.block_count // MAX_SEGMENT_COUNT),
+        min(_PREFERRED_SEGMENT_BLOCKS, root.block_count // _MIN_SEGMENT_COUNT),
+    )
     root.segments_per_page = -(-_MIN_BLOCKS_PER_PAGE // root.blocks_per_segment)
     # Padding of about 5% leaves few distinct page sizes, which keeps the root small.
     root.page_alignment = root.blocks_per_segment
