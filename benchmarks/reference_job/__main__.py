@@ -22,6 +22,7 @@ from benchmarks.reference_job.report import print_report, print_traffic
 from benchmarks.reference_job.verification import verify_job
 from tests.support.minio import Bucket, MinioServer, run_minio_server
 
+LOCAL_LIMITS = (18e6, 0.03)  # Bytes per second, and the latency in seconds.
 _STAGES = ["upload", "index", "launch", "collect", "report"]
 _LOCAL_LAUNCHES = ["32:70", "12:63", "32:61", "12:77", "32:70", "12:65", "32:73", "31:50"]
 
@@ -85,7 +86,10 @@ def run_stages(arguments: argparse.Namespace, stack: ExitStack) -> None:
     servers, limits = arguments.servers, ()
     if not servers:
         server = stack.enter_context(run_minio_server(arguments.directory / "minio"))
-        servers, limits = [f"127.0.0.1:{server.port}"], (18e6, 0.03, arguments.requests_per_second)
+        servers, limits = (
+            [f"127.0.0.1:{server.port}"],
+            (*LOCAL_LIMITS, arguments.requests_per_second),
+        )
     port = connect_to_store(servers).port
     if "upload" in arguments.stages:
         with suppress(RuntimeError):  # The bucket exists.
