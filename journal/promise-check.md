@@ -6,16 +6,18 @@ manual and the public signatures. It has its own corpus, client and checker, and
 MinIO server and the proxy with the other tests.
 
 ```sh
-pytest tests/promises                               # Two jobs, four faults, and the altered histories
-python -m tests.promises campaign OUTPUT_DIRECTORY  # Four jobs on two stores, 14 kinds of fault
+pytest tests/promises                               # A sample of each, and the altered histories
+python -m tests.promises campaign OUTPUT_DIRECTORY  # Five jobs on two stores, 23 kinds of fault
 python -m tests.promises campaign OUTPUT_DIRECTORY --relayed --fault-seconds 400  # 66 to 72 workers
+python -m tests.promises.program_campaign OUTPUT_DIRECTORY  # Arguments that change during a job
+python -m tests.promises.file_variations 0 100      # Rows and tokens against json and pyarrow
 python -m tests.promises --help                     # The commands for several machines
 ```
 
 ## Promises
 
 The last column has violation or fault names. "Direct" means that a script tried it once,
-outside the test suite.
+outside the test suite. "Programs" is `program_campaign`, and "files" is `file_variations`.
 
 | | Promise | Checked by |
 |---|---|---|
@@ -33,8 +35,8 @@ outside the test suite.
 | 12 | A batch's counts, epoch and `is_last_in_epoch` are true and equal on all ranks. | `batch_fields` |
 | 13 | A checkpoint has rank 0's metadata, its parent and its run's settings, and nothing prefetched. | `checkpoint_fields`, `bad_row_count` |
 | 14 | `drop_last` drops less than a step, and reports those rows. | `drop_last`, `gap` |
-| 15 | Packing delivers each token once, in order. Only a split's last sequence of an epoch is padded. | `content`, `gap`, `duplicate`, `padding` |
-| 16 | A mixture keeps its bound outside tails, and no row repeats before its source's epoch ends. | `mixture_share`, `gap` |
+| 15 | Packing delivers each token once, in order. One sequence of a source's epoch is padded, in its last step. | `content`, `gap`, `duplicate`, `padding` |
+| 16 | A mixture keeps its bound until a source has finished, across epochs too, and no row repeats before its source's epoch ends. | `mixture_share`, `gap` |
 | 17 | Weights and batch size may change at a resume. A paused source keeps its cursors. | `paused_source`, `gap`, `duplicate` |
 | 18 | A rollback applies once and supersedes a live run. | `resume` |
 | 19 | Skipped steps are not delivered, and the others keep their numbers and rows. | `step_numbers`, `step_equality` |
@@ -50,8 +52,8 @@ outside the test suite.
 | 29 | Too many bad rows, or an epoch without a step, raises. | Direct |
 | 30 | Ordinary files and file names work, a damaged file is named, and a moved corpus resumes. | Direct |
 | 31 | Pending checkpoints are committed at exit, and Ctrl-C ends any wait. | Direct |
-| 32 | Promises 1 to 26 also hold above 64 workers, where a relay holds the sockets. | The `--relayed` campaign, except 14, 23 and retention |
-| 33 | No relay or transform process outlives its worker, even after SIGKILL. | After each fault, a 30 s limit |
+| 32 | Promises 1 to 26 also hold where a relay holds the sockets. | The `--relayed` campaign, which lowers the relay's threshold to 64 workers; not 14, 23 and retention |
+| 33 | No relay, coordinator, pipeline or transform process outlives its worker, even after SIGKILL. | After each fault, a 30 s limit |
 | 34 | A run outlives its relay. A paused relay costs a delay or a timeout. | `kill_relay`, `kill_paused_relay`, `pause_relay` |
 | 35 | SIGTERM to every process of a job leaves the relay and the transform processes running. | `terminate_all_processes` |
 | 36 | Transform threads, processes and batches change neither the rows nor the bad rows. | `step_equality`, `bad_row_list`; batches direct |
@@ -63,6 +65,33 @@ outside the test suite.
 | 42 | `loader.dropped_row_ids` includes the rows that no batch reports. | Direct |
 | 43 | A checkpoint location has no absolute path, and a copy of it resumes. | Direct |
 | 44 | `show --step` prints the rows that the step delivered. | Direct |
+| 45 | With default options, the transform runs in a child process and gives the same rows. Results stay valid after later steps and `close()`. | `step_equality`, `content`; programs; files |
+| 46 | A paused pipeline or coordinator process costs only time. A killed one makes every rank raise, and no row bad. | `pause_` and `kill_pipeline_process`, `pause_` and `kill_coordinator_process` |
+| 47 | With default timeouts, all processes have exited 15 s after an exception, and 60 s after any other fatal fault. | `exit_time` |
+| 48 | A launch beside a live run waits without disturbing it, and resumes from its last checkpoint. One after a crash needs no option. | `launch_beside_live_run`, `unexpected_error`, `resume` |
+| 49 | A brief host fault in the transform costs only time, whatever its exception type. A lasting one raises. Neither makes a row bad. | `fail_host_briefly`, `fail_host_permanently`, `bad_row_entry` |
+| 50 | The row cache changes no row: present, partial, damaged or stale, or after a rollback or a fork. | Six `row_cache_` faults between launches; programs |
+| 51 | If W divides G and S, every rank has G / W items of each full step, in tails too. | `equal_batches` |
+| 52 | A small packed source can repeat hundreds of times, with each token once per epoch. | The job `packed-mixed-repeating`; programs |
+| 53 | A scheduled batch size or weight applies from its step on, through resumes. | Programs: `step_size`, `paused_source`; shares direct |
+| 54 | A fractional `epoch_count` gives that part of the rows. Raising it first delivers the rest. | Programs: `gap`, `duplicate`; raising direct |
+| 55 | `sequence_length` and `columns` may change at a resume, and no token is lost or repeated. | Programs: `gap`, `duplicate`, `content`; `columns` direct |
+| 56 | An excluded row is never delivered again, even in part, after a rollback or a fork, or without the argument. All others arrive once. | Programs: `excluded_row_delivered`, `gap` |
+| 57 | An excluded file may be gone, the row cache is purged, and an unknown path is refused. | Direct |
+| 58 | A row that a filter rejects is counted, but neither delivered nor listed. A source's transform replaces the loader's. | Programs: `unselected_row_delivered`, `bad_row_list`; the count direct |
+| 59 | A subset has its share of the rows at every seed. Adjacent subsets partition them. | Programs: `subset_size`, `unselected_row_delivered`; the partition direct |
+| 60 | A fork continues from its checkpoint, with its bad rows. | Programs: `step_equality`, `bad_row_list` |
+| 61 | `shuffle=False` is exact, and gives file order with one split. | Programs; the order direct |
+| 62 | `split_documents=False` splits only rows that are longer than a sequence. | Programs: `split_document` |
+| 63 | A row equals what `json` or pyarrow reads, and a token file's row is a document with one separator. | Files |
+| 64 | Too little `max_bytes` changes no row. | Files |
+| 65 | A transform that differs between runs, workers or replicas in a sample row is refused, unless its version is accepted. | Direct, between runs only |
+
+The project also promises the following, which only its own tests check: the refusals of ambiguous
+directories, lost checkpoint locations, undone rollbacks, renamed sources and changes during pending
+skips; resuming on a replaced index; the `dropped` rest of a row; compiled exclusions and
+`remove-copies`; MDS and WebDataset; packed fields and `PackedCollator`; redaction; credential renewal;
+the trainer integrations; and that indexes and checkpoints of 0.1 keep their order.
 
 ## Design
 

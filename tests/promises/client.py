@@ -167,6 +167,8 @@ def consume_batches(loader, start, arguments, recorder):
         else:
             wait(pending_saves[-2:-1])
             failure_probability = min(0.01, 0.07 / arguments.process_count) * start.expects_faults
+            if arguments.default_options:  # It must survive, and three failures in a row raise.
+                failure_probability *= len(pending_saves) % 4 == 0
             pending_saves.append(save_checkpoint(loader, step, recorder, failure_probability))
 
     failure_signals = []

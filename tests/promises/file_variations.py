@@ -8,11 +8,12 @@ import gzip
 import json
 import logging
 import random
+import struct
 import sys
 import tempfile
 import traceback
 from collections import defaultdict
-from itertools import islice, pairwise
+from itertools import islice, pairwise, product
 from pathlib import Path
 
 import numpy as np
@@ -161,19 +162,76 @@ def check_random_files(seed, directory):
     expected = compute_expected(rows, columns, transform)
     if is_packed:
         expected = {key: [*map(int, value), SEPARATOR_TOKEN_ID] for key, value in expected.items()}
-    batches = []  # Compared after `close`, so that a reused buffer shows.
+    compare_deliveries(
+        generator, directory, expected, is_packed, uses_numpy, transform=transform, columns=columns
+    )
+
+
+def write_megatron_index(path, documents, dtype):
+    """Write each document as two sequences, unless it has one token."""
+    parts = [[n for n in (len(d) // 2, len(d) - len(d) // 2) if n] for d in documents]
+    lengths = np.concatenate(parts).astype("<i4")
+    pointers = (np.cumsum(lengths, dtype="<i8") - lengths) * dtype.itemsize
+    boundaries = np.cumsum([0, *map(len, parts)], dtype="<i8")
+    header = struct.pack("<QBQQ", 1, 8 if dtype == "uint16" else 4, len(lengths), len(boundaries))
+    path.write_bytes(b"".join([b"MMIDIDX\0\0", header, lengths, pointers, boundaries]))
+
+
+def increment_tokens(row):
+    row["token_ids"][:-1] += 1
+    return row["token_ids"]
+
+
+def check_random_token_files(seed, directory):
+    generator, rows = random.Random(seed), []
+    choose = generator.choice
+    kind, dtype = choose(["megatron", "bin", "npy"]), np.dtype(choose(["uint16", "int32"]))
+    (directory / "data").mkdir()
+    for index in range(generator.randint(1, 3)):
+        documents, scale = [], choose([1, 20, 200])
+        for _ in range(choose([3, 100, 1500])):
+            length = min(int(scale * (generator.paretovariate(1.2) - 1)), 100_000)
+            documents.append([*generator.choices(range(1, 65535), k=length), SEPARATOR_TOKEN_ID])
+        documents[-1][-1] = choose([SEPARATOR_TOKEN_ID, 7])
+        rows += documents
+        path, tokens = directory / "data" / f"shard-{index}", np.concatenate(documents, dtype=int)
+        if kind == "npy":
+            np.save(path, tokens.astype(dtype))
+        else:
+            tokens.astype(dtype).tofile(path.with_suffix(".bin"))
+        if kind == "megatron":
+            write_megatron_index(path.with_suffix(".idx"), documents, dtype)
+    options = exactstream.TokenFileOptions(dtype=dtype.name, eos_token_id=SEPARATOR_TOKEN_ID)
+    exactstream.build_index(
+        directory / "data",
+        directory / "index",
+        process_count=1,
+        token_files=None if kind == "megatron" else options,
+    )
+    transform, is_packed = choose([None, None, increment_tokens]), generator.random() < 0.7
+    if transform:
+        rows = [transform({"token_ids": np.array(row)}).tolist() for row in rows]
+    if is_packed:
+        rows = [row + [SEPARATOR_TOKEN_ID] * (row[-1] != SEPARATOR_TOKEN_ID) for row in rows]
+    elif not transform:
+        rows = [{"token_ids": row} for row in rows]
+    compare_deliveries(generator, directory, dict(enumerate(rows)), is_packed, transform=transform)
+
+
+def compare_deliveries(generator, directory, expected, is_packed, uses_numpy=False, **keywords):
+    """Read two epochs in three runs. Compare after `close`, so that a reused buffer shows."""
+    batches, choose = [], generator.choice
     for step_count in (choose([1, 3]), choose([2, 9]), None):
+        memory_limit = choose([{}, {}, {"max_bytes": 4 << 20}])
+        prefetch = exactstream.PrefetchOptions(row_cache=True, **memory_limit)
         with exactstream.Loader(
             directory / "index",
             global_batch_size=64,
             epoch_count=2,
-            transform=transform,
-            columns=columns,
             packing=exactstream.PackingOptions(128, SEPARATOR_TOKEN_ID) if is_packed else None,
             checkpoint_location=directory / "checkpoints",
-            options=exactstream.LoaderOptions(
-                lists_as_numpy=uses_numpy, prefetch=exactstream.PrefetchOptions(row_cache=True)
-            ),
+            options=exactstream.LoaderOptions(lists_as_numpy=uses_numpy, prefetch=prefetch),
+            **keywords,
         ) as loader:
             batches += islice(loader, step_count)
             loader.save_checkpoint().result()
@@ -189,13 +247,13 @@ def check_random_files(seed, directory):
 def main():
     logging.disable(logging.WARNING)
     seeds, failed_seeds = range(*map(int, sys.argv[1:])), []
-    for seed in seeds:
+    for seed, check_files in product(seeds, (check_random_files, check_random_token_files)):
         faulthandler.dump_traceback_later(180, exit=True)
         with tempfile.TemporaryDirectory() as directory:
             try:
-                check_random_files(seed, Path(directory))
+                check_files(seed, Path(directory))
             except Exception:
-                print(f"seed {seed}: {traceback.format_exc(-1)}", flush=True)
+                print(f"{check_files.__name__}({seed}): {traceback.format_exc(-1)}", flush=True)
                 failed_seeds.append(seed)
     print(f"{len(seeds)} seeds, {failed_seeds=}")
     return bool(failed_seeds)

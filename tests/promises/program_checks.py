@@ -43,6 +43,14 @@ def check_step(step, number, split_count):
             yield "excluded_row_delivered", f"step {number}: {item}"
 
 
+def check_whole_rows(step, number):
+    for item in list_items(step):
+        for row_id, start, stop in list_token_ranges(item):
+            length = corpus.generate_rows(item.source)[row_id].token_count + 1
+            if start == 0 and stop < length <= step.arguments.sequence_length:
+                yield "split_document", f"step {number}: row {row_id} in {item}"
+
+
 def list_deliverable_rows(recording, arguments, name):
     rows, source = corpus.generate_rows(name), arguments.sources[name]
     row_ids = recording.subset_row_ids[name] & corpus.get_good_row_ids(name)
@@ -73,6 +81,8 @@ def check_lineage(recording, lineage):
     offsets, padded_counts = defaultdict(dict), Counter()
     for number, step in enumerate(lineage):
         yield from check_step(step, number, get_split_count(lineage[0].arguments))
+        if step.arguments.sequence_length and not step.arguments.split_documents:
+            yield from check_whole_rows(step, number)
         entries = [((item.source, item.epoch), item) for item in list_items(step)]
         ranges = sorted((key, *entry) for key, item in entries for entry in list_token_ranges(item))
         for key, row_id, start, stop in ranges:
@@ -80,7 +90,7 @@ def check_lineage(recording, lineage):
                 name = "gap" if start > offset else "duplicate"
                 yield name, f"step {number}: row {row_id} of {key} at {start}, expected {offset}"
             offsets[key][row_id] = stop
-        if step.arguments.sequence_length:
+        if step.arguments.sequence_length and step.arguments.split_documents:
             padded_counts.update(key for key, item in entries if item.value.padding_token_count)
     arguments = lineage[-1].arguments
     if max(padded_counts.values(), default=0) > 1:

@@ -36,6 +36,7 @@ class Arguments:
     global_batch_size: int | dict
     sequence_length: int | None
     keywords: dict
+    split_documents: bool = True
     excluded: frozenset = frozenset()
 
 
@@ -87,7 +88,8 @@ def draw_arguments(generator):
         "split_count": choose([None, None, None, 1, 12]),
     }
     batch_size = choose([12, 24, 31, 64, 200, schedule, schedule])
-    return Arguments(sources, batch_size, choose([None, None, 8, 16, 64]), keywords)
+    length = choose([None, None, 8, 16, 64])
+    return Arguments(sources, batch_size, length, keywords, generator.random() < 0.6)
 
 
 def change_arguments(generator, arguments):
@@ -144,7 +146,10 @@ class Program:
             checkpoint_location=self.checkpoint_location,
             rank=rank,
             world_size=world_size,
-            packing=length and exactstream.PackingOptions(length, *token_ids),
+            packing=length
+            and exactstream.PackingOptions(
+                length, *token_ids, split_documents=arguments.split_documents
+            ),
             **arguments.keywords,
         )
 

@@ -7,7 +7,7 @@ import pytest
 
 import exactstream
 from tests.promises import client
-from tests.promises.file_variations import check_random_files
+from tests.promises.file_variations import check_random_files, check_random_token_files
 from tests.promises.program_checks import check_recording
 from tests.promises.programs import Arguments, Program, SourceArguments
 
@@ -53,6 +53,8 @@ def alter_recording(recording, violation_name):
         case "padding":
             item.value.padding_token_count = 1
             items.append(item)
+        case "split_document":
+            step.arguments = replace(arguments, split_documents=False)
         case "paused_source":
             arguments.sources[item.source] = replace(source, weight={0: 0, 1: 1})
         case "excluded_row_delivered":
@@ -70,7 +72,7 @@ def alter_recording(recording, violation_name):
     [
         *("gap", "duplicate", "step_size", "batch_fields", "step_equality", "equal_batches"),
         *("content", "padding", "paused_source", "bad_row_list", "subset_size"),
-        *("excluded_row_delivered", "unselected_row_delivered"),
+        *("split_document", "excluded_row_delivered", "unselected_row_delivered"),
     ],
 )
 def test_altered_recording_violates_the_promises(recording, violation_name):
@@ -82,6 +84,11 @@ def test_altered_recording_violates_the_promises(recording, violation_name):
 @pytest.mark.parametrize("seed", range(4))
 def test_rows_equal_an_independent_reading(seed, tmp_path):
     check_random_files(seed, tmp_path)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_packed_tokens_equal_those_of_the_token_files(seed, tmp_path):
+    check_random_token_files(seed, tmp_path)
 
 
 def test_rows_under_other_ids_differ_from_an_independent_reading(tmp_path, monkeypatch):
