@@ -17,6 +17,7 @@ class Microbatch:
 
     Attributes:
         rows: Real rows only. There may be none.
+        row_ids: The row ID of each of `rows`.
         padding_row_count: `microbatch_size - len(rows)`.
         is_last: Whether to synchronize the gradients after this pass. The same on every rank.
         collated: The result of the loader's `MicrobatchCollator`, or None without one.
@@ -35,7 +36,14 @@ class MicrobatchCollator:
 
     Attributes:
         collate: Always receives `microbatch_size` rows: the real ones, then the padding.
+        microbatch_size: The rows of one forward pass, including padding.
         padding_row: Has the form of a transformed row, and must contribute nothing to the loss.
+
+    Raises:
+        ConfigurationError: `microbatch_size` is not a positive integer.
+
+    Example:
+        MicrobatchCollator(torch.tensor, microbatch_size=2, padding_row=[0] * 4096)
     """
 
     collate: Callable[[list[Any]], Any]
@@ -63,8 +71,10 @@ class Batch:
     Attributes:
         rows: The transform's results, or `PackedSequence` objects when packing.
         step: The zero-based number of the step. It continues across epochs.
+        epoch: The zero-based epoch. It stays 0 in a mixture; see `source_epochs`.
         global_row_count: The rows of this step on all ranks, by which to scale the loss.
         max_rank_row_count: The rows of the rank that has most in this step.
+        is_last_in_epoch: Whether no later batch of this epoch is delivered.
         dropped_row_ids: On an epoch's last batch, this rank's rows that `drop_last` dropped.
         collated: The result of the loader's `collate` function; None for an empty batch. With a
             `MicrobatchCollator`, use that of each microbatch instead.
@@ -110,6 +120,9 @@ class Batch:
         """Yield the same number of microbatches on every rank, and at least one.
 
         `microbatch_size` defaults to that of the loader's `MicrobatchCollator`.
+
+        Raises:
+            ConfigurationError: `microbatch_size` is missing, invalid, or not the collator's.
         """
         values = None
         if isinstance(self.collated, _CollatedMicrobatches):

@@ -48,6 +48,7 @@ class Loader:
         index_location: The location of an index, a `Source`, or a mapping of names to sources.
         global_batch_size: The rows (or packed sequences) of one step, over all ranks. A mapping
             such as `{0: 512, 1000: 2048}` gives the size from each of those steps on.
+        seed: Selects the shuffle. Fixed by the first run.
         shuffle: If False, each split follows the files. `split_count=1` then gives file order.
         transform: Maps a row's dict to any value. An exception makes the row bad. By default, a
             copy of it runs in a child process, so this process does not see its side effects.
@@ -68,6 +69,24 @@ class Loader:
         supersede: End a live run on `checkpoint_location` at once. By default this loader waits
             for it to end, and raises `CoordinationError` after `live_run_seconds`.
         columns: The fields to read. The default is all.
+        packing: If set, a batch holds `PackedSequence` objects instead of rows.
+        options: Prefetch, transform, timeout, storage and retention settings.
+
+    Raises:
+        ConfigurationError: An argument is invalid, or contradicts the latest checkpoint.
+        CoordinationError: A worker did not join in time, has other arguments, or has stopped.
+        DataError: The index or a data file is damaged or has changed.
+        StorageError: A store failed after all retries.
+        TransformError: The transform hung, crashed, or differs between workers or runs.
+        TooManyBadRowsError: The bad rows exceed `max_bad_row_fraction`.
+        CheckpointError: The latest checkpoint is damaged, or three saves in a row failed.
+        RunSupersededError: A newer run or a rollback took over `checkpoint_location`.
+
+    Example:
+        with Loader("web-index", global_batch_size=64, checkpoint_location="run") as loader:
+            for batch in loader:
+                print(batch.step, batch.rows)
+            loader.save_checkpoint()
     """
 
     def __init__(
@@ -194,6 +213,7 @@ class Loader:
 
     @property
     def split_count(self) -> int:
+        """The number of row streams that the ranks share. Waits until the run has started."""
         self._run.wait_until_started()
         return self._run.split_count
 
@@ -278,6 +298,10 @@ class Loader:
             A future that resolves once the checkpoint is committed. It raises `CheckpointError`
             with the missing ranks on a refusal, or `CheckpointOutcomeUnknownError`. Iteration
             continues after a failure, but raises after three in a row.
+
+        Raises:
+            ConfigurationError: The loader saves no checkpoints, `metadata` is not JSON of at most
+                1 MiB, or `after_batch` is another loader's or precedes the previous checkpoint.
         """
         boundary = self._get_boundary(after_batch)
         is_stored = self._resources.topology.worker == 0
@@ -289,6 +313,13 @@ class Loader:
 
         Every worker calls this after the same step, and waits for the commit. Before the first
         batch it commits nothing, and refers to the point from which the run started.
+
+        Args:
+            after_batch: The last batch to record. The default is the last one returned.
+
+        Raises:
+            ConfigurationError: As in `save_checkpoint`.
+            CheckpointError: The checkpoint was refused, or its outcome is unknown.
         """
         self._get_boundary(after_batch)
         checkpoint = self.resumed_checkpoint
@@ -315,6 +346,12 @@ class Loader:
         """Resume from the result of `state_dict`, or from step 0 if it is None.
 
         Every worker calls this before its first batch. That checkpoint becomes the latest.
+
+        Raises:
+            ConfigurationError: `state` is invalid, iteration has started, or the loader has no
+                `checkpoint_location`.
+            CheckpointError: The location lacks that checkpoint, or it has expired.
+            RolledBackError: Loading `state` would undo a rollback.
         """
         if self._run.has_iterated:
             raise ConfigurationError("load_state_dict must be called before the first batch")
@@ -336,7 +373,11 @@ class Loader:
         self._run.request_stop()
 
     def should_stop(self, batch: Batch) -> bool:
-        """Return whether all workers stop after `batch`. Each calls this after every step."""
+        """Return whether all workers stop after `batch`. Each calls this after every step.
+
+        Raises:
+            CoordinationError: After `request_stop`, a worker did not answer in time.
+        """
         return self._run.should_stop(batch.step)
 
     def get_metrics(self) -> LoaderMetrics:

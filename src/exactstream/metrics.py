@@ -25,8 +25,10 @@ class LoaderMetrics:
         prefetched_row_count: The undelivered rows (or sequences) in memory, transformed or not.
         prefetched_byte_count: Their estimated memory.
         bytes_read: From the data and index locations.
-        reread_byte_count: The part of `bytes_read` that a larger `max_bytes` would have saved.
         request_count: To those locations, including retries and hedged requests.
+        retry_count, hedge_count: The retried and the hedged requests.
+        saved_checkpoint_count: The committed checkpoints.
+        failed_checkpoint_count: The checkpoints that were refused or have an unknown outcome.
         last_checkpoint_seconds: From the last successful `save_checkpoint` call to its commit.
         background_cpu_seconds: The CPU time of this package's threads in the trainer's process,
             where they compete for its GIL: unpickling, `collate`, checkpoints, and without a
@@ -34,6 +36,7 @@ class LoaderMetrics:
         pipeline_cpu_seconds: The CPU time of the pipeline process, without that of a process pool.
         transform_seconds: The duration of all finished transform calls, wherever they ran.
         slow_transform_count: The transform calls that were seen running for over a second.
+        reread_byte_count: The part of `bytes_read` that a larger `max_bytes` would have saved.
     """
 
     step: int = 0

@@ -25,6 +25,7 @@ class Source:
     """One corpus, alone or in a mixture.
 
     Attributes:
+        index_location: The directory or URL that `build_index` wrote.
         weight: The relative share of rows, or of tokens when packing. 0 pauses the source.
             A mapping such as `{0: 3, 9000: 1}` gives the weight from each of those steps on.
         epoch_count: How often each row is delivered. None repeats the source without end.
@@ -89,6 +90,18 @@ class PackingOptions:
     `separator_token_id` follows every row, unless it is None. With `split_documents=False`, a row
     that does not fit in the rest of a sequence starts the next one, and padding fills that rest.
     Only a row longer than `sequence_length` is then split.
+
+    Attributes:
+        sequence_length: The tokens of each sequence. It may change at a resume.
+        separator_token_id: Usually the tokenizer's end-of-text token.
+        padding_token_id: Fills the rest of an incomplete sequence.
+        split_documents: Whether any row may continue in the next sequence.
+
+    Raises:
+        ConfigurationError: A value has the wrong type or is out of range.
+
+    Example:
+        PackingOptions(sequence_length=4096, separator_token_id=50256)
     """
 
     sequence_length: int
@@ -119,6 +132,9 @@ class PrefetchOptions:
         row_cache: Whether each split's next rows are saved in the checkpoint location, so that a
             resume need not wait for its blocks. None saves them unless the data is on a fast local
             disk. False neither saves nor uses them.
+
+    Raises:
+        ConfigurationError: A value has the wrong type or is out of range.
     """
 
     max_bytes: int = 640 << 20
@@ -148,6 +164,10 @@ class TransformOptions:
         with_context: Whether the transform also receives a `RowContext` (or a list of them).
         timeout_seconds: The limit for one call.
         retry_count: Further attempts for a row after an environment error such as `OSError`.
+
+    Raises:
+        ConfigurationError: A value is out of range, or both `thread_count` and `process_count`
+            are positive.
     """
 
     # A pool multiplies the rate of a CPU-bound transform. It is off because one core exceeds the
@@ -193,6 +213,9 @@ class TimeoutOptions:
             process counts as ended.
         live_run_seconds: For a live run on the checkpoint location to end, before this one raises.
             The default outlasts a preemption notice.
+
+    Raises:
+        ConfigurationError: A value is not a number from 0.001 to 1e9.
     """
 
     join_seconds: float = 900.0
@@ -212,11 +235,18 @@ class LoaderOptions:
     """The settings that most jobs leave alone.
 
     Attributes:
+        prefetch, transform, timeouts, storage: The option groups of those types.
         lists_as_numpy: Whether lists of numbers are delivered as NumPy arrays.
         data_location: Where the data is, if it moved after indexing.
         retained_checkpoint_count: If set, older checkpoints are deleted, but not their bad rows.
         rendezvous_location: A writable location through which workers find each other, if there
             is neither a checkpoint location nor a `torch.distributed` process group.
+
+    Raises:
+        ConfigurationError: A group has the wrong type, or `retained_checkpoint_count` is below 1.
+
+    Example:
+        LoaderOptions(transform=TransformOptions(process_count=4), retained_checkpoint_count=10)
     """
 
     prefetch: PrefetchOptions = PrefetchOptions()

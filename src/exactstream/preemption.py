@@ -16,6 +16,18 @@ class PreemptionMonitor:
 
     Attributes:
         is_stopping: Whether `should_stop` has returned True.
+
+    Args:
+        loader: A signal to any one of its workers stops all of them after the same step.
+        signals: The signal numbers. Their previous handlers are restored after the block.
+
+    Example:
+        with loader, PreemptionMonitor(loader) as monitor:
+            for batch in loader:
+                train(batch)
+                if monitor.should_stop(batch):
+                    checkpointer.save_checkpoint(batch)
+                    break
     """
 
     def __init__(self, loader: Loader, signals: Iterable[int] = (signal.SIGTERM,)) -> None:
@@ -48,6 +60,10 @@ class PreemptionMonitor:
         """Return whether to save a checkpoint and stop. Every worker calls this after every step.
 
         The result is the same on all workers. Until a signal arrives, there is no communication.
+
+        Raises:
+            ConfigurationError: It is called outside the monitor's `with` block.
+            CoordinationError: After a signal, a worker did not answer in time.
         """
         if self._cleanup is None:
             raise ConfigurationError("should_stop works only inside the monitor's `with` block")

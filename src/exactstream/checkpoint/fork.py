@@ -39,6 +39,7 @@ def fork_checkpoint(
     fork also has all exclusions of the job, including those added after the checkpoint.
 
     Args:
+        checkpoint_location: That of the job to copy from.
         checkpoint_id: As `list_checkpoints` returns it.
         new_location: A location that no other job has used.
         storage_options: For both locations.

@@ -187,6 +187,10 @@ def list_checkpoints(
 ) -> list[Checkpoint]:
     """Return the saved checkpoints in commit order. An unused location has none.
 
+    Args:
+        checkpoint_location: As passed to `Loader`. It is only read.
+        storage_options: Retry and connection settings.
+
     Raises:
         DamagedCheckpointError: A log record that the list depends on is missing or altered.
     """
@@ -205,16 +209,22 @@ def roll_back_to_checkpoint(
     """Make a saved checkpoint the latest. A live run is superseded.
 
     Args:
+        checkpoint_location: As passed to `Loader`.
         checkpoint_id: As `list_checkpoints` returns it.
         skip_steps: Later runs consume the rows of these steps without delivering them; all other
             steps keep their numbers and rows. Until the job has passed them, a resume with
             settings that would put other rows in them is refused. The skips belong to this
             checkpoint and its descendants. An empty range cancels those ahead of it.
+        storage_options: Retry and connection settings.
 
     Raises:
         CheckpointError: The checkpoint is unknown, expired or damaged.
         ConfigurationError: `skip_steps` starts before the checkpoint, or the batch size or the
             mix changed between the checkpoint and those steps.
+
+    Example:
+        checkpoint = next(c for c in list_checkpoints("run") if c.step == 500)
+        roll_back_to_checkpoint("run", checkpoint.checkpoint_id, skip_steps=range(510, 520))
     """
     with closing(open_store(checkpoint_location, storage_options)) as store:
         return append_rollback(store, checkpoint_id, skip_steps).to_checkpoint()
@@ -223,6 +233,17 @@ def roll_back_to_checkpoint(
 def iterate_bad_rows(
     checkpoint_location: Location, *, storage_options: StorageOptions | None = None
 ) -> Iterator[BadRow]:
-    """Yield each bad row consumed up to the latest checkpoint, once per epoch."""
+    """Yield each bad row consumed up to the latest checkpoint, once per epoch.
+
+    Args:
+        checkpoint_location: As passed to `Loader`. It is only read.
+        storage_options: Retry and connection settings.
+
+    Raises:
+        DamagedCheckpointError: A log record or bad-row segment is missing or altered.
+
+    Example:
+        Counter((row.path, row.error_type) for row in iterate_bad_rows("run"))
+    """
     with closing(open_store(checkpoint_location, storage_options)) as store:
         yield from iterate_segments(store, CheckpointHistory(read_records(store)).list_lineage())

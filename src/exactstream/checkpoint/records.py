@@ -24,13 +24,16 @@ class Checkpoint:
     """A saved checkpoint.
 
     Attributes:
+        checkpoint_id: Identifies it in `roll_back_to_checkpoint` and `fork_checkpoint`.
         step: The count of steps consumed, which is the next `batch.step`.
         epoch: The epoch of the next batch.
+        metadata: The value that rank 0 passed to `save_checkpoint`.
         parent_id: The checkpoint that this one continues.
         commit_time: Seconds since 1970, by the coordinator's clock.
         bad_row_count: The bad rows listed by this checkpoint and its ancestors.
         skipped_steps: The steps that rollbacks have excluded from training.
         run_number: The `Loader.run_number` of the run that saved it.
+        world_size, global_batch_size: Those of the run that saved it.
     """
 
     checkpoint_id: str

@@ -37,7 +37,10 @@ class _PendingCheckpoint:
 
 
 class CheckpointCollector:
-    """Each checkpoint is either merged from all workers' reports or refused."""
+    """Collects the workers' cursor reports in the coordinator.
+
+    Each checkpoint is either merged from all workers' reports or refused.
+    """
 
     def __init__(
         self,

@@ -10,7 +10,9 @@ _RESULT_LIFETIME_SECONDS = 2.0
 
 
 class LivenessCheck:
-    """A run is live if all workers and the store have answered since the launch began to ask.
+    """Tells a new launch whether this run can still commit checkpoints.
+
+    A run is live if all workers and the store have answered since the launch began to ask.
 
     Open connections are no evidence, because a machine that loses power closes none.
 

@@ -52,7 +52,7 @@ class StopParticipant:
 
 
 class StopCollector:
-    """The coordinator's side."""
+    """Chooses the step after which all workers stop, in the coordinator."""
 
     def __init__(self, settings: RunSettings, membership: Membership, timeout_seconds: float):
         self._settings = settings

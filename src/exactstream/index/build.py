@@ -131,6 +131,9 @@ def build_index(
             ambiguous. The message then ends with a command that resolves it.
         DataError: A file is damaged or unsupported, or the corpus has no rows.
         CoordinationError: Other ranks did not finish in time.
+
+    Example:
+        build_index("s3://corpus/web", "s3://corpus/web-index", pattern="**/*.jsonl.zst")
     """
     block_bytes = check_optional_count("block_bytes", block_bytes, _BLOCK_BYTES_LIMIT)
     check_optional_count("process_count", process_count)

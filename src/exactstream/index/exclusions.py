@@ -36,8 +36,11 @@ def compile_excluded_row_ids(
     earlier ones. Returns the number of distinct row IDs.
 
     Args:
+        index_location: The index whose rows the IDs name.
         row_ids: As in `batch.row_ids`, in any order. A NumPy array is the fastest.
+        output_location: The directory or URL that receives the list.
         fingerprint: Selects an index that a later build in `index_location` has replaced.
+        storage_options: Retry and connection settings for both locations.
 
     Raises:
         ConfigurationError: A row ID is no integer, or is out of range.

@@ -35,7 +35,10 @@ class ExcludedRows:
 
 
 class RowSelection:
-    """By default it holds all `row_count` rows of the index."""
+    """The rows of an index that remain after a source's subset and exclusions.
+
+    By default it holds all `row_count` rows of the index.
+    """
 
     def __init__(
         self, row_count: int, subset: RowRanges | None = None, excluded: ExcludedRows | None = None

@@ -41,6 +41,7 @@ class DistributedCheckpointer:
     is complete, so a kill at any moment resumes both from the same step.
 
     Args:
+        loader: A loader with a `checkpoint_location`.
         model: The model, or this process's pipeline stage or list of stages.
         optimizer: One optimizer of the model's parameters, or a list of them.
         model_location: A directory that all processes share, or a URL that fsspec supports.

@@ -129,6 +129,7 @@ class LoaderTrainer(Trainer):
             return super().train(directory, *args, **kwargs)
 
     def get_train_dataloader(self) -> Any:
+        """Return the loader's batches. `Trainer.train` calls this."""
         # Accelerate neither reads ahead nor shards, because `get_batch_samples` bypasses it.
         if self.current_batch:  # `auto_find_batch_size` starts over within one `train` call.
             if self.is_in_train and self._get_applied_batch():
@@ -144,6 +145,7 @@ class LoaderTrainer(Trainer):
     def get_batch_samples(
         self, epoch_iterator: Iterator[Any], num_batches: int, device: torch.device
     ) -> tuple[list[Any], Any]:
+        """Return the input of the next optimizer step. `Trainer.train` calls this."""
         if (batch := self._fetch_batch()) is None:
             self._stop_training()
             return [], None

@@ -125,6 +125,14 @@ class LoaderDataModule(LightningDataModule):
         create_loader: Returns a loader with a `checkpoint_location`. Each process calls it once
             the process group exists.
         create_validation_loader: Returns a loader without one, for each validation pass.
+
+    Raises:
+        ConfigurationError: In `Trainer.fit`, if the checkpoint has no loader state, or the
+            loader's ranks and replicas do not match the trainer's processes.
+        RolledBackError: In `Trainer.fit`, if a rollback discarded the checkpoint.
+
+    Example:
+        trainer.fit(module, datamodule=LoaderDataModule(create_loader), ckpt_path="last")
     """
 
     trainer: Trainer
@@ -143,11 +151,13 @@ class LoaderDataModule(LightningDataModule):
         self._validation_cleanup = ExitStack()
 
     def train_dataloader(self) -> Iterable[Batch]:
+        """Return the training batches. Raises `ConfigurationError` without a trainer."""
         if self.trainer is None:
             raise ConfigurationError("pass the data module to Trainer.fit, not its data loader")
         return _Reiterable(self._iterate_training_epoch)
 
     def val_dataloader(self) -> Iterable[Batch]:
+        """Return an iterable that opens a new validation loader for each of Lightning's passes."""
         if (create_loader := self._create_validation_loader) is None:
             return []
         return _Reiterable(lambda: self._iterate_validation_pass(create_loader))
@@ -155,6 +165,7 @@ class LoaderDataModule(LightningDataModule):
     def transfer_batch_to_device(
         self, batch: Batch, device: torch.device, dataloader_idx: int
     ) -> Batch:
+        """Move `batch.collated` to `device`. Lightning calls this before each step."""
         if self._progress and self.trainer.training:
             self._progress.start_batch(batch)
         collated = self.trainer.precision_plugin.convert_input(batch.collated)
@@ -162,6 +173,7 @@ class LoaderDataModule(LightningDataModule):
         return batch
 
     def state_dict(self) -> dict[str, Any]:
+        """Commit a loader checkpoint for Lightning's. Raises `CheckpointError` if that fails."""
         if self._progress:
             try:
                 self._state = self._progress.save_state()
@@ -172,14 +184,17 @@ class LoaderDataModule(LightningDataModule):
         return dict(self._state or {})
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        """Make the next loader resume from `state_dict`. Lightning calls this for `ckpt_path`."""
         self._close_loaders(None)
         self._state = cast(SavedState, state_dict)
 
     def teardown(self, stage: str) -> None:
+        """Save the loader's state and close it. Lightning calls this at the end of `stage`."""
         self.state_dict()  # For a `Trainer.save_checkpoint` or another `fit` after this one.
         self._close_loaders(None)
 
     def on_exception(self, exception: BaseException) -> None:
+        """Close the loaders with `exception`, so that the other ranks do not wait for this one."""
         self._close_loaders(exception)
 
     def _iterate_training_epoch(self) -> Iterator[Batch]:

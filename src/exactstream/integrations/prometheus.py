@@ -36,12 +36,20 @@ _GAUGES = (
 
 
 class LoaderCollector(Collector):
-    """Reads a loader's metrics at each scrape. Register it with a `CollectorRegistry`."""
+    """Reads a loader's metrics at each scrape. Register it with a `CollectorRegistry`.
+
+    Args:
+        loader: Its `rank` and `replica_index` become the labels of each metric.
+
+    Example:
+        prometheus_client.REGISTRY.register(LoaderCollector(loader))
+    """
 
     def __init__(self, loader: Loader) -> None:
         self._loader = loader
 
     def collect(self) -> Iterator[Metric]:
+        """Yield the current counters and gauges. The registry calls this at each scrape."""
         metrics = self._loader.get_metrics()
         labels = {"rank": str(self._loader.rank), "replica": str(self._loader.replica_index)}
         for family_type, entries in (CounterMetricFamily, _COUNTERS), (GaugeMetricFamily, _GAUGES):

@@ -31,6 +31,12 @@ def get_mesh_position(mesh: DeviceMesh, *data_parallel_dimensions: str) -> MeshP
         mesh: The mesh of the whole job, with named dimensions.
         data_parallel_dimensions: Those along which processes get different rows. Along all others
             (tensor, pipeline and context parallelism) they get identical batches.
+
+    Raises:
+        ConfigurationError: A name is not a dimension of `mesh`, or `mesh` lacks some processes.
+
+    Example:
+        Loader(index_location, global_batch_size=2048, **get_mesh_position(mesh, "shard"))
     """
     names = mesh.mesh_dim_names or ()
     if not data_parallel_dimensions or not set(data_parallel_dimensions) <= set(names):

@@ -30,7 +30,10 @@ def divide_turns(
 
 
 class Mixer:
-    """A pure function of the shares, the split count and the period, which divides the latter."""
+    """Assigns slots to the sources of a mixture, in proportion to their shares.
+
+    A pure function of the shares, the split count and the period, which divides the latter.
+    """
 
     def __init__(self, shares: tuple[tuple[int, int], ...], split_count: int, period: int) -> None:
         """`shares` has a source index and a positive integer weight for each active source."""

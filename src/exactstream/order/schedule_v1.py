@@ -44,7 +44,10 @@ def _select_sources(numbers: IntArray, shares: Sequence[tuple[int, int]]) -> Int
 
 
 class ScheduleV1(Schedule):
-    """A source in its tail gets its share from the splits that still have items."""
+    """The `Schedule` of order version 1.
+
+    A source in its tail gets its share from the splits that still have items.
+    """
 
     def __init__(self, phase: Phase, split_count: int) -> None:
         super().__init__(phase, split_count)

@@ -18,7 +18,10 @@ def get_phase_mixer(phase: Phase, split_count: int) -> Mixer:
 
 
 class ScheduleV2(Schedule):
-    """Follows the weights alone. A tail's items were moved to the splits of its next slots."""
+    """The `Schedule` of order version 2.
+
+    Follows the weights alone. A tail's items were moved to the splits of its next slots.
+    """
 
     def __init__(self, phase: Phase, split_count: int) -> None:
         super().__init__(phase, split_count)

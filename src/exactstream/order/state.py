@@ -302,6 +302,15 @@ class BadRow(Struct, frozen=True, array_like=True, gc=False):
 
     The stage "dropped" lists a partly delivered row whose rest was dropped, because a resume
     changed its tokens. It does not count toward `max_bad_row_fraction`.
+
+    Attributes:
+        path: The row's file, relative to the data location.
+        row_index: The row's zero-based index in that file.
+        row_id: The row's index in its source, as in `Batch.row_ids`.
+        epoch: The source's epoch in which the row was skipped.
+        error_type: The name of the exception's class.
+        message: The first 500 characters of its message, with credentials redacted.
+        source: The name of the row's source.
     """
 
     path: str

@@ -29,7 +29,9 @@ _INTEGER_FIELDS = (
 
 
 class BlockCache:
-    """Has an *entry* per block. Each array has an element per entry ID.
+    """Holds a rank's stored and open blocks, and counts their bytes.
+
+    Has an *entry* per block. Each array has an element per entry ID.
 
     Attributes:
         keys: The source index and the block ID in one integer.

@@ -20,6 +20,15 @@ class RowContext(NamedTuple):
     """The transform's second argument under `TransformOptions(with_context=True)`.
 
     `seed` is a 64-bit function of the loader's seed and the other three fields.
+
+    Attributes:
+        row_id: The row's index in its source, as in `Batch.row_ids`.
+        epoch: The source's zero-based epoch.
+        source: The name of the row's source.
+
+    Example:
+        def choose_caption(row, context):
+            return random.Random(context.seed).choice(row["captions"])
     """
 
     seed: int

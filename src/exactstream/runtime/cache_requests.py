@@ -16,7 +16,10 @@ _CLOSE_SECONDS = 3.0  # About what the cache saves the next run.
 
 
 class CacheRequests:
-    """Any thread may call the methods. Only `wait_for_cache` blocks, and no commit waits for it."""
+    """Tells the pipeline to save its row cache with each checkpoint.
+
+    Any thread may call the methods. Only `wait_for_cache` blocks, and no commit waits for it.
+    """
 
     def __init__(
         self, resources: LoaderResources, send_command: Callable[[CacheCommand], None]

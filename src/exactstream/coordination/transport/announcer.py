@@ -31,7 +31,9 @@ logger = logging.getLogger(__name__)
 
 
 class Announcer:
-    """Works in a thread of its own, from which it calls both callbacks.
+    """Publishes the address of rank 0's coordinator.
+
+    Works in a thread of its own, from which it calls both callbacks.
 
     Args:
         set_start_blocker: Receives what the start record must wait for, or None to allow it.

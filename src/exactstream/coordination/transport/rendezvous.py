@@ -36,7 +36,9 @@ class AddressEntry(NamedTuple):
 
 
 class StoreRendezvous(NamedTuple):
-    """Each address is the name of a new object, which workers find with one listing.
+    """Publishes and finds coordinator addresses in a store.
+
+    Each address is the name of a new object, which workers find with one listing.
 
     No worker reads an object: on a store that locks, such as a distributed MinIO, the reads of a
     few hundred polling workers keep a write to the same name from ever getting its lock. All

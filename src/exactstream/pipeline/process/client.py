@@ -39,7 +39,9 @@ def send_start_message(
 
 
 class PipelineClient:
-    """Has the public methods of `Prefetcher`. The link's thread calls the second group.
+    """The trainer's proxy for a `Prefetcher` that runs in the pipeline process.
+
+    Has the public methods of `Prefetcher`. The link's thread calls the second group.
 
     Args:
         definitions: Those of the pickled transform.

@@ -33,7 +33,9 @@ class StartedPipeline(NamedTuple):
 
 
 class PipelineLauncher:
-    """Create it before opening the indexes: the process imports and loads the transform meanwhile.
+    """Starts a loader's pipeline, in a child process or in the trainer's.
+
+    Create it before opening the indexes: the process imports and loads the transform meanwhile.
 
     Attributes:
         pool: Runs the transform if it has to run in this process.
