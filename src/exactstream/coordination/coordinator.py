@@ -116,6 +116,11 @@ class Coordinator:
             self._start_run(ResumePoint(None, create_initial_state(settings.job)))
 
     @property
+    def awaits_late_workers(self) -> bool:
+        """Whether absent workers need this run's error, since it has not started without them."""
+        return self._planner is None and not self.membership.is_complete
+
+    @property
     def _is_committing(self) -> bool:
         return self._unfinished_commit_count > 0
 

@@ -3,13 +3,18 @@
 import asyncio
 import itertools
 import logging
+import math
 from collections.abc import Callable
 from contextlib import closing
 
 from exactstream.coordination.membership import WRONG_TOKEN_REASON
 from exactstream.coordination.transport.address import Address
 from exactstream.coordination.transport.event_loop import SupervisedLoop
-from exactstream.coordination.transport.framing import SocketConnection
+from exactstream.coordination.transport.framing import (
+    UNREACHABLE_ERROR_NUMBERS,
+    UNREACHABLE_SECONDS,
+    SocketConnection,
+)
 from exactstream.coordination.transport.lookup import AddressLookup, Backoff, SharedAddressLookup
 from exactstream.coordination.transport.rendezvous import Rendezvous
 from exactstream.coordination.worker import WorkerSession
@@ -31,7 +36,8 @@ class Connector:
     """Follows the published address until the run starts, and then reconnects only to that one.
 
     Use it in the event loop's thread, and call `handle_session_change` after each call into the
-    session. A task of `loop` raises `CoordinationError` if the coordinator has exited.
+    session. A task of `loop` raises `CoordinationError` if the coordinator has exited, or if its
+    machine has been unreachable for `UNREACHABLE_SECONDS + reconnect_seconds`.
     """
 
     def __init__(
@@ -40,7 +46,10 @@ class Connector:
         worker_count: int,
         loop: SupervisedLoop,
         create_connection: Callable[[], SocketConnection],
+        reconnect_seconds: float,
     ) -> None:
+        self._unreachable_seconds = UNREACHABLE_SECONDS + reconnect_seconds
+        self._unreachable_deadline = math.inf
         self._session = session
         self._worker_count = worker_count
         self._clock = loop.clock
@@ -122,8 +131,14 @@ class Connector:
             if session.admission_count > admission_count:
                 hosts, backoff = itertools.cycle([host]), Backoff(self._worker_count)
                 refusal_deadline = now + _REFUSAL_SECONDS
+                self._unreachable_deadline = now + self._unreachable_seconds
                 await asyncio.sleep(_CHECK_SECONDS)
                 continue
+            if session.is_started and now > self._unreachable_deadline:
+                raise CoordinationError(
+                    f"{session.describe_awaited()} has been unreachable for "
+                    f"{self._unreachable_seconds:g} s; a larger reconnect_seconds waits longer"
+                )
             if not (is_refused and session.is_started):
                 refusal_deadline = now + _REFUSAL_SECONDS
             elif session.is_closing or now > refusal_deadline:
@@ -140,7 +155,12 @@ class Connector:
                 )
         except (OSError, UnicodeError) as error:
             session.detach_connection(f"{host}:{address.port}: {error!r}")
+            is_unreachable = getattr(error, "errno", None) in UNREACHABLE_ERROR_NUMBERS
+            if not (is_unreachable or isinstance(error, TimeoutError)):
+                self._unreachable_deadline = math.inf
             return isinstance(error, ConnectionRefusedError)
+        # The machine is up. If rank 0 is paused, later attempts time out once its backlog is full.
+        self._unreachable_deadline = math.inf
         if connection.is_closed or not session.needs_connection:
             connection.close()
             return False

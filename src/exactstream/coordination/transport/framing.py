@@ -1,6 +1,7 @@
 """Length-prefixed frames over TCP, and the equivalent link inside one process."""
 
 import asyncio
+import errno
 import socket
 from collections.abc import Callable
 from contextlib import suppress
@@ -15,10 +16,19 @@ MAX_JOIN_BYTES = 1 << 20
 MAX_FRAME_BYTES = 1 << 30
 HEADER_BYTES = 4
 HANGUP_REASON = "it closed the connection"  # The peer's kernel did, so its machine is reachable.
+UNREACHABLE_REASON = "its machine is unreachable"
+# How long a peer's kernel may acknowledge nothing. That of a paused process goes on acknowledging.
+UNREACHABLE_SECONDS = 100
+UNREACHABLE_ERROR_NUMBERS = (errno.ETIMEDOUT, errno.EHOSTUNREACH, errno.ENETUNREACH)
 
 _MIN_READ_BYTES = 4 << 10
 _MAX_READ_BYTES = 256 << 10
-_KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 10, "TCP_KEEPINTVL": 15, "TCP_KEEPCNT": 127}
+_KEEPALIVE_OPTIONS = {
+    "TCP_KEEPIDLE": 10,
+    "TCP_KEEPINTVL": 10,
+    "TCP_KEEPCNT": UNREACHABLE_SECONDS // 10 - 1,
+    "TCP_USER_TIMEOUT": 1000 * UNREACHABLE_SECONDS,  # Applies while data is unacknowledged.
+}
 
 FrameHandler = Callable[["Connection", bytes], None]
 CloseHandler = Callable[["Connection", str], None]
@@ -69,7 +79,9 @@ class SocketConnection(asyncio.BufferedProtocol):
         if not self.is_closed:
             self.is_closed = True
             is_hangup = error is None or isinstance(error, ConnectionError)
-            self._handle_close(self, HANGUP_REASON if is_hangup else str(error))
+            is_unreachable = getattr(error, "errno", None) in UNREACHABLE_ERROR_NUMBERS
+            reason = UNREACHABLE_REASON if is_unreachable else str(error)
+            self._handle_close(self, HANGUP_REASON if is_hangup else reason)
 
     def get_buffer(self, sizehint: int) -> bytearray:
         """A plain `asyncio.Protocol` allocates 256 KiB for each read of a few bytes."""

@@ -65,6 +65,7 @@ class NetworkThread:
             settings.worker_count,
             self._loop,
             lambda: SocketConnection(self._receive_frame, self._handle_close, MAX_FRAME_BYTES),
+            timeouts.reconnect_seconds,
         )
         self._host: CoordinatorHost | None = None
         self._has_warned = False

@@ -20,6 +20,7 @@ from exactstream.coordination.transport.clock import RunningClock
 from exactstream.coordination.transport.framing import (
     HANGUP_REASON,
     MAX_JOIN_BYTES,
+    UNREACHABLE_REASON,
     LocalConnection,
     SocketConnection,
 )
@@ -114,9 +115,8 @@ class CoordinatorServer:
         )
         if not coordinator.error:
             await self._dismiss_workers(release_seconds)
-        # A run that saves checkpoints cannot start without all ranks, so late ones need the error.
-        if self._settings.saves_checkpoints and awaits_late_workers:
-            await self._wait_until(lambda: membership.is_complete, _LINGER_SECONDS)
+        if awaits_late_workers:
+            await self._wait_until(lambda: not coordinator.awaits_late_workers, _LINGER_SECONDS)
         coordinator.publish_status(self._clock.get_time())
         if coordinator.error:
             await self._wait_until(lambda: not membership.connection_count, _ANSWER_SECONDS)
@@ -232,7 +232,7 @@ class CoordinatorServer:
 
     def _handle_close(self, connection: Connection, reason: str) -> None:
         self._new_connections.pop(connection, None)
-        if reason == HANGUP_REASON:
+        if reason in (HANGUP_REASON, UNREACHABLE_REASON):
             self.coordinator.membership.record_hangup(connection, self._clock.get_time())
         self.coordinator.reject_connection(connection, reason)
 
