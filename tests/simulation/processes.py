@@ -8,6 +8,7 @@ from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.coordination.channel import decode_frame, get_idle_timeout_seconds
 from exactstream.coordination.coordinator import Coordinator
 from exactstream.coordination.messages import ErrorDescription, Leave
+from exactstream.coordination.transport.server import _LINGER_SECONDS
 from exactstream.coordination.worker import WorkerSession
 from exactstream.errors import CheckpointError, CoordinationError
 from tests.simulation.consumer import SimulatedConsumer
@@ -18,7 +19,6 @@ from tests.simulation.store import SimulatedStore
 
 _RETRY_SECONDS = 0.4
 _REFUSAL_COUNT = 3
-_LINGER_SECONDS = 2.0
 
 
 class CoordinatorHost:
@@ -81,8 +81,7 @@ class CoordinatorHost:
                 self.coordinator.abort_run(CoordinationError("rank 0 stopped waiting"))
             self._linger_deadline = now + _LINGER_SECONDS
         is_idle = not membership.connection_count and not self.process.has_tasks
-        awaits_workers = self.run.launch.settings.saves_checkpoints and not membership.is_complete
-        return (is_idle and not awaits_workers) or now > self._linger_deadline
+        return (is_idle and not self.coordinator.awaits_late_workers) or now > self._linger_deadline
 
     def _is_lost(self, member, now):
         launch = self.run.launch
