@@ -18,6 +18,7 @@ from typing import Any, NamedTuple
 import cloudpickle  # type: ignore[import-untyped]
 import numpy as np
 
+from exactstream.pipeline.library_settings import read_library_settings
 from exactstream.pipeline.transform import TransformCaller
 from exactstream.pipeline.transform_code import find_program_module, is_native_class, iterate_code
 from exactstream.pipeline.transform_results import Definitions, name_definitions
@@ -120,6 +121,7 @@ def pickle_transform(caller: TransformCaller, *, copies_program: bool = True) ->
     pickler = _TransformPickler(stream, copies_program)
     with _registry_lock:
         try:
+            pickler.dump(read_library_settings())
             pickler.dump(caller)
             pickler.dump(definitions := name_definitions(pickler.definitions))
         finally:

@@ -9,6 +9,7 @@ from contextvars import ContextVar
 from types import SimpleNamespace
 from typing import Any
 
+from exactstream.pipeline.library_settings import apply_library_settings
 from exactstream.pipeline.transform import TransformCaller
 
 Definitions = dict[str, Any]
@@ -32,6 +33,7 @@ def name_definitions(values: Iterable[Any]) -> Definitions:
 def load_transform(data: bytes) -> TransformCaller:
     """Unpickle the result of `pickle_transform` in a child process."""
     unpickler = pickle.Unpickler(io.BytesIO(data))
+    apply_library_settings(unpickler.load())
     caller: TransformCaller = unpickler.load()
     _loaded_definitions.update(unpickler.load())
     _loaded_names.update((id(value), name) for name, value in _loaded_definitions.items())
