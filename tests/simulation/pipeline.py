@@ -45,6 +45,7 @@ class SimulatedSource:
         count = self.blocks_per_segment * self.segments_per_page
         blocks = [
             SimpleNamespace(
+                path=row_ids[0] // 100,
                 row_ids=row_ids,
                 row_count=len(row_ids),
                 stored_byte_count=_ROW_BYTES * len(row_ids),

@@ -17,7 +17,7 @@ _BLOCK = -1  # Takes the place of a page's source index in a heap entry.
 
 @dataclass(slots=True, eq=False)
 class ReadRequest:
-    """One page of a source's index, or else adjacent blocks in ascending order."""
+    """One page of a source's index, or else adjacent blocks of one file in ascending order."""
 
     source_index: int
     page_id: int | None
@@ -72,7 +72,11 @@ class ReadQueue:
             id_list.reverse()
             while (entry_id := cache.find_absent_entry(neighbor)) is not None:
                 size = cache.stored_sizes.item(entry_id)
-                if id_list and byte_count + size > _MAX_MERGED_BYTES:
+                if id_list and (
+                    byte_count + size > _MAX_MERGED_BYTES
+                    # Each file takes a request of its own, and those should run concurrently.
+                    or cache.blocks[entry_id].path != cache.blocks[id_list[0]].path
+                ):
                     break
                 id_list.append(entry_id)
                 byte_count, neighbor = byte_count + size, neighbor + direction
