@@ -80,3 +80,18 @@ def test_a_fifth_of_the_rows_may_fail_before_any_succeeds(job, split_count, worl
     row_ids = job.run_workers(workers, global_batch_size=3200)
     assert sorted(row_ids) == sorted(set(range(ROW_COUNT)) - bad_ids)
     assert [row_id for row_id, _ in job.list_failures()] == sorted(bad_ids)
+
+
+@pytest.mark.parametrize("bad_shards", [(0, 1), (4, 9)])
+@pytest.mark.parametrize("stage", ["decode", "transform"])
+def test_two_of_ten_shards_may_be_wholly_bad(job, tmp_path, bad_shards, stage):
+    bad_ids = {row_id for row_id in range(10_000) if row_id // 1000 in bad_shards}
+    job.arguments["index_location"] = create_corpus(
+        tmp_path,
+        10_000,
+        bad_ids if stage == "decode" else (),
+        file_count=10,
+        create_row=lambda _: {"large": 1},
+    )
+    row_ids = job.run_workers([create_worker(bad_ids.__contains__)] * 4, global_batch_size=256)
+    assert sorted(row_ids) == sorted(set(range(10_000)) - bad_ids)

@@ -133,6 +133,16 @@ def raise_error(error):
     raise error
 
 
+def test_environment_errors_cost_no_row_if_its_block_has_no_other(job, tmp_path):
+    call_numbers = count()
+
+    def transform_row(_):
+        return next(call_numbers) < 100 and raise_error(MemoryError())
+
+    job.arguments["index_location"] = create_corpus(tmp_path, 20, file_count=20)
+    assert sorted(job.run_workers([{"transform": transform_row}])) == list(range(20))
+
+
 @pytest.mark.parametrize("calls", [range(100), range(300, 400)], ids=str)
 def test_environment_errors_on_many_consecutive_calls_cost_no_row(job, calls):
     call_numbers = count()

@@ -201,7 +201,8 @@ class VerdictResolver:
 
     def _poll_other_row(self, row: SourceRow, nearby_rows: Iterable[SourceRow]) -> None:
         """Wait for a fault that affects all rows to end, without using up the retries of `row`."""
-        for other in chain(self._controls, nearby_rows):
+        first_rows = next(self._iterate_search_ranges(row.epoch, 1))  # A task can have one row.
+        for other in chain(self._controls, nearby_rows, first_rows):
             if other.row_id != row.row_id and not other.decode_error:
                 self._poll_rows([other])
                 return
