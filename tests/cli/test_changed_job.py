@@ -180,17 +180,19 @@ def test_the_error_for_a_changed_file_gives_the_source_that_continues(tmp_path, 
 
 def test_remove_copies_covers_replaced_builds_and_spares_shared_copies(tmp_path, cli):
     (data := tmp_path / "data").mkdir()
+    (data / "link.jsonl.gz").symlink_to("c.jsonl.gz")
     for texts in (["secret", "twin", "twin"], ["edited secret", "twin", "twin"]):
         for name, text in zip("abc", texts, strict=True):
             (data / f"{name}.jsonl.gz").write_bytes(gzip.compress(b'{"t": "%b"}\n' % text.encode()))
-        build_index(data, index_location := tmp_path / "index", always_copy=True)
-    assert "c.jsonl.gz" in cli.get_error("remove-copies", index_location, "b.jsonl.gz")
+        build_index(data, index_location := tmp_path / "index", pattern="*", always_copy=True)
+    assert "link.jsonl.gz" in cli.get_error("remove-copies", index_location, "c.jsonl.gz")
     assert "in no index" in cli.get_error("remove-copies", index_location, "a.jsonl.gz", "d")
-    assert len(list(index_location.glob("sidecars/*"))) == 3
+    assert len(list(index_location.glob("sidecars/*"))) == 4
+    assert "Removed 1" in cli.get_text("remove-copies", index_location, "b.jsonl.gz")
     for _ in range(2):
         assert "Removed 2" in cli.get_text("remove-copies", index_location, "a.jsonl.gz")
     assert len(list(index_location.glob("sidecars/*"))) == 1
     with Loader(
-        Source(index_location, excluded_paths=["a.jsonl.gz"]), global_batch_size=8
+        Source(index_location, excluded_paths=["a.jsonl.gz", "b.jsonl.gz"]), global_batch_size=8
     ) as loader:
         assert [batch.rows for batch in loader] == [[{"t": "twin"}] * 2]

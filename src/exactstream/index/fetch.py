@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import threading
 from collections.abc import Sequence
 from functools import partial
 from operator import call
@@ -28,6 +29,7 @@ class ExtentFetcher:
         self._data_store = data_store
         self._index_store = index_store
         self._checked_paths: set[str] = set()
+        self._check_locks: dict[str, threading.Lock] = {}
 
     @property
     def has_high_latency(self) -> bool:
@@ -58,8 +60,11 @@ class ExtentFetcher:
 
     def _check_copied_file(self, file: FileRecord) -> None:
         """Raise if the original of a seekable copy is missing or has another size."""
-        self._read_range(file, 0, 1, is_in_sidecar=False)
-        self._checked_paths.add(file.path)
+        with self._check_locks.setdefault(file.path, threading.Lock()):
+            if file.path not in self._checked_paths:
+                self._read_range(file, 0, 1, is_in_sidecar=False)
+                self._checked_paths.add(file.path)
+        self._check_locks.pop(file.path, None)
 
     def _read_range(self, file: FileRecord, start: int, stop: int, is_in_sidecar: bool) -> bytes:
         try:

@@ -106,6 +106,11 @@ def run_task(
     index_store.write_object(task.name, encode_object(results))
 
 
+def compute_file_checksum(file: DataFile, options: ScanOptions, data_store: Store) -> int:
+    """Return the checksum that an index with `options` has for `file`. This stores nothing."""
+    return _scan_file(file, options, data_store, None, lambda _: None).checksum
+
+
 def read_task_result(task: ScanTask, index_store: Store) -> list[ScannedFile]:
     """Return what `run_task` stored. A damaged result is deleted, so a restart redoes the task."""
     data = index_store.read_object(task.name)
@@ -119,10 +124,11 @@ def read_task_result(task: ScanTask, index_store: Store) -> list[ScannedFile]:
 class _Sidecar:
     """Implements `SidecarWriter` with a temporary file, which is created on first use."""
 
-    def __init__(self, resources: ExitStack) -> None:
+    def __init__(self, resources: ExitStack, path: str) -> None:
         self._resources = resources
         self._file: IO[bytes] | None = None
-        self._hash = xxhash.xxh3_128()
+        # With the path in its name, a takedown spares the copy of an identical file.
+        self._hash = xxhash.xxh3_128(f"{path}\0".encode())
         self.size = 0
 
     def append_extent(self, data: Buffer) -> Extent:
@@ -136,7 +142,7 @@ class _Sidecar:
         return Extent(start, self.size, xxhash.xxh3_64_intdigest(data), is_in_sidecar=True)
 
     def upload_content(self, store: Store) -> str:
-        """Store the sidecar under the hash of its content, and return that name."""
+        """Store the sidecar under the hash of its path and content, and return that name."""
         if self._file is None:
             return ""
         self._file.flush()
@@ -149,14 +155,14 @@ def _scan_file(
     file: DataFile,
     options: ScanOptions,
     data_store: Store,
-    index_store: Store,
+    index_store: Store | None,
     report_bytes: ReportBytes,
 ) -> ScannedFile:
     if file.size == 0 and not file.companion:
         return ScannedFile(damage=describe_failed_download(file.path, 0, b""))
     full_path = f"{data_store.location}/{file.path}"
     with ExitStack() as resources:
-        sidecar = _Sidecar(resources)
+        sidecar = _Sidecar(resources, file.path)
         stream = resources.enter_context(_ProgressReader(data_store, file, report_bytes))
         scan = FileScan(
             stream,
@@ -179,7 +185,7 @@ def _scan_file(
             raise
         except DataError as error:
             raise DataError(f"cannot index {full_path}: {error}") from error
-        result.sidecar_name = sidecar.upload_content(index_store)
+        result.sidecar_name = sidecar.upload_content(index_store) if index_store else ""
         result.sidecar_byte_count = sidecar.size
     report_bytes(stream.unreported_byte_count)
     return result

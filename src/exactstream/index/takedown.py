@@ -33,8 +33,8 @@ def remove_file_copies(
             that it has replaced.
 
     Raises:
-        ConfigurationError: No build has one of `paths`, or a file outside `paths` has the same
-            content and shares a copy. Nothing is deleted then.
+        ConfigurationError: No build has one of `paths`, or a file outside `paths` shares a
+            copy, as links and the identical files of a version 1 index do. Nothing is deleted then.
     """
     if isinstance(paths, str | os.PathLike):
         raise ConfigurationError(f"paths must be a list of paths, got {paths!r}")
@@ -57,7 +57,7 @@ def remove_file_copies(
                 f"paths has {min(unknown_paths)!r}, which is in no index at "
                 f"{store.location}{suffix}"
             )
-        # Copies are named by their content, so only files with equal row counts can share one.
+        # Only files with equal content, and so with equal row counts, can share a copy.
         row_counts = {len(rows[key]) for key in selected} - {0}
         keys = [key for key, row_ids in rows.items() if len(row_ids) in row_counts]
         copy_names = map_requests(
