@@ -31,6 +31,7 @@ from tests.faults.host_scenarios import (
     FIRST_LAUNCH_FAULTS,
     HostFaultJob,
     inject_host_fault,
+    list_child_faults,
     list_host_faults,
     list_large_job_faults,
 )
@@ -95,6 +96,7 @@ def plan_host_fault_jobs(seed, job_count, fault_substring, first_index):
     plans = [
         *plan_jobs(f"{seed}/host", job_count, fault_substring, list_host_faults),
         *plan_jobs(f"{seed}/large", job_count // 5, fault_substring, list_large_job_faults),
+        *plan_jobs(f"{seed}/child", job_count // 5, fault_substring, list_child_faults),
     ]
     for index, plan in enumerate(plans):
         yield plan._replace(
@@ -156,6 +158,7 @@ def print_summary(results, elapsed_seconds):
         len(
             list_faults(is_remote=is_remote)
             + list_host_faults(is_remote=is_remote)
+            + list_child_faults(is_remote=is_remote)
             + FIRST_LAUNCH_FAULTS
         )
         for is_remote in (False, True)
@@ -186,7 +189,7 @@ def parse_arguments():
         "--host-fault-job-count",
         type=int,
         default=20,
-        help="further jobs with default timeouts, plus one of 9 to 12 workers for every 5",
+        help="further jobs with default timeouts, plus two of 9 to 12 workers for every 5",
     )
     parser.add_argument("--job-index", type=int, help="run only this job")
     parser.add_argument("--fault", default="", help="only faults with this text, such as kill:")

@@ -5,8 +5,10 @@ Those timeouts are many minutes, so a process that exits in time has detected th
 """
 
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import product
+
+import psutil
 
 from exactstream import iterate_bad_rows, list_checkpoints
 from exactstream.testing.events import ErrorRaised
@@ -30,6 +32,7 @@ from tests.faults.scenarios import (
     draw_skip_count,
     inject_fault,
     inject_kill,
+    launch_until_stage,
     select_targets,
 )
 from tests.faults.worker import SCRIPT_EXIT_CODES, Breakpoint
@@ -39,6 +42,12 @@ MAX_SECONDS_AFTER_EXCEPTION = 15
 TRANSFORM_ACTIONS = ["transform-brief", "transform-counted", "transform-lasting"]
 TRANSFORM_ERRORS = {"TransformError", "TooManyBadRowsError"}
 SCRIPT_STAGES = ["mid-step", "before-save", "after-save", "during-model-save"]
+CHILD_STAGES = ["mid-step", "before-save", "before-report", "after-report", "acknowledged"]
+# The main function, which is in the command line, of the child that each action kills.
+CHILD_FUNCTION_NAMES = {
+    "crash-pipeline-process": "run_pipeline",
+    "crash-coordinator-process": "run_coordinator",
+}
 # Only a job's first fault can be one of these: the transform has not yet accepted any row.
 FIRST_LAUNCH_FAULTS = [Fault(*f) for f in product(TRANSFORM_ACTIONS, ["first-launch"], TARGETS)]
 
@@ -78,12 +87,21 @@ def list_large_job_faults(*, is_remote):
     return [f for f in list_host_faults(is_remote=is_remote) if f.stage.endswith(suffixes)]
 
 
+def list_child_faults(*, is_remote):
+    combinations = [
+        *product(["crash-pipeline-process"], CHILD_STAGES, TARGETS),
+        *product(["crash-coordinator-process"], CHILD_STAGES, ["coordinator"]),
+    ]
+    return [Fault(*fields) for fields in combinations]
+
+
 def inject_host_fault(job, fault):
     injectors = {
         **dict.fromkeys(TRANSFORM_ACTIONS, inject_transient_transform_fault),
         "transform-lasting": inject_lasting_transform_fault,
         **dict.fromkeys(SCRIPT_EXIT_CODES, inject_script_exit),
         "crash": inject_crash,
+        **dict.fromkeys(CHILD_FUNCTION_NAMES, inject_child_crash),
     }
     has_effect = inject_fault(job, fault, injectors)
     listed_rows = iterate_bad_rows(job.checkpoint_location)
@@ -107,6 +125,27 @@ def draw_lock_step(job, fault):
 def inject_crash(job, fault):
     """SIGKILL one rank. `inject_fault` bounds the time until the others have exited."""
     return inject_kill(job, fault, lock_step=draw_lock_step(job, fault))
+
+
+def inject_child_crash(job, fault):
+    """SIGKILL a child of each target. The launch has no stop step, so every rank must raise."""
+    options = "--stop-step 1000000"
+    with launch_until_stage(job, fault, options, lock_step=False) as (launch, rank, targets):
+        launch.track_descendants()
+        children = [
+            child
+            for worker in launch.list_running_workers(targets)
+            for child in psutil.Process(worker.pid).children()
+            if CHILD_FUNCTION_NAMES[fault.action] in " ".join(child.cmdline())
+        ]
+        assert children, "the targets have no such child process"
+        for child in children:
+            with suppress(psutil.NoSuchProcess):  # The first kill has ended the run.
+                child.kill()
+        launch.release_breakpoint(rank)
+        error_types = check_error_types(launch, {"TransformError", *LOST_PEER_ERRORS})
+        assert len(error_types) == len(launch.ranks), "a worker finished despite the fault"
+    return True
 
 
 def inject_script_exit(job, fault):

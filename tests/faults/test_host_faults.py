@@ -21,13 +21,19 @@ HOST_FAULTS = {
     "packed-exit": """
         exit:before-save:worker exception:mid-step:coordinator crash:before-commit:coordinator
     """,
+    "large-children": """
+        crash-pipeline-process:before-report:worker
+        crash-coordinator-process:after-report:coordinator
+    """,
 }
 
 
 @pytest.mark.parametrize("name", HOST_FAULTS)
 def test_host_faults_lose_no_row_and_block_no_process(tmp_path, name):
     faults = parse_faults(HOST_FAULTS[name])
-    job = HostFaultJob(tmp_path, name, len(faults), is_packed_mixture="packed" in name)
+    job = HostFaultJob(
+        tmp_path, name, len(faults), is_large="large" in name, is_packed_mixture="packed" in name
+    )
     for fault in faults:
         assert inject_host_fault(job, fault), f"{fault} had no effect"
     assert job.finish_and_verify().violations == []

@@ -97,7 +97,7 @@ MUTATIONS = [
         "return self._phases[phase_index]",
         "return PhaseTables(self._phases[phase_index][0], *self._phases[self.phase_index][1:])",
         _SIMULATION_TEST,
-        "promises 2 and 4: a manifest's",
+        "promises 2 and 4: a manifest's|no fault explains .* do not partition its positions",
     ),
     Mutation(
         "treat_read_error_as_bad_row",
