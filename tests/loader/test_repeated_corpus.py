@@ -1,7 +1,9 @@
 """A consumed corpus that returns under another source name."""
 
 import shutil
+from contextlib import nullcontext
 from itertools import islice
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -9,6 +11,8 @@ from msgspec.structs import replace
 from exactstream import Loader, Source, build_index
 from exactstream.checkpoint.corpora import check_corpora
 from exactstream.errors import ConfigurationError
+from exactstream.index import open_index
+from exactstream.index.overlap import list_shared_files
 from exactstream.order.resume import create_initial_state
 from exactstream.storage import open_store
 from tests.coordination.commit_log import JOB, create_state
@@ -59,6 +63,31 @@ def test_two_sources_may_share_an_index_from_the_start(arguments, index_location
 def test_a_restart_before_a_scheduled_source_starts_is_accepted(arguments, index_location):
     sources = {"web": Source(index_location), "annealing": Source(index_location, {0: 0, 12: 1})}
     assert [len(run_steps(arguments, **sources)) for _ in range(3)] == [1, 1, 2]
+
+
+@pytest.mark.parametrize("old_options", [{"block_bytes": 1024}, {"always_copy": True}])
+@pytest.mark.parametrize("text", ["a", "b"])
+def test_shards_of_equal_size_are_compared_across_options(arguments, tmp_path, old_options, text):
+    def create_shards(name, text, **options):
+        def create_row(row_id):
+            return {"text": text * (40 - len(str(row_id)))}
+
+        return Source(create_corpus(tmp_path / name, 300, create_row=create_row, **options))
+
+    run_steps(arguments, first=create_shards("first", "a", **old_options))
+    with pytest.raises(ConfigurationError, match="would repeat") if text == "a" else nullcontext():
+        assert run_steps(arguments, second=create_shards("second", text)) == {"second"}
+
+
+@pytest.mark.parametrize("corpus_name", ["plain", "compressed", "columnar", "copied"])
+def test_renamed_files_of_a_version_1_index_are_found(tmp_path, corpus_name):
+    corpus = Path(__file__).parents[1] / "compatibility/version_1/corpora" / corpus_name
+    (tmp_path / "data").mkdir()
+    for path in (corpus / "data").iterdir():
+        shutil.copy(path, tmp_path / "data" / f"renamed-{path.name}")
+    build_index(tmp_path / "data", tmp_path / "index", pattern="*", process_count=1)
+    with open_index(corpus / "index") as old, open_index(tmp_path / "index") as new:
+        assert list_shared_files(new.stores[1], old.encode_file_table(), new.encode_file_table())
 
 
 def test_other_rows_in_files_of_equal_names_and_sizes_are_accepted(arguments, tmp_path):

@@ -73,3 +73,21 @@ def detect_run_id() -> str:
         job_id = os.environ.get("SLURM_ARRAY_JOB_ID", os.environ["SLURM_JOB_ID"])
         return f"slurm-{job_id}"
     return ""
+
+
+def detect_launch_id(worker_count: int) -> str:
+    """Extend the run ID with what separates this launch from other jobs and earlier attempts.
+
+    A launcher's variables count only if it has started all `worker_count` workers.
+    """
+    variables, names = os.environ, []
+    if variables.get("EXACTSTREAM_RUN_ID"):
+        return detect_run_id()
+    if "TORCHELASTIC_RUN_ID" in variables and variables.get("WORLD_SIZE") == str(worker_count):
+        names = ["MASTER_PORT"]  # Nodes may spell MASTER_ADDR differently.
+    elif variables.get("SLURM_STEP_NUM_TASKS") == str(worker_count):
+        names = ["SLURM_JOB_ID", "SLURM_RESTART_COUNT", "SLURM_STEP_ID"]
+    parts = [detect_run_id(), *(variables.get(name, "") for name in names)]
+    if names == ["MASTER_PORT"] and variables.get("LOCAL_WORLD_SIZE") == str(worker_count):
+        parts.append(os.uname().nodename)  # Jobs of one node each all have the default port.
+    return " ".join(parts)

@@ -27,7 +27,7 @@ from exactstream.options import LoaderOptions
 from exactstream.pipeline.prefetcher import PipelineSettings
 from exactstream.pipeline.process.launcher import PipelineLauncher
 from exactstream.runtime.configuration import Topology
-from exactstream.runtime.environment import detect_run_id
+from exactstream.runtime.environment import detect_launch_id
 from exactstream.runtime.exclusions import extend_source_exclusions
 from exactstream.runtime.process_group import find_process_group_rendezvous
 from exactstream.runtime.replaced_indexes import pin_source
@@ -87,7 +87,8 @@ def create_rendezvous(resources: LoaderResources, worker_count: int) -> Rendezvo
 
 
 def _describe_launch(resources: LoaderResources) -> str:
-    topology, identity = resources.topology, detect_run_id()
+    topology = resources.topology
+    identity = detect_launch_id(topology.world_size * topology.replica_count)
     if not resources.saves_checkpoints:
         fingerprints = [source.fingerprint for source in resources.pipeline.job.sources]
         identity = f"{identity} {fingerprints} {topology.world_size}"
@@ -107,7 +108,7 @@ def create_run_log(resources: LoaderResources, settings: RunSettings) -> RunLog 
         name: CorpusFiles(
             index.encode_file_table,
             partial(describe_corpus_difference, index=index),
-            list_shared_files,
+            partial(list_shared_files, index.stores[1]),
             partial(pin_source, index),
             partial(extend_source_exclusions, index, resources.exclusion_requests[name]),
         )

@@ -25,6 +25,7 @@ from exactstream.pipeline.row_cache.writer import CacheCommand, CacheEvent, Cach
 from exactstream.pipeline.transform_calls import CallMonitor
 from exactstream.runtime.cache_requests import CacheRequests
 from exactstream.runtime.configuration import warn_about_balance
+from exactstream.runtime.exit_status import find_exit_error, watch_exit_calls
 from exactstream.runtime.launch import LoaderResources, create_rendezvous, create_run_log
 from exactstream.runtime.replaced_indexes import select_indexes
 from exactstream.runtime.saver import CheckpointSaver
@@ -105,6 +106,7 @@ class Run:
         )
         self._network.start()
         self.saver.start_threads()
+        watch_exit_calls()
         atexit.register(self._close_at_exit)
 
     @property
@@ -219,7 +221,8 @@ class Run:
         atexit.unregister(self._close_at_exit)
 
     def _close_at_exit(self) -> None:
-        self.close(getattr(sys, "last_value", None), is_exiting=True)
+        error = find_exit_error()
+        self.close(error if self._choose_checkpoint_timeout(error) else None, is_exiting=True)
 
     def _enter_state(self, state: RunState) -> bool:
         """Return False, and change nothing, if the run has reached or passed `state`."""
