@@ -1,0 +1,1 @@
+"""Times the resume of other loaders on the reference job's limited store."""
