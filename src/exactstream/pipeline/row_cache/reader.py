@@ -24,7 +24,7 @@ from exactstream.storage.timeout import read_with_timeout
 
 NOT_CACHED = -1
 FIRST_PAGE_ID = 1 << 40  # Above those of any index, whose pages are scheduled in the same way.
-_MAX_PAGE_BYTES = 1 << 20
+_MAX_PAGE_BYTES = 128 << 10
 _READ_TIMEOUT_SECONDS = 10.0  # Giving up sooner would add the blocks' requests to an overload.
 
 CachePage = list[tuple[RowChunk, list[EncodedRow]]]

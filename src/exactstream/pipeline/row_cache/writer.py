@@ -8,7 +8,7 @@ from bisect import bisect_right
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import closing, suppress
-from itertools import count, groupby
+from itertools import accumulate, count
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -26,6 +26,7 @@ _TIER_ROUNDS = (4, 24)
 _MAX_HEAD_BYTES = 256 << 20  # Of all splits, before compression.
 _MIN_HEAD_COMPRESSION_RATIO = 2.5  # A head that is that large must shrink by this factor.
 _MAX_SPLIT_HEAD_BYTES = 128 << 10
+_CHUNK_BYTES = 192 << 10  # Before compression. A later cache may need any chunk in its first steps.
 _INTERVAL_SECONDS = 5.0  # Between two caches. A cache also serves the next steps' checkpoints.
 _COMMIT_SECONDS = 1.0  # The longest that an upload waits so as not to compete with the commit.
 
@@ -126,9 +127,13 @@ def _encode_row(row: UpcomingRow) -> EncodedRow:
 
 
 def _encode_chunks(rows: Mapping[tuple[int, int], EncodedRow], tier: int) -> Iterator[RowChunk]:
-    """Yield a chunk per run of consecutive positions. The keys are layout keys with positions."""
-    for _, run in groupby(enumerate(sorted(rows)), lambda e: (e[1][0], e[1][1] - e[0])):
-        keys = [key for _, key in run]
+    """Yield chunks of consecutive positions. The keys are layout keys with positions."""
+    ordered_keys = sorted(rows)
+    sizes = (len(row[1]) if (row := rows[key]) else 0 for key in ordered_keys)
+    runs: dict[tuple[int, int, int], list[tuple[int, int]]] = {}
+    for index, (key, offset) in enumerate(zip(ordered_keys, accumulate(sizes), strict=True)):
+        runs.setdefault((key[0], key[1] - index, offset // _CHUNK_BYTES), []).append(key)
+    for keys in runs.values():
         if any(encoded_rows := [rows[key] for key in keys]):
             yield encode_chunk(*keys[0], tier, encoded_rows)
 
