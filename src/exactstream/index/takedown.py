@@ -28,9 +28,11 @@ def remove_file_copies(
     the objects that no longer exist; a file that is read in place has none.
 
     Args:
+        index_location: The index that holds the copies.
         paths: As in `excluded_paths`.
         fingerprint: Limits the call to one build. By default it covers the latest build and all
             that it has replaced.
+        storage_options: Retry and connection settings.
 
     Raises:
         ConfigurationError: No build has one of `paths`, or a file outside `paths` shares a

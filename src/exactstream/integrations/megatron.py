@@ -43,6 +43,11 @@ class MegatronLoader:
 
     Attributes:
         loader: The `Loader`, or None in a process that receives its steps.
+
+    Raises:
+        ConfigurationError: The loader has another position, does not pack, or its steps do not
+            divide into equal microbatches on all ranks.
+        CheckpointError: `state` is unknown or expired, or a rollback discarded it.
     """
 
     def __init__(

@@ -33,6 +33,10 @@ class DatasetProvider(ExitStack[None]):
     Example:
         with DatasetProvider(create_loader) as provider:
             pretrain(config, provider, ModelType.encoder_or_decoder, forward_step)
+
+    Raises:
+        ConfigurationError: In `pretrain`, if a Megatron-LM option is unsupported, or the loaded
+            model checkpoint has no loader state.
     """
 
     is_distributed = True  # Megatron calls the provider in every process.

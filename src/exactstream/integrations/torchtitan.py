@@ -41,6 +41,8 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
 
     @dataclass(kw_only=True, slots=True)
     class Config(BaseDataLoader.Config):  # type: ignore[misc]
+        """The value for `config.dataloader`."""
+
         create_loader: Callable[..., Loader]
         """Passes its keyword arguments (`rank`, `world_size`, `replica_index` and
         `replica_count`) to `Loader`. `global_batch_size` sequences must be one optimizer step."""
@@ -113,10 +115,12 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
         return state
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        """Call `Loader.load_state_dict`. The trainer does so in every process, at a resume."""
         self.loader.load_state_dict(state_dict)
         self._needs_state = False
 
     def close(self) -> None:
+        """Close the loader with the exception that is being handled, if there is one."""
         self.loader.__exit__(*sys.exc_info())
 
     def _create_microbatch(self, sequences: list[PackedSequence]) -> TokenizedTrainingMicrobatch:

@@ -62,7 +62,10 @@ def is_failure(error: BaseException | None) -> bool:
 
 
 class Run:
-    """The consumer's thread calls the first group of methods, the network thread the second."""
+    """Connects one worker's pipeline, coordinator session and checkpoint saver for one run.
+
+    The consumer's thread calls the first group of methods, the network thread the second.
+    """
 
     prefetcher: Prefetcher | PipelineClient  # Set before `wait_until_started` returns.
 

@@ -39,7 +39,10 @@ def add_frame_header(frame: bytes) -> bytes:
 
 
 class SocketConnection(asyncio.BufferedProtocol):
-    """Unless `close` was called first, `handle_close` receives the reason and must call it."""
+    """Sends and receives frames over one socket.
+
+    Unless `close` was called first, `handle_close` receives the reason and must call it.
+    """
 
     _transport: asyncio.Transport
 

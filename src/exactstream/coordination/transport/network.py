@@ -35,7 +35,9 @@ logger = logging.getLogger(__name__)
 
 
 class NetworkThread:
-    """Other threads use `session` only through `call_soon`.
+    """Runs a worker's `WorkerSession` and its connection in an event loop.
+
+    Other threads use `session` only through `call_soon`.
 
     Any failure in this thread finishes the session, and so reaches `listener.finish_session`.
     Only worker 0 uses `run_log`.

@@ -50,7 +50,9 @@ class ServerSettings(NamedTuple):
 
 
 class CoordinatorServer:
-    """Create and use it in the event loop's thread, which must call `check_timers` regularly.
+    """Connects a `Coordinator` to the workers' sockets and to its storage threads.
+
+    Create and use it in the event loop's thread, which must call `check_timers` regularly.
 
     The run starts only after `set_start_blocker(None)`, unless it saves no checkpoints.
     """
