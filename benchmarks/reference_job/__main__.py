@@ -45,6 +45,7 @@ def parse_arguments() -> argparse.Namespace:
         help="all workers get SIGKILL after STEPS steps; without STEPS they finish the job",
     )
     add("--first-launch-number", type=int, default=0)
+    add("--rank-0-delay-seconds", type=float, default=0, help="if negative, rank 0 starts first")
     add("--timeout-seconds", type=float, default=900, help="for each launch")
     add("--slowdown-seconds", type=float, default=1e6, help="when the limit falls to a fifth")
     add("--requests-per-second", type=float, default=math.inf, help="a further local limit")

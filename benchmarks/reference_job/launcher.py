@@ -67,6 +67,7 @@ def run_launch(
     }
 
     def start_worker(rank: int) -> psutil.Popen:
+        time.sleep(max(0, -delay_seconds if rank else delay_seconds))
         text = json.dumps(settings | {"log_path": str(directory / f"rank-{rank}")})
         return psutil.Popen(
             [sys.executable, "-m", "benchmarks.reference_job.worker", text],
@@ -78,7 +79,8 @@ def run_launch(
         arguments.slowdown_seconds, setattr, (proxy, "bytes_per_second", full_rate / 5)
     )
     proxy.transfers.clear()
-    start_time = time.time()
+    delay_seconds = arguments.rank_0_delay_seconds
+    start_time = time.time() + abs(delay_seconds)  # Of the last process.
     with ThreadPoolExecutor(max(1, len(ranks))) as executor:
         workers = list(executor.map(start_worker, ranks))
     summary_path = directory / f"machine-{arguments.host_index}"
