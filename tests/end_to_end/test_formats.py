@@ -16,6 +16,7 @@ from exactstream import (
 )
 from exactstream.errors import DataError
 from exactstream.index import open_index
+from exactstream.pipeline import read_queue
 from exactstream.storage import Store, open_store
 from tests.support.columnar_files import generate_texts
 from tests.support.consume_job import ConsumeJob
@@ -112,11 +113,13 @@ def test_epoch_reads_the_corpus_once(corpus):
     assert unhedged.bytes_read <= 1.1 * (
         summary.sidecar_byte_count if is_copied else summary.data_byte_count
     )
-    # A slow request is sent twice by default. In a corpus of 16 blocks, one hedge adds 7%.
+    # A slow request is sent twice by default, and it can cover several adjacent blocks.
     hedged_row_ids, hedged = corpus.read_epoch()
     assert hedged_row_ids == row_ids
     extra_byte_count = hedged.bytes_read - unhedged.bytes_read
-    assert extra_byte_count <= hedged.hedge_count * corpus.get_max_block_bytes()
+    assert extra_byte_count <= hedged.hedge_count * max(
+        corpus.get_max_block_bytes(), read_queue._MAX_MERGED_BYTES
+    )
 
 
 def test_index_does_not_depend_on_the_location(corpus, shard_paths, tmp_path):

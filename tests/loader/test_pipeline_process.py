@@ -316,3 +316,23 @@ def test_a_crash_ends_every_rank_and_its_pending_checkpoint(arguments):
     transform = call_at_row_213(lambda: os._exit(3))
     for future in start_ranks(3, save_after_each_step, **arguments, transform=transform):
         assert f"code 3 in the transform, at {ROW_213}" in str(future.exception())
+
+
+def test_a_transform_reads_the_file_of_an_integer_descriptor(arguments, tmp_path):
+    (tmp_path / "labels").write_bytes(b"label")
+    with (tmp_path / "labels").open("rb") as file:
+        descriptor = file.fileno()
+        rows = read_rows(arguments, lambda _: os.pread(descriptor, 5, 0))
+    assert set(rows.values()) == {b"label"}
+
+
+def test_a_fork_after_a_closed_loader_prints_nothing(index_location):
+    program = (
+        "import os, sys, exactstream\n"
+        "with exactstream.Loader(sys.argv[1], global_batch_size=8, transform=len) as loader:\n"
+        "    next(loader)\n"
+        "print('closed', file=sys.stderr)\n"
+        "os.waitpid(os.fork() or os._exit(0), 0)"
+    )
+    command = [sys.executable, "-Wignore", "-c", program, index_location]
+    assert subprocess.run(command, capture_output=True, check=True).stderr.endswith(b"closed\n")

@@ -12,6 +12,7 @@ import mmap
 import pickle
 import sys
 import threading
+from itertools import pairwise
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
@@ -24,6 +25,16 @@ from exactstream.pipeline.transform_code import find_program_module, is_native_c
 from exactstream.pipeline.transform_results import Definitions, name_definitions
 
 _MAX_BYTES = 512 << 20  # A larger transform would delay the start, and is in memory four times.
+_DESCRIPTOR_FUNCTION_NAMES = {
+    "read",
+    "pread",
+    "preadv",
+    "write",
+    "pwrite",
+    "fstat",
+    "fdopen",
+    "dup",
+}
 _CACHE_WRAPPER_TYPE = type(functools.cache(len))
 _registry_lock = threading.Lock()  # cloudpickle's list of by-value modules is global.
 
@@ -45,6 +56,16 @@ def _check_imports(function: FunctionType) -> None:
                     raise pickle.PicklingError(
                         f"{function.__qualname__} imports the program's module {name!r} in its body"
                     )
+
+
+def _check_descriptors(function: FunctionType) -> None:
+    """Refuse a function that takes a descriptor from outside: it names another file in a child."""
+    names = set()
+    for code in iterate_code(function.__code__):
+        pairs = pairwise(dis.get_instructions(code))
+        names.update(str(second.argval) for first, second in pairs if first.argval == "os")
+    if "open" not in names and (used_names := names & _DESCRIPTOR_FUNCTION_NAMES):
+        raise pickle.PicklingError(f"{function.__qualname__} calls os.{min(used_names)}")
 
 
 def _create_cached_function(function: Any, parameters: dict[str, Any]) -> Any:
@@ -93,6 +114,7 @@ class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif isinstance(value, type | FunctionType):
             if self._register_module(value.__module__) and isinstance(value, FunctionType):
                 _check_imports(value)
+                _check_descriptors(value)
             if (reduction := super().reducer_override(value)) is not NotImplemented:
                 self.definitions.append(value)
             return reduction
