@@ -15,6 +15,9 @@ hangup. A worker reconnects after 20 s of silence, so it judges by its connectio
 rank 0 accepts them until its backlog is full, and then they time out as for a dead machine. One accepted
 attempt therefore turns the limit off until the next admission.
 
+With two ranks in a network namespace whose only interface was then taken down, rank 0 exited after 125 s
+and rank 1 after 143 s (one run, default timeouts). The tests inject the kernel's errors instead.
+
 A partition cannot be told from a power loss. One of over 2 minutes now ends the run, which costs a restart
 and no row. `reconnect_seconds` extends that time.
 

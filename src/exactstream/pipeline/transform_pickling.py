@@ -60,7 +60,7 @@ def _check_imports(function: FunctionType) -> None:
 
 def _check_descriptors(function: FunctionType) -> None:
     """Refuse a function that takes a descriptor from outside: it names another file in a child."""
-    names = set()
+    names: set[str] = set()
     for code in iterate_code(function.__code__):
         pairs = pairwise(dis.get_instructions(code))
         names.update(str(second.argval) for first, second in pairs if first.argval == "os")
