@@ -75,7 +75,8 @@ def run_workers(
     command: list[str], settings: dict, arguments: argparse.Namespace, directory: Path
 ) -> tuple[float, float, float, list[int]]:
     """Return when the last worker had started, imported and got a batch, and that step's rows."""
-    launch_directory, size = Path(tempfile.mkdtemp(dir=directory)), str(arguments.workers)
+    launch_directory, size = directory / "launch", str(arguments.workers)
+    launch_directory.mkdir()  # LitData's state names its cache directory.
     environment = os.environ | {
         "WORLD_SIZE": size,
         "LOCAL_WORLD_SIZE": size,
@@ -106,7 +107,7 @@ def run_workers(
             time.sleep(0.05)
     results = [json.loads(path.read_text()) for path in result_paths]
     import_times, batch_times, batches = zip(*results, strict=True)
-    shutil.rmtree(launch_directory, ignore_errors=True)
+    shutil.rmtree(launch_directory)
     row_ids = sorted(row_id for batch in batches for row_id in batch)
     return start_time, max(import_times), max(batch_times), row_ids
 
