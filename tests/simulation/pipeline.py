@@ -19,6 +19,7 @@ from exactstream.pipeline.block_cache import ABSENT, EXTRACTED, OPEN, STORED
 from exactstream.pipeline.row_plan import EXCLUDED_ROW_INDEX
 from exactstream.pipeline.scheduler import Scheduler, SchedulerSettings, TaskResult
 from tests.simulation.monitor import check_condition, check_equal
+from tests.simulation.row_cache import SimulatedRowCache
 from tests.simulation.workload import get_exclusion_level, set_exclusion_levels
 from tests.support.memory_job import create_probe_report, create_results
 from tests.support.row_variants import RowVariant
@@ -70,6 +71,7 @@ class SimulatedPipeline:
         for name in self._sources.keys() & state.exclusions:
             exclusions = replace(state.exclusions[name], compiled_lists=())
             self._sources[name].selection.excluded = ExcludedRows(exclusions, None)
+        self._cached_rows = SimulatedRowCache(state)
         settings = SchedulerSettings(
             replace(run.job, shuffle=False),
             process.worker % run.world_size,
@@ -78,6 +80,7 @@ class SimulatedPipeline:
             random.choice([None, None, None, 0, 6, 100]),
             PrefetchOptions(max_bytes=random.choice([0, 3000, 1 << 16, 1 << 30, 1 << 30])),
             has_transform=True,
+            cached_rows=self._cached_rows,
         )
         self._send_event = partial(process.session.send_event, generation)
         self._scheduler = Scheduler(settings, state, self._send_event)
@@ -160,6 +163,8 @@ class SimulatedPipeline:
             source = self._sources[self.sequencer.source_names[request.source_index]]
             if request.page_id is None:
                 result = [block.row_ids for block in scheduler.cache.blocks[request.entry_ids]]
+            elif self._cached_rows.count_page_bytes(request.page_id):
+                result = self._cached_rows.read_page(request.page_id)
             else:
                 result = source.read_page(request.page_id)
             if source.has_high_latency:
@@ -189,7 +194,8 @@ class SimulatedPipeline:
         rows = zip(
             cache.contents[task.entry_ids], task.row_indices.tolist(), task.row_ids, strict=True
         )
-        row_ids = np.array([n if i == EXCLUDED_ROW_INDEX else content[i] for content, i, n in rows])
+        values = [n if i == EXCLUDED_ROW_INDEX else content[i] for content, i, n in rows]
+        row_ids = np.array([value() if callable(value) else value for value in values])
         check_condition((row_ids == task.row_ids).all(), "a task's blocks hold other rows")
         arguments = (task.queue_ids, task.counts, row_ids, self._get_lengths)
         results = create_results(self.sequencer, self._job.packing, *arguments)
