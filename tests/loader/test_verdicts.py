@@ -4,6 +4,7 @@ import errno
 import gzip
 import random
 import time
+from collections import defaultdict
 from itertools import count
 from urllib.error import URLError
 
@@ -131,6 +132,17 @@ def test_a_second_worker_finds_a_cause_that_no_sample_row_shows(job, tmp_path, t
 
 def raise_error(error):
     raise error
+
+
+@pytest.mark.parametrize("call_number", [0, 1, 2, 8])
+def test_a_bad_row_is_not_listed_with_a_host_fault_as_its_cause(job, call_number):
+    call_numbers = defaultdict(count)
+
+    def transform_row(row):
+        if row["id"] % 100 == 33:
+            raise RuntimeError() if next(call_numbers[row["id"]]) == call_number else ValueError()
+
+    check_only_rejected_rows_are_bad(job, job.run_workers([{"transform": transform_row}]))
 
 
 def test_environment_errors_cost_no_row_if_its_block_has_no_other(job, tmp_path):

@@ -5,7 +5,7 @@ A *control row* is a row that the transform has accepted. See journal/bad-row-ve
 
 import math
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, cycle, islice
 from typing import Any, NamedTuple
@@ -108,6 +108,7 @@ class VerdictResolver:
         """
         failure = _check_quotation(failure, row)
         retry_count = trial_count = passed_count = 0
+        row_failures = [failure]
         # The fault that failed this row may have ended while an earlier row was retried.
         is_outdated = time.monotonic() - self._recovery_time < _MAX_RECOVERY_SECONDS
         while passed_count < self._trial_counts.get(failure.cause, _NEW_CAUSE_TRIAL_COUNT):
@@ -133,6 +134,7 @@ class VerdictResolver:
                     self._record_recovery(failure)
                     return Verdict(values[offset], failures.get(offset))
             repeats = [failures.pop(offset) for offset in offsets]
+            row_failures += repeats
             failure = next((f for f in repeats if f.kind is not FailureKind.BAD_ROW), repeats[0])
             for offset, control_failure in failures.items():
                 self._wait_for_recovery(calls[offset], control_failure)
@@ -140,6 +142,7 @@ class VerdictResolver:
                 passed_count += 1
             elif failure.kind is not FailureKind.BAD_ROW:
                 passed_count = 0
+        failure = _select_main_failure(row_failures)
         self._trial_counts.setdefault(failure.cause, 1)
         return Verdict(None, failure)
 
@@ -228,6 +231,13 @@ class VerdictResolver:
                 "MemoryError, which never makes a row bad. To skip the row, use "
                 f"`raise ValueError(...) from None`.\n{failure.traceback}"
             )
+
+
+def _select_main_failure(failures: list[Failure]) -> Failure:
+    """Return a bad row's most frequent failure. Any other came from a brief fault of the host."""
+    candidates = [failure for failure in reversed(failures) if failure.kind is FailureKind.BAD_ROW]
+    cause_counts = Counter(failure.cause for failure in candidates)
+    return max(candidates, key=lambda failure: cause_counts[failure.cause])
 
 
 def _check_quotation(failure: Failure, row: SourceRow) -> Failure:
