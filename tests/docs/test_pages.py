@@ -41,6 +41,7 @@ def run_command(arguments, directory):
         arguments, cwd=directory, env=environment, capture_output=True, text=True
     )
     assert result.returncode == 0, result.stdout[-2000:] + result.stderr[-4000:]
+    return result.stdout
 
 
 def skip_without_pytorch(page):
@@ -77,7 +78,13 @@ def test_shell_blocks_run(page, tmp_path):
     for code in list_blocks(page, "py"):
         if match := re.match(r"# (\w+\.py)\n", code):
             (tmp_path / match[1]).write_text(code)
-    run_command(["bash", "-euo", "pipefail", "-c", "".join(list_blocks(page, "sh"))], tmp_path)
+    script = "".join(list_blocks(page, "sh"))
+    output = run_command(["bash", "-euo", "pipefail", "-c", script], tmp_path)
+    if page.name == "tutorial.md":
+        step_pattern = re.compile(
+            r"^step .*, loss", re.MULTILINE
+        )  # Its rounding depends on the CPU.
+        assert step_pattern.findall(output) == step_pattern.findall(page.read_text()) != []
 
 
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: str(page.relative_to(REPOSITORY)))
