@@ -405,10 +405,11 @@ class ResultBuffer:
             bad_row = results.bad_rows.get(offset)
             raise part.create_change_error(row_id, bad_row, is_filtered=status == _FILTERED)
         record[_LENGTH] = part.token_offset  # No token is left.
+        is_started = part.start or part.token_offset  # A whole row can have a range too.
         if part.stop < part.row_length:  # The row's last part lists or counts it.
             self._bad_rows.pop(status, None)
             record[_STATUS] = _EXCLUDED if status else 0
-        elif not status and (create_dropped_row := results.skipped.create_dropped_row):
+        elif not status and is_started and (create_dropped_row := results.skipped.create_dropped_row):
             record[_STATUS] = self._store_bad_row(create_dropped_row(offset))
 
 
