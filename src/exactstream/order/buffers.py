@@ -409,8 +409,8 @@ class ResultBuffer:
         if part.stop < part.row_length:  # The row's last part lists or counts it.
             self._bad_rows.pop(status, None)
             record[_STATUS] = _EXCLUDED if status else 0
-        elif not status and is_started and (create_dropped_row := results.skipped.create_dropped_row):
-            record[_STATUS] = self._store_bad_row(create_dropped_row(offset))
+        elif not status and is_started and (create_row := results.skipped.create_dropped_row):
+            record[_STATUS] = self._store_bad_row(create_row(offset))
 
 
 def _is_listed(statuses: IntArray) -> Any:
