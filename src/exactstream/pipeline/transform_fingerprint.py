@@ -26,7 +26,8 @@ def compute_transform_fingerprint(caller: TransformCaller | bytes) -> int:
     """Hash the program's code that `caller` can run, and the values that this code names."""
     if isinstance(caller, bytes):
         return xxhash.xxh3_64_intdigest(caller)
-    return _Hasher().hash_value((caller.function, caller.source_functions), frozenset(), 0)
+    transforms = {name: transform for name, (_, transform) in caller.source_functions.items()}
+    return _Hasher().hash_value((caller.function, transforms), frozenset(), 0)
 
 
 def _list_names(function: Any) -> frozenset[str]:

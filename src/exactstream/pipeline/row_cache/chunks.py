@@ -42,14 +42,17 @@ class LayoutKeys:
     """Computes `RowChunk.layout_key` for a source's current pass."""
 
     def __init__(self, content_key: int, lists_as_numpy: bool, transform_fingerprint: int) -> None:
-        self._job_fields = (content_key, lists_as_numpy, transform_fingerprint)
+        self._job_fields = (content_key, lists_as_numpy)
+        self._transform_fingerprint = transform_fingerprint
         self._keys: dict[str, tuple[tuple[int, int], int]] = {}
 
     def get_key(self, source: SourcePhase) -> int:
         name, entry = source.settings.name, self._keys.get(source.settings.name)
         if entry is None or entry[0] != source.pass_key:
             fields = (*self._job_fields, name, source.pass_key, source.stripes, source.lane_count)
-            key = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(fields))
+            # A source with a filter is cached before the transform.
+            fingerprint = 0 if source.settings.has_filter else self._transform_fingerprint
+            key = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(fields), fingerprint)
             entry = self._keys[name] = (source.pass_key, key)
         return entry[1]
 
