@@ -5,6 +5,8 @@ job alive. It also refuses tasks in `atexit` handlers, where an unclosed loader 
 """
 
 import math
+import os
+import sys
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -20,6 +22,18 @@ _Task = tuple[Callable[[], Any], Future[Any]]
 _Inbox = SimpleQueue[_Task | None]  # One thread's next task. None ends the thread.
 
 IDLE_TIMEOUT_SECONDS = 10.0
+
+
+def disable_wakeup_preemption() -> None:
+    """Keep the calling thread from preempting the thread that wakes it, where Linux permits that.
+
+    A thread that preempts the holder of the GIL blocks at once. The core can then go to another
+    process for a time slice of several milliseconds. The thread's share of the CPU is unchanged.
+    """
+    if sys.platform == "linux":
+        with suppress(OSError):
+            if os.sched_getscheduler(0) == os.SCHED_OTHER:
+                os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
 
 
 def map_requests(

@@ -13,6 +13,9 @@ _RATE_SECONDS = 1.0
 _TRANSFORM_RESULT_SECONDS = 60.0
 _REMOTE_RESULT_SECONDS = 20.0
 _LOCAL_RESULT_SECONDS = 2.0
+# A refill starts when a fifth of the steps is consumed, and has a fixed cost of about 2 ms. A slow
+# consumer of local files therefore gets up to this many steps. See journal/step-cost.md.
+_LOCAL_RESULT_STEP_COUNT = 40
 _SLOW_TASK_FACTOR = 4
 _RESULT_STEP_COUNTS = (4, 1024)
 _RESULT_RAMP_STEPS = 8  # Per step consumed.
@@ -63,9 +66,12 @@ class DepthController:
 
     def count_result_steps(self, has_high_latency: bool) -> float:
         """Count the steps to keep transformed, if memory allows."""
-        seconds = _REMOTE_RESULT_SECONDS if has_high_latency else _LOCAL_RESULT_SECONDS
+        seconds = _REMOTE_RESULT_SECONDS
         if self._has_transform:
             seconds = max(_TRANSFORM_RESULT_SECONDS, _SLOW_TASK_FACTOR * self._max_task_seconds)
+        elif not has_high_latency:
+            refill_seconds = _LOCAL_RESULT_STEP_COUNT / self.steps_per_second
+            seconds = max(_LOCAL_RESULT_SECONDS, min(seconds, refill_seconds))
         lowest, highest = _RESULT_STEP_COUNTS
         step_count = max(lowest, min(highest, seconds * self.steps_per_second))
         return min(step_count, _RESULT_RAMP_STEPS * self.step_count)

@@ -31,6 +31,7 @@ from exactstream.pipeline.transform_pool import TransformPool
 from exactstream.threads import DaemonThreadPool
 
 _POLL_SECONDS = 0.25
+_LOCAL_POLL_SECONDS = 5.0
 _COUNTER_SECONDS = 0.05
 _COMMIT_PAUSE_SECONDS = 0.6  # The longest that distant reads wait for a commit.
 _CLOSE_SECONDS = 0.5  # How long `close` waits for the thread to release its memory.
@@ -282,7 +283,16 @@ class Prefetcher:
             self.reread_byte_count = scheduler.cache.reread_byte_count
         if task:
             processor.start_task(task, self._wake_thread)
-        return 0.0 if is_busy else max(0.0, min(_POLL_SECONDS, scheduler.next_read_time - now))
+        if is_busy:
+            return 0.0
+        return max(0.0, min(self._choose_poll_seconds(), scheduler.next_read_time - now))
+
+    def _choose_poll_seconds(self) -> float:
+        """Local rows without a transform are ready in time if only `take_step` starts a refill."""
+        settings = self._settings
+        if settings.transform_pool or settings.prefetch_rows or self._scheduler.has_high_latency:
+            return _POLL_SECONDS
+        return _LOCAL_POLL_SECONDS
 
     def _start_reads(self, now: float) -> bool:
         """Submit reads with high latency, and perform others. Return whether one has finished."""

@@ -121,7 +121,7 @@ class Scheduler:
         self._consumed_item_count = 0
         self._stop_slot = 0  # Of the demands.
         self._is_idle = False  # Whether `take_task` would find nothing again.
-        self._has_demands = self._has_high_latency = self._is_filling = False
+        self._has_demands = self.has_high_latency = self._is_filling = False
         self._near_item = self._queue_item = 0.0
         self._row_seconds = self._result_bytes = 0.0
         self._task_row_count = 2 * max(1, len(self.sequencer.split_ids))
@@ -251,7 +251,7 @@ class Scheduler:
             self._read_times[request] = now
             if cached_rows := self._settings.cached_rows:
                 request.byte_count += cached_rows.count_page_bytes(request.page_id)
-            if self._has_high_latency:
+            if self.has_high_latency:
                 byte_count = request.byte_count or self._source_sizes.item(1, request.source_index)
                 factor = _DEMANDED_RATE_FACTOR if self._has_untaken_demands else 1
                 self._pacer.record_read(byte_count, factor * rate * self._stored_bytes, now)
@@ -285,7 +285,7 @@ class Scheduler:
     def _is_starting(self) -> bool:
         """Return whether reading ahead could delay the first step of another rank."""
         sequencer = self.sequencer
-        return self._has_high_latency and (
+        return self.has_high_latency and (
             sequencer.confirmed_round * sequencer.split_count <= sequencer.start.slot
         )
 
@@ -296,7 +296,7 @@ class Scheduler:
 
     def _check_latencies(self) -> None:
         latencies = [source.has_high_latency for source in self._sources.values()]
-        self._has_high_latency = any(latencies)
+        self.has_high_latency = any(latencies)
         is_explicit = bool(self._settings.prefetch_rows)
         self._plan.reads_ahead[list(self._sources)] |= np.array(latencies) | is_explicit
 
@@ -327,7 +327,7 @@ class Scheduler:
         share = -(-split_count // settings.world_size) / split_count
         max_count = math.inf if settings.prefetch_rows is None else settings.prefetch_rows / share
         result_count = min(
-            depth.count_result_steps(self._has_high_latency) * batch_size,
+            depth.count_result_steps(self.has_high_latency) * batch_size,
             self._limits.result_bytes / self.item_bytes / share,
         )
         if depth.step_count:  # A round is needed at once, so the next is prepared meanwhile.
@@ -338,11 +338,11 @@ class Scheduler:
         near_count = max(depth.count_near_steps() * batch_size, split_count)
         self._is_filling = lead_count >= min(2 * near_count, result_count / 2 - split_count)
         near_count = min(lead_count + max(near_count, lead_count / 2), result_count + near_count)
-        if self._has_high_latency:
+        if self.has_high_latency:
             result_count = min(result_count, near_count)
         queue_count = max_count if depth.step_count else 0.0
         if settings.prefetch_rows is None:
-            queue_count = depth.count_queue_steps() * batch_size * self._has_high_latency
+            queue_count = depth.count_queue_steps() * batch_size * self.has_high_latency
         queue_count = min(queue_count, settings.prefetch.max_bytes / max(self._stored_bytes, 1e-9))
         if self._limits.extracted_bytes:
             queue_count = self._limits.extracted_bytes / self._decoded_row_bytes / self._row_rate
@@ -390,7 +390,7 @@ class Scheduler:
             item_counts += self._consumed_item_count - assembled_item
             row_counts = (item_counts[:, None] * plan.row_rates + 0.5).astype(np.int64)
             min_counts, counts = np.maximum(row_counts - sequencer.buffer.row_counts, demands)
-        elif step_count := self._depth.step_count * (not self._has_high_latency):
+        elif step_count := self._depth.step_count * (not self.has_high_latency):
             extra_counts = plan.row_rates * (_PLANNED_ROW_COUNT / self._row_rate)
             extra_counts = np.minimum(extra_counts + _MIN_PLANNED_QUEUE_ROWS, 16 * step_count)
             counts = demands + extra_counts.astype(np.int64) * (plan.row_rates > 0)
@@ -481,7 +481,7 @@ class Scheduler:
         ):
             return False
         queued_step_count = self.sequencer.builder.step_count - self._depth.step_count
-        if not self._has_high_latency or (is_demanded and queued_step_count <= REQUIRED_STEP_COUNT):
+        if not self.has_high_latency or (is_demanded and queued_step_count <= REQUIRED_STEP_COUNT):
             return True
         recent_times = [t for t in self._read_times.values() if t + _STALLED_READ_SECONDS > now]
         if recent_times and len(recent_times) + 0.5 >= self._count_concurrent_reads():

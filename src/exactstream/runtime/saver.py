@@ -22,7 +22,7 @@ from exactstream.errors import (
 )
 from exactstream.order.state import BadRow
 from exactstream.order.steps import Step, StepBoundary
-from exactstream.threads import DaemonThreadPool
+from exactstream.threads import DaemonThreadPool, disable_wakeup_preemption
 
 _MAX_CONSECUTIVE_FAILURES = 3
 
@@ -163,6 +163,7 @@ class CheckpointSaver:
         self._callback_thread.close()
 
     def _report_all(self) -> None:
+        disable_wakeup_preemption()
         while request := self._unreported_requests.get():
             self._report_checkpoint(request)
             if not self._spare_futures:
