@@ -41,7 +41,18 @@ def parse_arguments() -> argparse.Namespace:
     add("--scale", type=float, default=1.0, help="multiplies the row counts of the corpora")
     add("--cases", nargs="+", default=[], help="run only cases whose name contains one of these")
     add("--no-peers", action="store_true", help="neither install nor run the peers")
+    add(
+        "--versions",
+        type=Path,
+        nargs="+",
+        default=[],
+        help="checkouts of other versions, which step_cost, throughput, packing, memory and "
+        "replicas run alternately with this one",
+    )
     arguments = parser.parse_args()
+    for path in arguments.versions:
+        if not (path / "src/exactstream").is_dir():
+            parser.error(f"--versions needs directories that contain src/exactstream, got {path}")
     if unknown_names := set(arguments.parts) - set(PART_NAMES):
         parser.error(f"parts must be among {PART_NAMES}, got {sorted(unknown_names)}")
     return arguments
@@ -59,6 +70,7 @@ def open_workspace(arguments: argparse.Namespace) -> Iterator[Workspace]:
             scale=arguments.scale,
             case_filters=arguments.cases,
             includes_peers=not arguments.no_peers,
+            other_checkouts=[path.resolve() for path in arguments.versions],
         )
 
 

@@ -6,11 +6,10 @@ Each case is a single worker with the splits and rows of one rank of a job with 
 from typing import NamedTuple
 
 from benchmarks.harness.corpus import Corpus, create_once
-from benchmarks.harness.processes import run_trial
-from benchmarks.harness.report import print_table
+from benchmarks.harness.report import format_range, print_table
+from benchmarks.harness.versions import Version
 from benchmarks.harness.workspace import Workspace
 from benchmarks.readers.common import link_shards
-from exactstream import build_index
 
 _GLOBAL_BATCH_SIZE = 2048
 _CORPUS_ROW_COUNT = 2_000_000
@@ -41,22 +40,20 @@ def list_cases() -> list[Case]:
     return [*cases, Case(8, source_count=6, result="packed")]
 
 
-def build_source(workspace: Workspace, case: Case, number: int) -> str:
+def build_source(workspace: Workspace, version: Version, case: Case, number: int) -> str:
     """Index hard links to one shard, which differs from that of every other source."""
     row_count, extension = max(40, _SHARD_ROW_COUNT // case.source_count), case.format_name
     template = Corpus(workspace.directory / "memory", row_count, 1, 16_000 + number)
-    location = workspace.index_directory / f"memory-{template.directory.name}-{extension}"
-    if not location.exists():
-        (path,) = template.write_files(extension).iterdir()
-        link_count = _CORPUS_ROW_COUNT // case.source_count // row_count
-        names = [f"{number}-{link:05d}.{extension}" for link in range(link_count)]
-        directory = template.directory / f"linked-{extension}"
-        create_once(directory, lambda output: link_shards(path, output, names))
-        build_index(directory, location, pattern=f"*.{extension}", process_count=1)
-    return str(location)
+    (path,) = template.write_files(extension).iterdir()
+    link_count = _CORPUS_ROW_COUNT // case.source_count // row_count
+    names = [f"{number}-{link:05d}.{extension}" for link in range(link_count)]
+    directory = template.directory / f"linked-{extension}"
+    create_once(directory, lambda output: link_shards(path, output, names))
+    name = f"memory-{template.directory.name}-{extension}"
+    return version.index_files(directory, name, pattern=f"*.{extension}", process_count=1)
 
 
-def run_case(case: Case, locations: list[str], cores: list[int]) -> list[str]:
+def run_case(version: Version, case: Case, locations: list[str], cores: list[int]) -> dict:
     batch_size = _GLOBAL_BATCH_SIZE // case.world_size
     arguments = {
         "locations": locations,
@@ -66,21 +63,34 @@ def run_case(case: Case, locations: list[str], cores: list[int]) -> list[str]:
         "step_seconds": batch_size / _ROWS_PER_SECOND,
         "seconds": _TRIAL_SECONDS,
     }
-    result = run_trial("trials.memory:run_worker", arguments, cores=cores)
-    sizes = [f"{result[key] / 2**20:.0f}" for key in ("peak", "used", "planned", "retained")]
+    arguments["includes_plan"] = not version.source_directory
+    return version.run_trial("trials.memory:run_worker", arguments, cores=cores)
+
+
+def format_results(results: list[dict]) -> list[str]:
+    """Return the range of the peaks, and the other values of the run with the highest peak."""
+    result = max(results, key=lambda result: result["peak"])
+    sizes = [f"{result[key] / 2**20:.0f}" for key in ("used", "planned", "retained")]
     reads = [f"{result[key]:.2f}" for key in ("amplification", "planned_amplification")]
-    return [case.name, *sizes, *reads]
+    return [format_range((result["peak"] for result in results), 2**20), *sizes, *reads]
 
 
 def run_benchmark(workspace: Workspace) -> None:
     locations = {
-        case: [build_source(workspace, case, number) for number in range(case.source_count)]
+        (version, case): [
+            build_source(workspace, version, case, number) for number in range(case.source_count)
+        ]
         for case in list_cases()
+        for version in workspace.versions
         if workspace.is_selected(case.name)
     }
-    if workspace.repeat_count:
+    trials = [(*key, value) for key, value in locations.items()] * workspace.repeat_count
+    if results := workspace.map_over_cores(lambda trial, cores: run_case(*trial, cores), trials):
         print_table(
             "MiB of a worker with its children",
             ["Case", "Peak", "Less libraries", "Planned", "After close", "Reads", "Planned reads"],
-            workspace.map_over_cores(lambda c, cores: run_case(c, locations[c], cores), locations),
+            [
+                [version.label_case(case.name), *format_results(results[i :: len(locations)])]
+                for i, (version, case) in enumerate(locations)
+            ],
         )

@@ -1,6 +1,7 @@
 """Packed tokens/s on one core, beside Zephon and beside the tokenizer's own rate."""
 
 from functools import partial
+from itertools import chain
 
 from benchmarks.harness.checks import check_answer
 from benchmarks.harness.corpus import Corpus
@@ -20,10 +21,12 @@ _ZEPHON_SETTINGS = [
 
 def compare_with_zephon(workspace: Workspace, corpus: Corpus, cores: list[int]) -> list[str]:
     arguments = {"expected_path": corpus.expected_path}
-    index = {"index_location": corpus.build_index("parquet", workspace.index_directory)}
-    run_loader = partial(run_trial, "trials.packing:pack_token_files", cores=cores)
-    run_loader(arguments | index | {"checks_content": True})
-    candidates = {"exactstream": partial(run_loader, arguments | index)}
+    candidates = {}
+    for version in workspace.versions:
+        index = {"index_location": version.index_corpus(corpus, "parquet")}
+        run_loader = partial(version.run_trial, "trials.packing:pack_token_files", cores=cores)
+        run_loader(arguments | index | {"checks_content": True})
+        candidates[version.name] = partial(run_loader, arguments | index)
     if workspace.includes_peers:
         location = workspace.convert_files("zephon", corpus.write_files("parquet"))
         arguments |= {"location": location, "max_seconds": 8}
@@ -37,20 +40,21 @@ def compare_with_tokenizer(
     workspace: Workspace, corpus: Corpus, transform_name: str, cores: list[int]
 ) -> list[str]:
     arguments = {"transform_name": transform_name, "tokenizer_path": download_tokenizer()}
-    index = {"index_location": corpus.build_index("jsonl", workspace.index_directory)}
     data = {"data_directory": corpus.write_files("jsonl")}
     environment = prepare_environment(transform_name, workspace.directory)
-    run = partial(run_trial, cores=cores, environment=environment)
-    run_loader = partial(run, "trials.packing:pack_text_files")
-    checked = run_loader(arguments | index | {"checks_content": True})
-    candidates = {
-        "exactstream": partial(run_loader, arguments | index),
-        "the tokenizer alone": partial(run, "trials.packing:tokenize_text_files", arguments | data),
-    }
+    options, candidates = {"cores": cores, "environment": environment}, {}
+    for version in workspace.versions:
+        index = {"index_location": version.index_corpus(corpus, "jsonl")}
+        run_loader = partial(version.run_trial, "trials.packing:pack_text_files", **options)
+        if not version.source_directory:
+            checked = run_loader(arguments | index | {"checks_content": True})
+        candidates[version.name] = partial(run_loader, arguments | index)
+    target = "trials.packing:tokenize_text_files"
+    candidates["the tokenizer alone"] = partial(run_trial, target, arguments | data, **options)
     results = run_alternately(candidates, workspace.repeat_count)
     expected = results["the tokenizer alone"][0]
     check_answer(checked["checksum"] == expected["checksum"], "each row's tokens")
-    for result in results["exactstream"]:
+    for result in chain(*results.values()):
         check_answer(result["token_count"] == expected["token_count"], "every token once")
     return format_rates({name: [r["rate"] for r in trials] for name, trials in results.items()})
 
@@ -83,6 +87,6 @@ def run_benchmark(workspace: Workspace) -> None:
     if workspace.repeat_count:
         print_table(
             "Million packed tokens/s on one core",
-            ["Files", "exactstream", "Compared with", "Ratio"],
+            ["Files", "exactstream", *["Compared with", "Ratio"] * len(workspace.versions)],
             workspace.map_over_cores(lambda name, cores: [name, *cases[name](cores)], cases),
         )

@@ -23,7 +23,8 @@ from tests.support.minio import MinioServer, run_minio_server
 _WORLD_SIZE = 384
 _RANK = _WORLD_SIZE - 1
 _HOST_PROCESS_COUNT = 16
-_JOIN_SECONDS = 1.5  # For the hosted ranks to connect and finish their own first reads.
+# For the hosted ranks to connect and finish their first reads, which a large job delays by 1-2 s.
+_JOIN_SECONDS = 4.0
 _UPLOADED_STEP_COUNT = 3  # A rank prepares two steps, and a step can need a row of the next.
 _PEER_NAMES = ("litdata", "grain", "zephon")
 

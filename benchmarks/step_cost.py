@@ -14,12 +14,10 @@ import msgspec
 import numpy as np
 
 from benchmarks.harness.corpus import create_once
-from benchmarks.harness.processes import run_trial
 from benchmarks.harness.report import format_number, format_range, print_table
 from benchmarks.harness.text import generate_prose, generate_texts
 from benchmarks.harness.transforms import TRANSFORM_NAMES, download_tokenizer, prepare_environment
 from benchmarks.harness.workspace import Workspace
-from exactstream import build_index
 
 _STEP_COUNT = 400  # Three repeats give enough steps for p99.9.
 _ROW_COUNT = 4000
@@ -61,6 +59,7 @@ def list_cases() -> dict[str, dict]:
 def run_case(workspace: Workspace, arguments: dict, cores: list[int]) -> dict:
     """The last rank is measured. The others sleep through their steps, on any core."""
     target = arguments.pop("target", "trials.step_cost:measure_steps")
+    version = arguments.pop("version")
     environment = prepare_environment(arguments.get("transform_name"), workspace.directory)
     *other_ranks, measured_rank = range(arguments.get("world_size", 1))
     with (
@@ -68,7 +67,7 @@ def run_case(workspace: Workspace, arguments: dict, cores: list[int]) -> dict:
         ThreadPoolExecutor(_WORLD_SIZE) as pool,
     ):
         arguments["checkpoint_location"] = checkpoint_location
-        run_rank = partial(run_trial, target, environment=environment)
+        run_rank = partial(version.run_trial, target, environment=environment)
         others = pool.map(run_rank, [arguments | {"rank": r, "sleeps": True} for r in other_ranks])
         result = run_rank(arguments | {"rank": measured_rank}, cores=cores)
         list(others)
@@ -93,16 +92,19 @@ def format_results(results: list[dict]) -> list[str]:
 
 
 def compare_cases(workspace: Workspace, cases: Mapping[str, dict]) -> None:
-    cases = {name: case for name, case in cases.items() if workspace.is_selected(name)}
+    cases = {
+        version.label_case(name): case | {"version": version}
+        for name, case in cases.items()
+        for version in workspace.versions[: 1 if "source" in case else None]
+        if workspace.is_selected(version.label_case(name))
+        and not (version.source_directory and "world_size" in case)
+    }
     data_directory = create_once(workspace.directory / "long-documents", write_corpus)
-    index_location = workspace.index_directory / data_directory.name
-    if not index_location.exists():
-        build_index(data_directory, index_location)
     for case in cases.values():
+        case["index_location"] = case["version"].index_files(data_directory, data_directory.name)
         prepare_environment(case.get("transform_name"), workspace.directory)
     arguments = {
         "data_path": data_directory / "rows.jsonl",
-        "index_location": index_location,
         "tokenizer_path": download_tokenizer(),
         "step_count": int(_STEP_COUNT * workspace.scale),
     }

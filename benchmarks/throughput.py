@@ -46,8 +46,8 @@ def list_peer_settings(case: Case) -> list[tuple[str, dict]]:
 def prepare_locations(workspace: Workspace, case: Case) -> dict:
     corpus = workspace.get_text_corpus(case.row_size)
     directory = corpus.write_files(case.format_name)
-    index_location = corpus.build_index(case.format_name, workspace.index_directory)
-    locations = {"exactstream": index_location, "roofline": directory, "datasets": directory}
+    locations = {v.name: v.index_corpus(corpus, case.format_name) for v in workspace.versions}
+    locations |= {"roofline": directory, "datasets": directory}
     for peer_name, _ in list_peer_settings(case) if workspace.includes_peers else ():
         if peer_name not in locations:
             source = directory if peer_name == "zephon" else corpus.write_files("parquet")
@@ -70,8 +70,11 @@ def measure_row_rate(
         "expected_path": workspace.get_text_corpus(case.row_size).expected_path,
         "checks_content": checks_content,
     }
-    if reader in ("exactstream", "roofline"):
-        run, max_seconds = run_trial, float("inf")
+    max_seconds = float("inf")
+    if version := next((v for v in workspace.versions if v.name == reader), None):
+        run, arguments["reader"] = version.run_trial, "exactstream"
+    elif reader == "roofline":
+        run = run_trial
     else:
         run = workspace.run_peer_trial
         max_seconds = _CONTENT_CHECK_SECONDS if checks_content else _PEER_SECONDS
@@ -82,7 +85,8 @@ def measure_row_rate(
 def run_case(workspace: Workspace, case: Case, cores: list[int]) -> list[str]:
     measure = partial(measure_row_rate, workspace, case, cores)
     candidates = {name: partial(measure, "exactstream", o) for name, o in _OWN_SETTINGS.items()}
-    candidates["roofline"] = partial(measure, "roofline", {})
+    other_names = [version.name for version in workspace.versions[1:]]
+    candidates |= {name: partial(measure, name, {}) for name in (*other_names, "roofline")}
     if workspace.includes_peers:
         settings = list_peer_settings(case)
         trial_rates = [measure(*setting) for setting in settings]
@@ -93,11 +97,14 @@ def run_case(workspace: Workspace, case: Case, cores: list[int]) -> list[str]:
     for run_candidate in candidates.values():
         run_candidate(checks_content=True)
     rates = run_alternately(candidates, workspace.repeat_count)
-    cells = [case.name, *(format_range(rates[name], 1e3) for name in _OWN_SETTINGS)]
+    cells = [
+        case.name,
+        *(format_range(rates[name], 1e3) for name in (*_OWN_SETTINGS, *other_names)),
+    ]
     cells += [format_range(rates["roofline"], 1e3), format_ratios(rates, "roofline", "{:.0%}")]
     if workspace.includes_peers:
         cells.append(f"{peer_name} {format_range(rates['peer'], 1e3)}")
-        cells.append(format_ratios(rates, "peer", "{:.1f}x"))
+        cells.append(format_ratios(rates, "peer", "{:.2f}x"))
     return cells
 
 
@@ -118,8 +125,9 @@ def run_benchmark(workspace: Workspace) -> None:
     distinct_files = {case._replace(has_filter=False) for case in cases}
     workspace.map_over_cores(lambda case, _: prepare_locations(workspace, case), distinct_files)
     if workspace.repeat_count:
+        names = [*_OWN_SETTINGS, *(version.name for version in workspace.versions[1:])]
         print_table(
             "Thousand rows per CPU second, on one core",
-            ["Files", *_OWN_SETTINGS, "Roofline", "Shares", "Fastest peer", "Ratios"],
+            ["Files", *names, "Roofline", "Shares", "Fastest peer", "Ratios"],
             workspace.map_over_cores(partial(run_case, workspace), cases),
         )

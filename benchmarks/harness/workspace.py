@@ -12,6 +12,7 @@ from queue import SimpleQueue
 
 from benchmarks.harness.corpus import Corpus, create_once
 from benchmarks.harness.processes import run_trial
+from benchmarks.harness.versions import Version
 
 _REQUIREMENTS_PATH = Path(__file__).parents[1] / "peer-requirements.txt"
 _PEER_VARIABLES = {
@@ -39,6 +40,16 @@ class Workspace:
     scale: float
     case_filters: list[str]
     includes_peers: bool
+    other_checkouts: list[Path]
+
+    @property
+    def versions(self) -> list[Version]:
+        """The installed version, followed by those to compare it with."""
+        others = [
+            Version(path.name, self.index_directory / f"version-{path.name}", path / "src")
+            for path in self.other_checkouts
+        ]
+        return [Version("exactstream", self.index_directory), *others]
 
     @property
     def peer_python(self) -> Path:

@@ -9,7 +9,6 @@ import psutil
 
 from benchmarks.harness.checks import check_answer
 from exactstream import Loader, PackingOptions, Source
-from exactstream.estimation import PlanRequest, compute_plan
 from exactstream.index import open_index
 
 _SEQUENCE_LENGTH = 4096
@@ -41,6 +40,7 @@ def run_worker(
     prefetch_rows: int | None,
     step_seconds: float,
     seconds: float,
+    includes_plan: bool,
 ) -> dict:
     """Return sizes in bytes. `result` is "rows", "lists" or "packed"."""
     transform = {"lists": create_token_list, "packed": create_token_array}.get(result)
@@ -53,6 +53,7 @@ def run_worker(
     gc.disable()
     closed_bytes, peak_bytes = measure_memory(), 0
     sizes = dict(zip(smallest, (batch_size, batch_size, prefetch_rows), strict=True))
+    sizes = {name: value for name, value in sizes.items() if value is not None}
     sources = {str(i): Source(location, epoch_count=None) for i, location in enumerate(locations)}
     with Loader(sources if len(sources) > 1 else locations[0], **arguments, **sizes) as loader:
         start_time = sample_time = time.monotonic()
@@ -62,7 +63,13 @@ def run_worker(
             if now > sample_time:
                 peak_bytes, sample_time = max(peak_bytes, measure_memory()), now + 1
         metrics = loader.get_metrics()
-    retained_bytes = measure_memory() - closed_bytes
+    measurements = {"peak": peak_bytes, "used": peak_bytes - base_bytes}
+    measurements["retained"] = measure_memory() - closed_bytes
+    if not includes_plan:  # Older versions have neither this module nor `reread_byte_count`.
+        missing_names = ("planned", "amplification", "planned_amplification")
+        return measurements | dict.fromkeys(missing_names, np.nan)
+    from exactstream.estimation import PlanRequest, compute_plan
+
     request = PlanRequest(
         **sizes,
         world_sizes=[1],
@@ -72,11 +79,8 @@ def run_worker(
     )
     with ExitStack() as stack:
         plan = compute_plan([stack.enter_context(open_index(i)) for i in locations], request)
-    return {
-        "peak": peak_bytes,
-        "used": peak_bytes - base_bytes,
+    return measurements | {
         "planned": plan.worlds[0].memory_bytes,
-        "retained": retained_bytes,
         "amplification": metrics.bytes_read / (metrics.bytes_read - metrics.reread_byte_count),
         "planned_amplification": plan.worlds[0].read_amplification,
     }
