@@ -144,6 +144,7 @@ def format_results(results: list[dict], reference: list[dict]) -> list[str]:
         values = [result[key] for result in results]
         ratio = divide_medians(values, [result[key] for result in reference])
         cells += [format_range(values, unit), f"{ratio:.1f}x"]
+    cells.append(format_range(result["cpu_seconds"] for result in results))
     return [*cells, max(result.get("round_trips", "") for result in results)]
 
 
@@ -154,6 +155,6 @@ def run_benchmark(workspace: Workspace) -> None:
     if reference := next(iter(results.values()), None):
         print_table(
             "Launch to first batch of one of 384 ranks on one core. Ratios are to the first line",
-            ["Case", "Seconds", "Ratio", "Peak MB", "Ratio", "Round trips"],
+            ["Case", "Seconds", "Ratio", "Peak MB", "Ratio", "CPU seconds", "Round trips"],
             [[name, *format_results(values, reference)] for name, values in results.items()],
         )

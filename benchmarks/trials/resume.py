@@ -42,5 +42,6 @@ def _describe_process(launch_time: float) -> dict:
     return {
         "launch_time": launch_time,
         "seconds": batch_time - launch_time,
+        "cpu_seconds": time.process_time(),
         "bytes": peak_kib << 10,
     }
