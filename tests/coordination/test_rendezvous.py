@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactstream import Loader
+from exactstream.checkpoint.run_log import RunLog
 from exactstream.coordination import coordinator
 from exactstream.coordination.transport import address as address_module
 from exactstream.coordination.transport.address import Address, create_address
@@ -89,6 +90,27 @@ def test_large_job_prefetches_before_its_start_record_only_if_a_worker_is_late(
     second = Loader(**arguments, rank=1, world_size=2)
     with first, second:
         assert had_start_record[0] != has_late_worker
+
+
+def test_late_worker_of_a_large_job_prefetches_during_the_start_record(arguments, monkeypatch):
+    def record_prefetch(run, *call_arguments):
+        prefetching_runs.add(run)
+        start_prefetch(run, *call_arguments)
+
+    def start_run_after_prefetch(*call_arguments):
+        wait_until(lambda: len(prefetching_runs) == 2)
+        return start_run(*call_arguments)
+
+    prefetching_runs, start_prefetch, start_run = set(), Run.start_prefetch, RunLog.start_run
+    monkeypatch.setattr(Run, "start_prefetch", record_prefetch)
+    monkeypatch.setattr(RunLog, "start_run", start_run_after_prefetch)
+    monkeypatch.setattr(coordinator, "_MAX_UNDELAYED_WORKER_COUNT", 1)
+    monkeypatch.setattr(coordinator, "_PREFETCH_DELAY_SECONDS", 0.1)
+    first = Loader(**arguments, rank=0, world_size=2)
+    wait_until(lambda: prefetching_runs)
+    second = Loader(**arguments, rank=1, world_size=2)
+    with first, second:
+        assert next(first).step == next(second).step == 0
 
 
 def test_workers_in_a_process_group_make_no_request_for_the_address(start_worker, tmp_path):

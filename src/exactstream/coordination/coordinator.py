@@ -270,7 +270,10 @@ class Coordinator:
 
     def _handle_join(self, member: Member, join: Join, now: float) -> None:
         member.needs_row_cache |= self._planner is None  # Its last assignment may have been lost.
-        if self._planner is None and self._delays_prefetch:
+        absent_count = self._settings.worker_count - len(self.membership.members)
+        # A few late workers cannot saturate the store, and all others are waiting for them.
+        is_late = absent_count + len(self._prefetch_times) < _MAX_UNDELAYED_WORKER_COUNT
+        if self._planner is None and self._delays_prefetch and not is_late:
             self._prefetch_times[member.worker] = now + _PREFETCH_DELAY_SECONDS
         if join.settings != self._settings:
             name = self._settings.describe_workers([member.worker])
