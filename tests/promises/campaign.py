@@ -305,6 +305,8 @@ class Campaign(ProcessFaults):
 
     def finish_job(self):
         """Finish without faults, beside a read-only job that must not disturb the run."""
+        if self.has_pending_skips():  # They forbid the change of settings below.
+            self.start_launch(step_count=20, **NO_FAULT_OPTIONS).wait_for_exit()
         options = NO_FAULT_OPTIONS | {"weights": [3, 2, 1], "global_batch_size": 24}
         launch = self.start_launch(step_seconds=0.002, replica_count=1, **options)
         launch.wait_for_steps(20)
