@@ -199,12 +199,51 @@ of all worker machines.
 | `load_state_dict` of a string raises `AttributeError` instead of `ConfigurationError`. | Open |
 | The relaxed retention check accepted any surplus after a coordinator's death. | It now accepts one checkpoint per interrupted expiry. |
 
+## The check of version 0.2
+
+It added promises 45 to 65 and nine faults, and removed two exemptions that order version 2 no longer
+needs: padding per split, and mixture shares near an epoch's end. The source was still changing, so
+each campaign ran from a copy of another commit. The machine's 32 cores had a load of 25 to 180.
+
+| Campaign | Checked | Violations |
+|---|---|---|
+| Faults, 1 to 10 workers | 17 jobs, 300 runs, 219 faults, 112 altered row caches, 9,166 checkpoints | 1 |
+| `--relayed`, 66 to 72 workers | 2 jobs, 36 runs, 28 faults, 19 altered row caches, 769 checkpoints | 0 |
+| Programs, before subsets were fixed | 60 | 7 refusals |
+| Programs, afterwards | 320, with 273 rollbacks, 268 forks, 324 exclusions and 123 altered row caches | 0 |
+| Files | 330 corpora of JSON Lines, Parquet and Arrow, and 180 of token files | 0 |
+
+The last process exited within 3.4 s of each of 20 exceptions, and within 23.3 s of each of 79 other
+fatal faults.
+
+| Finding | Outcome |
+|---|---|
+| Half of one file of 100,000 rows was 26,272 rows, and a fifth of 119 rows was refused as empty. | Fixed: a subset has its share of every file. |
+| With packing, cached tokens bypassed a filter or transform that had changed outside the sample rows, so rejected rows were delivered. | Fixed |
+| A bad row was listed with a one-off error as its cause, if that error hit its last trial. | Fixed: the most frequent failure is listed. |
+| A refused rank 0 of a read-only job exited at once, and a later worker waited out `join_seconds`. | Rank 0 now waits 5 s. A worker that starts even later still waits. |
+| A transform that held an integer file descriptor read another file in the pipeline process. | Fixed: it stays in the trainer. |
+| In the pipeline process, `hash` of a string and the order of a set differ from the trainer's, and a returned sentinel loses its identity. | Follows from copying the transform. |
+
+Four more results were not the product's violations:
+
+- Two jobs with a small repeating source, which the table omits, exceeded the harness's timeouts at a
+  load above 150. One was still taking steps after 180 s. In the other, three first steps took over 3 s.
+  At a load of 70, a first step took 1.0 to 1.6 s with every kind of row cache, and the same seed and
+  limits gave neither timeout. Overload is likely, but not proven.
+- The last launch of another omitted job changed weights while skips were pending, and was refused.
+  The harness now passes the skips first. That history was continued, and had no other violation.
+- A client failed three model saves in a row in a launch that had to survive, which raises as documented.
+  Such launches now inject that failure into every fourth save at most.
+
 ## Not covered
 
 The histories have no `ends_job`, endless source, `after_batch` or batched transform, and no launch
 with several relays, which takes more than 4,096 workers. `state_dict` jobs ran on one machine only.
 No machine was replaced and no clock was skewed. The trainer integrations, distributed indexing and
-stores other than MinIO and the local file system have only their own tests.
+stores other than MinIO and the local file system have only their own tests. Programs lose steps
+after a checkpoint, but no process of theirs is killed. The checks require the same rows with any row
+cache, but do not observe how many rows a resume took from it.
 
 ## The CI version failed on two overloaded cores
 
