@@ -3,7 +3,7 @@
 import math
 from collections import deque
 
-from exactstream.storage.hedging import BYTES_PER_LATENCY
+from exactstream.storage.base import BYTES_PER_LATENCY
 
 _INITIAL_STEPS_PER_SECOND = 2.0
 _RATE_STEP_COUNT = 16

@@ -15,6 +15,9 @@ Location: TypeAlias = str | os.PathLike[str]
 
 Config: TypeAlias = dict[str, str | bool]
 
+# One connection to a cloud store transfers about this much in the time of one empty request.
+BYTES_PER_LATENCY = 2 << 20
+
 
 @dataclass(frozen=True, kw_only=True)
 class StorageOptions:

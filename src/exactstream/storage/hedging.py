@@ -12,6 +12,7 @@ from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import suppress
 from functools import partial
 
+from exactstream.storage.base import BYTES_PER_LATENCY
 from exactstream.storage.client_errors import is_transient_error
 from exactstream.storage.retry import Result, TransientError
 from exactstream.threads import DaemonThreadPool
@@ -23,8 +24,6 @@ INITIAL_DELAYS_SECONDS = (0.3, 1.5, 6.0)
 MIN_DELAY_SECONDS = 0.05
 MEDIAN_LATENCY_MULTIPLIER = 3
 LATENCY_SAMPLE_COUNT = 32
-# One connection to a cloud store transfers about this much in the time of one empty request.
-BYTES_PER_LATENCY = 2 << 20
 MAX_BACKOFF_SECONDS = 3.0
 MAX_BUDGET = 8.0
 BUDGET_PER_REQUEST = 0.05
