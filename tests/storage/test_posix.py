@@ -10,7 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from exactstream.errors import StorageError
-from exactstream.storage import StorageOptions, open_store
+from exactstream.storage import ObjectChangedError, StorageOptions, open_store
+from exactstream.storage.posix import keep_files_open
 
 
 @pytest.fixture(params=["unnamed", "named"])
@@ -145,3 +146,35 @@ def test_unreadable_directory_is_not_an_empty_location(tmp_path, monkeypatch):
     inject_errors(monkeypatch, "scandir", errno.EACCES, 1)
     with pytest.raises(StorageError, match="Permission denied"):
         open_store(tmp_path).list_objects()
+
+
+def test_kept_descriptors_are_bounded_and_closed(tmp_path):
+    def count_open_files():
+        paths = map(os.path.realpath, os.scandir("/proc/self/fd"))
+        return sum(path.startswith(f"{tmp_path}/") for path in paths)
+
+    store, names = open_store(tmp_path), "abcdefghij"
+    with keep_files_open():
+        for name in names:
+            (tmp_path / name).write_text(f"-{name}")
+        for name in sorted(2 * names) + list(names):
+            assert store.read_range(name, 1, 2) == name.encode()
+        assert count_open_files() == 4
+    assert count_open_files() == 0
+    (tmp_path / "j").unlink()
+    with pytest.raises(FileNotFoundError):
+        store.read_range("j", 1, 2)
+
+
+def test_kept_descriptor_hides_no_error(tmp_path, monkeypatch):
+    store = open_store(tmp_path)
+    store.write_object("a", b"abcd")
+    with keep_files_open():
+        assert store.read_range("a", 0, 1, object_size=4) == b"a"
+        inject_errors(monkeypatch, "pread", errno.ESTALE, 2)
+        assert store.read_range("a", 1, 2, object_size=4) == b"b"
+        with pytest.raises(ObjectChangedError, match="expected 5"):
+            store.read_range("a", 1, 2, object_size=5)
+        os.truncate(tmp_path / "a", 3)
+        with pytest.raises(ObjectChangedError, match="is truncated"):
+            store.read_range("a", 2, 4)

@@ -112,7 +112,10 @@ class Block(msgspec.Struct, gc=False):
     @property
     def stored_byte_count(self) -> int:
         """The size of all extents."""
-        return sum(extent.stop - extent.start for extent in self.extents)
+        byte_count = 0
+        for extent in self.extents:  # This runs for each planned block, and `sum` is slower.
+            byte_count += extent.stop - extent.start
+        return byte_count
 
 
 class SidecarWriter(Protocol):
@@ -179,8 +182,7 @@ class BlockDecoder(Protocol):
         """Prepare to decode the rows in `row_order`, without I/O.
 
         `row_order` holds distinct row indices of the block: all of them, except for a single read.
-        A payload may be opened more than once. The decoder may replace the items of `payload`
-        with a decompressed form that it recognizes later, to release the compressed bytes.
+        A payload may be opened more than once.
         """
 
 

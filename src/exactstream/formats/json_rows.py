@@ -5,7 +5,6 @@ from __future__ import annotations
 from collections.abc import Callable, Sequence
 from io import BytesIO
 from itertools import pairwise
-from operator import getitem
 from typing import Any
 
 import msgspec
@@ -14,7 +13,13 @@ from jiter import from_json
 
 from exactstream.errors import DataError
 from exactstream.formats.base import Block, BlockRows, Extent, IntArray, Payload, ReadOptions
-from exactstream.formats.row_table import DecodedRows, RowTable, TableRows
+from exactstream.formats.row_table import (
+    DecodedRows,
+    FetchedBlocks,
+    RowTable,
+    StoreBuffer,
+    open_table_rows,
+)
 
 MAX_NESTING_DEPTH = 200  # jiter's fixed limit, which does not depend on the caller's stack.
 # A decoded value takes up to 70 times the memory of its text. These keep a row below about 2 GiB.
@@ -140,27 +145,33 @@ class JsonLinesDecoder:
         return block.extents
 
     def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> BlockRows:
-        return TableRows(self.open_table(block, payload), row_order)
+        return open_table_rows(self.open_tables, block, payload, row_order)
 
-    def open_table(self, block: Block, payload: Payload) -> RowTable:
-        """Return the block's text, with the start and the stop of each line."""
-        if not isinstance(payload[-1], np.ndarray):
-            payload[:] = self._locate_lines(block, payload)  # Releases any compressed bytes.
-        text, offsets = payload
-        return RowTable(self, text, offsets.repeat(2)[1:-1].reshape(-1, 2), len(text))
+    def open_tables(self, blocks: FetchedBlocks, store_buffer: StoreBuffer) -> list[RowTable]:
+        """Store each block's text. A row's record is the start and the stop of its line."""
+        opened = []
+        for key, block, payload in blocks:
+            text, stops = self._locate_lines(block, payload)
+            opened.append((key, *store_buffer(key, text), block.row_count, len(text), stops))
+        keys, contents, offsets, row_counts, byte_counts, block_stops = zip(*opened, strict=True)
+        counts = np.array(row_counts)
+        records = np.empty((sum(row_counts), 2), np.int64)
+        records[:, 1] = np.concatenate(block_stops) + np.array(offsets).repeat(counts)
+        records[1:, 0] = records[:-1, 1]
+        records[counts.cumsum() - counts, 0] = offsets
+        return [RowTable(self, keys, contents, row_counts, byte_counts, records)]
 
     def decode_rows(self, contents: Sequence[bytes], records: IntArray) -> DecodedRows:
         """Copy each line only just before decoding it, so that it is in the CPU cache."""
         starts, stops = records.T.tolist()
         errors: dict[int, Exception] = {}
         has_long_line = (records[:, 1] - records[:, 0]).max(initial=0) > _MAX_UNCHECKED_LINE_BYTES
-        lines: Any = map(getitem, contents, map(slice, starts, stops))
-        values = map(decode_line if has_long_line else from_json, lines)
+        decode: Callable[[bytes], Any] = decode_line if has_long_line else from_json
         rows: list[Any] = []
-        while len(rows) < len(starts):
+        for text, start, stop in zip(contents, starts, stops, strict=True):
             try:
-                rows += values
-            except ValueError:  # `rows` keeps the values before this line.
+                rows.append(decode(text[start:stop]))
+            except ValueError:
                 rows.append(None)
         if not _ROW_TYPES.issuperset(map(type, rows)):
             for index in [index for index, row in enumerate(rows) if type(row) is not dict]:
@@ -174,35 +185,37 @@ class JsonLinesDecoder:
         return rows, errors
 
     def extract_lines(self, block: Block, payload: Payload) -> list[bytes]:
-        """Return the bytes of each row of a payload that has not been opened."""
-        text, offsets = self._locate_lines(block, payload)
-        return [text[start:stop] for start, stop in pairwise(offsets.tolist())]
+        """Return the bytes of each row of a payload."""
+        text, stops = self._locate_lines(block, payload)
+        return [text[start:stop] for start, stop in pairwise([0, *stops])]
 
-    def _locate_lines(self, block: Block, payload: Payload) -> tuple[bytes, IntArray]:
-        """Return the block's rows as one text, and the offsets that delimit them."""
+    def _locate_lines(self, block: Block, payload: Payload) -> tuple[bytes, IntArray | list[int]]:
+        """Return the block's rows as one text, and the offset after each."""
         layout = _decode_layout(block.context) if block.context else _DEFAULT_LAYOUT
         text = self._extract_text(block, layout, payload) if self._extract_text else payload[0]
         if layout.needs_stripping:
             text = b"".join(split_lines(text))
-        offsets = _find_line_offsets(text, block.row_count)
-        if (row_count := len(offsets) - 1) != block.row_count:
+        stops = _find_line_stops(text, block.row_count)
+        if (row_count := len(stops)) != block.row_count:
             raise DataError(
                 f"the block at row {block.first_row_index} of {block.path} has {row_count} rows, "
                 f"expected {block.row_count}"
             )
-        return text, offsets
+        return text, stops
 
 
-def _find_line_offsets(text: bytes, expected_line_count: int) -> IntArray:
-    """Return the offset of each line, followed by the length of `text`."""
-    if len(text) < _LONG_LINE_BYTES * expected_line_count:
-        line_feeds = (np.frombuffer(text, np.uint8)[:-1] == ord("\n")).nonzero()[0]
-        return np.concatenate(([0], line_feeds + 1, [len(text)]))
-    offsets = [offset := 0]
-    while offset := text.find(b"\n", offset, -1) + 1:
-        offsets.append(offset)
-    offsets.append(len(text))
-    return np.array(offsets)
+def _find_line_stops(text: bytes, expected_line_count: int) -> IntArray | list[int]:
+    """Return the offset after each line. The last is the length of `text`."""
+    if 0 < len(text) < _LONG_LINE_BYTES * expected_line_count:
+        is_line_end = np.frombuffer(text, np.uint8) == ord("\n")
+        is_line_end[-1] = True
+        line_stops: IntArray = is_line_end.nonzero()[0] + 1
+        return line_stops
+    stops, stop = [], 0
+    while stop := text.find(b"\n", stop, -1) + 1:
+        stops.append(stop)
+    stops.append(len(text))
+    return stops
 
 
 def _apply_options(rows: list[Any], errors: dict[int, Exception], options: ReadOptions) -> None:

@@ -1,9 +1,9 @@
 """An open block as arrays, so that one call decodes rows of many blocks."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
-from exactstream.formats.base import IntArray
+from exactstream.formats.base import Block, IntArray, Payload
 
 DecodedRows: TypeAlias = tuple[list[Any], dict[int, Exception]]
 """Rows, and the errors of the bad ones by list index. A bad row is None."""
@@ -17,20 +17,40 @@ class RowCodec(Protocol):
 
 
 class RowTable(NamedTuple):
-    """What the optional method `open_table(block, payload)` of a `BlockDecoder` returns."""
+    """Open blocks that share a codec. Each list has an item per block."""
 
     codec: RowCodec
-    content: Any
-    records: IntArray  # A matrix with a row per row of the block. Its width depends on the codec.
-    byte_count: int  # The memory that `content` keeps alive.
+    keys: Sequence[int]
+    contents: Sequence[Any]
+    row_counts: Sequence[int]
+    byte_counts: Sequence[int]  # The memory of each content.
+    records: IntArray  # A matrix with a row per row of each block. The codec defines its columns.
+
+
+FetchedBlocks: TypeAlias = Iterable[tuple[int, Block, Payload]]
+"""Blocks with their payloads, each after a key that the caller chooses."""
+
+StoreBuffer: TypeAlias = Callable[[int, Any], tuple[Any, int]]
+"""Takes a block's key and bytes to keep. See `Arena.store_buffer`."""
+
+OpenTables: TypeAlias = Callable[[FetchedBlocks, StoreBuffer], list[RowTable]]
+"""The optional method `open_tables` of a `BlockDecoder`. It takes at least one block."""
+
+
+def open_table_rows(
+    open_tables: OpenTables, block: Block, payload: Payload, row_order: IntArray
+) -> "TableRows":
+    """Implement `BlockDecoder.open_block` for a decoder that has `open_tables`."""
+    (table,) = open_tables([(0, block, payload)], lambda _, data: (bytes(data), 0))
+    return TableRows(table, row_order)
 
 
 class TableRows(NamedTuple):
-    """Implements `BlockRows` for a `RowTable`."""
+    """Implements `BlockRows` for a `RowTable` of one block."""
 
     table: RowTable
     row_order: IntArray
 
     def decode_rows(self, start: int, stop: int) -> DecodedRows:
         records = self.table.records.take(self.row_order[start:stop], axis=0)
-        return self.table.codec.decode_rows([self.table.content] * len(records), records)
+        return self.table.codec.decode_rows([self.table.contents[0]] * len(records), records)

@@ -17,7 +17,7 @@ import zstandard
 from exactstream.errors import ConfigurationError
 from exactstream.formats.base import Block, BlockDecoder, BlockRows, IntArray, Payload, ReadOptions
 from exactstream.formats.registry import load_format
-from exactstream.formats.row_table import RowTable
+from exactstream.formats.row_table import OpenTables
 from exactstream.index import layout
 from exactstream.index.fetch import ExtentFetcher
 from exactstream.index.file_table import IndexedFile, decode_file_table
@@ -318,10 +318,9 @@ class Index:
             payloads += [[buffer_by_extent[e] for e in selection] for selection in selections]
         return payloads
 
-    def open_table(self, block: Block, payload: Payload) -> RowTable | None:
-        """Open a fetched block without I/O, or return None if its format has only `open_block`."""
-        open_table = getattr(self._decoders[block.file.format_name], "open_table", None)
-        return open_table(block, payload) if open_table else None
+    def get_table_opener(self, format_name: str) -> OpenTables | None:
+        """Return the `open_tables` of a format's decoder, or None if it has only `open_block`."""
+        return getattr(self._decoders[format_name], "open_tables", None)
 
     def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> BlockRows:
         """Prepare to decode the rows of a fetched block in `row_order`, without I/O."""

@@ -2,21 +2,24 @@
 
 import logging
 import pickle
-from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import partial
+from itertools import groupby
 from typing import Any
 
 import numpy as np
 
-from exactstream.formats.row_table import DecodedRows, RowCodec
+from exactstream.formats.arena import Arena
+from exactstream.formats.base import Payload
+from exactstream.formats.row_table import DecodedRows, RowCodec, RowTable
 from exactstream.index import Block, Index
 from exactstream.order.ragged import EMPTY_INTEGERS, expand_ranges, extend_array
 from exactstream.order.shuffle import IntArray, compute_offsets, group_indices
 from exactstream.pipeline.block_cache import EXTRACTED, OPEN, BlockCache
 from exactstream.pipeline.read_queue import ReadRequest
 from exactstream.pipeline.row_batch import create_object_array
+from exactstream.storage.posix import keep_files_open
 
 _EXTRACTED_ROW_BYTES = 100  # A `bytes` header and a dict entry.
 
@@ -57,6 +60,7 @@ class BlockReader:
         self._indexes = indexes
         self._cache = cache
         self._has_warned = False
+        self._arena = Arena()  # Its owners are the entries that have a codec ID.
         self._codec_ids: dict[RowCodec, int] = {}
         self._codecs: list[_CodecRecords] = []
         # By entry ID, for open blocks. The codec ID is -1 if the format has no `RowTable`.
@@ -75,31 +79,27 @@ class BlockReader:
 
     def open_blocks(self, entry_ids: IntArray) -> None:
         """Open stored blocks, and read and open absent ones. Raises the error of a failed read."""
-        cache, byte_counts = self._cache, []
+        cache = self._cache
         self._entry_codec_ids = extend_array(self._entry_codec_ids, len(cache.states))
         self._first_records = extend_array(self._first_records, len(cache.states))
         self._row_counts = extend_array(self._row_counts, len(cache.states))
-        self._entry_codec_ids[entry_ids] = -1
-        records: defaultdict[RowCodec, dict[int, IntArray]] = defaultdict(dict)
-        sources = map(cache.get_source_index, id_list := entry_ids.tolist())
-        blocks, payloads = cache.blocks[entry_ids].tolist(), cache.contents[entry_ids].tolist()
-        for entry_id, source, block, payload in zip(
-            id_list, sources, blocks, payloads, strict=True
-        ):
-            index = self._indexes[source]
-            if payload is None:
-                cache.contents[entry_id] = payload = index.fetch_block(block)
-            elif isinstance(payload, Exception):
-                raise payload
-            if table := index.open_table(block, payload):
-                cache.contents[entry_id] = table.content
-                records[table.codec][entry_id] = table.records
-                byte_counts.append(table.byte_count + 3 * table.records.nbytes // 2)
-            else:
-                byte_counts.append(block.decoded_byte_count)
-        for codec, entry_records in records.items():
-            self._add_records(codec, entry_records)
-        cache.set_state(entry_ids, OPEN, np.array(byte_counts, np.int64))
+        closed_ids = ((cache.states != OPEN) & (self._entry_codec_ids >= 0)).nonzero()[0]
+        self._entry_codec_ids[closed_ids] = -1
+        for entry_id in closed_ids.tolist():
+            self._arena.release_buffers(entry_id)
+        entry_ids = entry_ids[cache.keys[entry_ids].argsort()]  # Each file is then opened once.
+        byte_counts = cache.decoded_sizes.copy()
+        with keep_files_open():
+            for (source, format_name), group in groupby(entry_ids.tolist(), self._get_format):
+                index = self._indexes[source]
+                blocks = self._iterate_payloads(index, group)
+                if open_tables := index.get_table_opener(format_name):
+                    for table in open_tables(blocks, self._arena.store_buffer):
+                        byte_counts[list(table.keys)] = self._add_table(table)
+                else:
+                    for entry_id, _, payload in blocks:
+                        cache.contents[entry_id] = payload
+        cache.set_state(entry_ids, OPEN, byte_counts[entry_ids])
 
     def decode_rows(self, entry_ids: IntArray, row_indices: IntArray) -> DecodedRows:
         """Return new objects for rows of open blocks, and for planned rows of extracted ones."""
@@ -153,24 +153,41 @@ class BlockReader:
         errors = {i: value for i, value in enumerate(values) if isinstance(value, Exception)}
         return [None if i in errors else load_row() for i, load_row in enumerate(values)], errors
 
-    def _add_records(self, codec: RowCodec, entry_records: dict[int, IntArray]) -> None:
-        entry_ids, parts = list(entry_records), list(entry_records.values())
+    def _get_format(self, entry_id: int) -> tuple[int, str]:
+        return self._cache.get_source_index(entry_id), self._cache.blocks[entry_id].file.format_name
+
+    def _iterate_payloads(
+        self, index: Index, entry_ids: Iterable[int]
+    ) -> Iterator[tuple[int, Block, Payload]]:
+        """Take or read each payload on demand, so that it is opened while in the CPU cache."""
+        blocks, contents = self._cache.blocks, self._cache.contents
+        for entry_id in entry_ids:
+            block, payload = blocks[entry_id], contents[entry_id]
+            if isinstance(payload, Exception):
+                raise payload
+            contents[entry_id] = None
+            yield entry_id, block, index.fetch_block(block) if payload is None else payload
+
+    def _add_table(self, added: RowTable) -> IntArray:
+        """Keep the contents and records of open blocks. Return the memory of each block."""
+        codec, entry_ids, row_counts = added.codec, np.array(added.keys), np.array(added.row_counts)
         if (codec_id := self._codec_ids.setdefault(codec, len(self._codecs))) == len(self._codecs):
-            self._codecs.append(_CodecRecords(codec, parts[0][:0].copy()))
-        table, offsets = self._codecs[codec_id], compute_offsets(np.array(list(map(len, parts))))
+            self._codecs.append(_CodecRecords(codec, added.records[:0].copy()))
+        table, offsets = self._codecs[codec_id], compute_offsets(row_counts)
         if table.count + offsets[-1] > len(table.records):
             self._compact_records(codec_id, offsets.item(-1))
         offsets += table.count
-        np.concatenate(parts, out=table.records[table.count : offsets[-1]])
+        table.records[table.count : offsets[-1]] = added.records
         table.count, self._entry_codec_ids[entry_ids] = offsets.item(-1), codec_id
-        self._first_records[entry_ids], self._row_counts[entry_ids] = offsets[:-1], np.diff(offsets)
+        self._first_records[entry_ids], self._row_counts[entry_ids] = offsets[:-1], row_counts
+        self._cache.contents[entry_ids] = create_object_array(added.contents)
+        byte_counts: IntArray = row_counts * (3 * added.records[0].nbytes // 2) + added.byte_counts
+        return byte_counts
 
     def _compact_records(self, codec_id: int, added_count: int) -> None:
         """Drop the records of closed blocks, and make room for at least `added_count` more."""
         table = self._codecs[codec_id]
-        entry_ids = ((self._cache.states == OPEN) & (self._entry_codec_ids == codec_id)).nonzero()[
-            0
-        ]
+        entry_ids = (self._entry_codec_ids == codec_id).nonzero()[0]
         row_counts = self._row_counts[entry_ids]
         kept = table.records.take(expand_ranges(self._first_records[entry_ids], row_counts), axis=0)
         table.records, table.count = (

@@ -3,9 +3,10 @@
 import errno
 import os
 import stat
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import cached_property
 from typing import BinaryIO
 
@@ -43,8 +44,36 @@ _TRANSIENT_ERROR_NUMBERS = frozenset(
 )
 
 
+_MAX_OPEN_FILE_COUNT = 4
+_OpenFiles = dict[tuple[object, str], tuple[int, int]]  # Descriptor and size, by store and name.
+
+
+class _ThreadState(threading.local):
+    open_files: _OpenFiles | None = None  # Set inside `keep_files_open`.
+
+
+_thread_state = _ThreadState()
+
+
+@contextmanager
+def keep_files_open() -> Iterator[None]:
+    """Let this thread's ranged reads reuse the descriptors of the last few files.
+
+    A file that is deleted or replaced meanwhile is noticed by the first read after the exit.
+    """
+    open_files: _OpenFiles = {}
+    outer_files, _thread_state.open_files = _thread_state.open_files, open_files
+    try:
+        yield
+    finally:
+        _thread_state.open_files = outer_files
+        for descriptor, _ in open_files.values():
+            with suppress(OSError):
+                os.close(descriptor)
+
+
 class PosixStore(RetryingStore):
-    """Implements `Store` with one file per object. It holds no descriptor between calls."""
+    """Implements `Store` with one file per object. See also `keep_files_open`."""
 
     is_remote = False
 
@@ -114,9 +143,17 @@ class PosixStore(RetryingStore):
 
     def _read_range(self, name: str, start: int, stop: int, object_size: int | None) -> bytes:
         start_time = time.perf_counter()
-        data = self._run_on_path(
-            "read", name, lambda path: _read_file_range(path, start, stop, object_size)
-        )
+        data, key, open_files = b"", (self, name), _thread_state.open_files
+        if open_files and (file := open_files.get(key)) and object_size in (None, file[1]):
+            self._count_request()
+            try:  # noqa: SIM105  `suppress` costs as much as a small read.
+                data = os.pread(file[0], stop - start, start)
+            except OSError:
+                pass
+        if len(data) < stop - start:
+            data = self._run_on_path(
+                "read", name, lambda path: _read_file_range(key, path, start, stop, object_size)
+            )
         self._latency_monitor.record_read(time.perf_counter() - start_time, len(data))
         self._count_bytes_read(len(data))
         return data
@@ -201,10 +238,12 @@ def _open_file(path: str, flags: int) -> int:
         return os.open(path, flags)
 
 
-def _read_file_range(path: str, start: int, stop: int, expected_size: int | None) -> bytes:
+def _read_file_range(
+    key: tuple[object, str], path: str, start: int, stop: int, expected_size: int | None
+) -> bytes:
     descriptor = _open_file(path, os.O_RDONLY)
     try:
-        check_object_size(path, os.fstat(descriptor).st_size, stop, expected_size)
+        check_object_size(path, size := os.fstat(descriptor).st_size, stop, expected_size)
         parts = []
         while start < stop:
             part = os.pread(descriptor, stop - start, start)
@@ -212,9 +251,23 @@ def _read_file_range(path: str, start: int, stop: int, expected_size: int | None
                 raise TransientError(f"unexpected end of file at offset {start}")
             parts.append(part)
             start += len(part)
-        return b"".join(parts)  # Does not copy a single part.
-    finally:
+    except BaseException:
         os.close(descriptor)
+        raise
+    _release_descriptor(key, descriptor, size)
+    return b"".join(parts)  # Does not copy a single part.
+
+
+def _release_descriptor(key: tuple[object, str], descriptor: int, size: int) -> None:
+    """Close `descriptor`, or inside `keep_files_open` the older one that it displaces."""
+    if (open_files := _thread_state.open_files) is None:
+        os.close(descriptor)
+        return
+    displaced, open_files[key] = open_files.pop(key, None), (descriptor, size)
+    if len(open_files) > _MAX_OPEN_FILE_COUNT:
+        displaced = open_files.pop(next(iter(open_files)))
+    if displaced:
+        os.close(displaced[0])
 
 
 def _has_broken_link(path: str) -> bool:

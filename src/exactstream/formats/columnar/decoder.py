@@ -1,11 +1,11 @@
 """Selects a block's extents by column, and opens them. pyarrow is imported only if needed."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import cached_property, lru_cache
 from itertools import accumulate
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
-import cramjam
 import msgspec
 
 from exactstream.errors import ConfigurationError
@@ -13,20 +13,27 @@ from exactstream.formats.base import Block, Extent, IntArray, Payload, ReadOptio
 from exactstream.formats.columnar.layout import (
     BufferColumn,
     ColumnKind,
-    ColumnSchema,
     PageChunk,
     ShardSchema,
     StoredColumn,
 )
 from exactstream.formats.columnar.rows import (
-    Buffers,
     Column,
+    ColumnForm,
+    OpenBlock,
     create_row_table,
     open_arrow_column,
     open_buffer_column,
 )
 from exactstream.formats.columnar.snappy import decompress_elements
-from exactstream.formats.row_table import RowTable, TableRows
+from exactstream.formats.compressed import thread_state
+from exactstream.formats.row_table import (
+    FetchedBlocks,
+    RowTable,
+    StoreBuffer,
+    TableRows,
+    open_table_rows,
+)
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -75,7 +82,7 @@ _load_shard_reader = lru_cache(maxsize=256)(_ShardReader)
 def _decompress_buffers(column: BufferColumn, data: Payload) -> list[memoryview]:
     first = data[0]
     if column.zstd_size:
-        first = cramjam.zstd.decompress(first, output_len=column.zstd_size)
+        first = thread_state.zstd_decompressor.decompress(first, column.zstd_size)
     view = memoryview(first)
     buffers = [view[start:stop] for start, stop in column.spans]
     if column.snappy_size:
@@ -99,61 +106,78 @@ class ColumnarDecoder:
         return [extent for i in indices for extent in block.extents[bounds[i] : bounds[i + 1]]]
 
     def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> TableRows:
-        return TableRows(self.open_table(block, payload), row_order)
+        return open_table_rows(self.open_tables, block, payload, row_order)
 
-    def open_table(self, block: Block, payload: Payload) -> RowTable:
-        shard = _load_shard_reader(block.file.context)
-        stored_columns = _decode_columns(block.context)
-        indices = self._select_columns(block, shard)
-        columns: dict[int, Column] = {}
-        chunks: list[PageChunk] = []
-        pages: Payload = []
-        position = 0
-        for index in indices:
-            stored = stored_columns[index]
-            data = payload[position : position + stored.extent_count]
-            position += stored.extent_count
-            if isinstance(stored, BufferColumn):
-                columns[index] = self._open_buffers(shard, index, stored, data)
-            else:
-                chunks += stored.chunks
-                pages += data
-        if chunks:
-            page_indices = tuple(index for index in indices if index not in columns)
-            arrays = shard.decode_pages(page_indices, chunks, pages, block.row_count)
-            for index, array in zip(page_indices, arrays, strict=True):
-                columns[index] = self._open_array(shard.columns[index], array)
-        return create_row_table([columns[index] for index in indices], block.row_count)
+    def open_tables(self, blocks: FetchedBlocks, store_buffer: StoreBuffer) -> list[RowTable]:
+        """Return a table for each combination of a schema and the columns that have nulls."""
+        groups: defaultdict[tuple[Any, ...], list[OpenBlock]] = defaultdict(list)
+        for key, block, payload in blocks:
+            shard = _load_shard_reader(block.file.context)
+            indices = self._select_columns(block, shard)
+            columns = _open_columns(shard, indices, block, payload, key, store_buffer)
+            null_flags = [validity is not None for _, _, _, validity, _, _ in columns]
+            groups[shard, indices, *null_flags].append((key, block.row_count, columns))
+        tables = []
+        for (shard, indices, *null_flags), open_blocks in groups.items():
+            forms = tuple(
+                ColumnForm(shard.columns[index], has_nulls, self._options.lists_as_numpy)
+                for index, has_nulls in zip(indices, null_flags, strict=True)
+            )
+            tables.append(create_row_table(forms, open_blocks))
+        return tables
 
     def _select_columns(self, block: Block, shard: _ShardReader) -> Sequence[int]:
         if self._options.columns is None:
             return range(len(shard.columns))
         try:
-            return [shard.index_by_name[name] for name in self._options.columns]
+            return tuple(shard.index_by_name[name] for name in self._options.columns)
         except KeyError as error:
             raise ConfigurationError(
                 f"columns includes {error}, but {block.path!r} has only the columns "
                 f"{list(shard.index_by_name)}"
             ) from None
 
-    def _open_buffers(
-        self, shard: _ShardReader, index: int, stored: BufferColumn, data: Payload
-    ) -> Column:
-        buffers = _decompress_buffers(stored, data)
-        if shard.columns[index].kind is not ColumnKind.OTHER:
-            return self._create_column(shard.columns[index], buffers, stored.prefix_size)
-        from exactstream.formats.columnar.arrays import build_array
 
-        data_type = shard.fields[index].type
-        array = build_array(data_type, iter(stored.node_lengths), iter(buffers))
-        return open_arrow_column(shard.columns[index].name, array)
+def _open_columns(
+    shard: _ShardReader,
+    indices: Sequence[int],
+    block: Block,
+    payload: Payload,
+    key: int,
+    store_buffer: StoreBuffer,
+) -> list[Column]:
+    """Open the columns at `indices` of one block, whose extents `payload` holds in that order."""
+    stored_columns, row_count = _decode_columns(block.context), block.row_count
+    columns: dict[int, Column] = {}
+    chunks: list[PageChunk] = []
+    pages: Payload = []
+    position = 0
+    for index in indices:
+        stored, schema = stored_columns[index], shard.columns[index]
+        data = payload[position : (position := position + stored.extent_count)]
+        if not isinstance(stored, BufferColumn):
+            chunks += stored.chunks
+            pages += data
+        elif schema.kind is ColumnKind.OTHER:
+            from exactstream.formats.columnar.arrays import build_array
 
-    def _open_array(self, schema: ColumnSchema, array: "pa.Array") -> Column:
+            nodes = iter(stored.node_lengths), iter(_decompress_buffers(stored, data))
+            columns[index] = open_arrow_column(build_array(shard.fields[index].type, *nodes))
+        else:
+            buffers = _decompress_buffers(stored, data)
+            columns[index] = open_buffer_column(
+                schema, buffers, stored.prefix_size, row_count, key, store_buffer
+            )
+    if chunks:
         from exactstream.formats.columnar.arrays import get_buffers
 
-        if schema.kind is ColumnKind.OTHER:
-            return open_arrow_column(schema.name, array)
-        return self._create_column(schema, get_buffers(array), 0)
-
-    def _create_column(self, schema: ColumnSchema, buffers: Buffers, prefix_size: int) -> Column:
-        return open_buffer_column(schema, buffers, prefix_size, self._options.lists_as_numpy)
+        page_indices = tuple(index for index in indices if index not in columns)
+        arrays = shard.decode_pages(page_indices, chunks, pages, row_count)
+        for index, array in zip(page_indices, arrays, strict=True):
+            if (schema := shard.columns[index]).kind is ColumnKind.OTHER:
+                columns[index] = open_arrow_column(array)
+            else:
+                columns[index] = open_buffer_column(
+                    schema, get_buffers(array), 0, row_count, key, store_buffer
+                )
+    return [columns[index] for index in indices]

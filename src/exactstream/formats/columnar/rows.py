@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from exactstream.formats.base import IntArray
 from exactstream.formats.columnar.layout import ColumnKind, ColumnSchema
-from exactstream.formats.row_table import DecodedRows, RowTable
+from exactstream.formats.row_table import DecodedRows, RowTable, StoreBuffer
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -24,28 +24,26 @@ Buffers: TypeAlias = Sequence[memoryview]
 """An array's buffers in the order of `pyarrow.Array.buffers`. An absent buffer is empty."""
 
 _WIDE_DTYPES = {"i": "i8", "u": "u8", "f": "f8"}
+_NUMBER, _NUMBER_LIST = ColumnKind.NUMBER, ColumnKind.NUMBER_LIST  # Enum attributes are slow.
 
 
 class ColumnForm(NamedTuple):
     """How a column's values follow from its content and from its fields of a row's record."""
 
-    name: str
-    kind: ColumnKind
-    has_nulls: bool = False  # If so, the last field is 0 for a null.
-    number_dtype: str = ""
-    lists_as_numpy: bool = False
+    schema: ColumnSchema
+    has_nulls: bool  # If so, the last field is 0 for a null.
+    lists_as_numpy: bool
 
 
-class Column(NamedTuple):
-    form: ColumnForm
-    content: Any
-    fields: list[NDArray[Any]]  # Each has at least one integer per row.
-    byte_count: int = 0
+Column: TypeAlias = tuple[Any, int, Any, Any, int, int]
+"""One column of one block: its content, that content's size, its stored numbers or offsets, each
+row's validity or None, and what to add to an offset for a value's start and for its stop."""
+
+OpenBlock: TypeAlias = tuple[int, int, list[Column]]
+"""A block's key, row count and columns."""
 
 
-def _unpack_validity(bitmap: memoryview) -> NDArray[np.bool_] | None:
-    if not bitmap:
-        return None
+def _unpack_validity(bitmap: memoryview) -> NDArray[np.bool_]:
     return np.unpackbits(np.frombuffer(bitmap, np.uint8), bitorder="little").view(np.bool_)
 
 
@@ -55,56 +53,70 @@ def _insert_nulls(values: list[Any], validity: NDArray[np.bool_]) -> list[Any]:
     ]
 
 
-def _view_numbers(buffer: memoryview, dtype: str) -> NDArray[Any]:
-    return np.frombuffer(buffer, dtype, len(buffer) // int(dtype[2:]))
-
-
 def open_buffer_column(
-    schema: ColumnSchema, buffers: Buffers, prefix_size: int, lists_as_numpy: bool
+    schema: ColumnSchema,
+    buffers: Buffers,
+    prefix_size: int,
+    row_count: int,
+    key: int,
+    store_buffer: StoreBuffer,
 ) -> Column:
-    """Describe numbers by their bits, and strings, bytes or lists by a range of the last buffer."""
-    validity = _unpack_validity(buffers[0])
-    null_fields = [] if validity is None else [validity]
-    if schema.kind is ColumnKind.NUMBER:
-        numbers = _view_numbers(buffers[1], schema.value_dtype)
-        dtype = _WIDE_DTYPES[numbers.dtype.kind]
-        form = ColumnForm(schema.name, schema.kind, bool(null_fields), dtype)
-        with np.errstate(invalid="ignore"):  # A signaling NaN.
-            return Column(form, None, [numbers.astype(dtype).view(np.int64), *null_fields])
-    content: Any = buffers[-1]
-    if schema.kind is ColumnKind.NUMBER_LIST:
-        content = (_view_numbers(content, schema.value_dtype), _unpack_validity(buffers[-2]))
+    """Store the values of strings, bytes or lists. Numbers go into the records instead."""
+    validity = _unpack_validity(buffers[0])[:row_count] if buffers[0] else None
+    if schema.kind is _NUMBER:
+        return None, 0, buffers[1][: row_count * int(schema.value_dtype[2])], validity, 0, 0
+    content, offset = store_buffer(key, values := buffers[-1])
+    if schema.kind is _NUMBER_LIST:
+        item_size = int(schema.value_dtype[2])
+        elements = np.frombuffer(content, schema.value_dtype, len(values) // item_size, offset)
+        content, offset = (elements, _unpack_validity(buffers[-2]) if buffers[-2] else None), 0
     if schema.list_size:
-        offsets = np.arange(0, len(content[0]) + 1, schema.list_size)
-    else:
-        offsets = _view_numbers(buffers[1], schema.offset_dtype)
-    form = ColumnForm(schema.name, schema.kind, bool(null_fields), "", lists_as_numpy)
-    fields = [offsets + prefix_size if prefix_size else offsets, offsets[1:], *null_fields]
-    return Column(form, content, fields, len(buffers[-1]))
+        offsets: Any = np.arange(row_count + 1, dtype=np.int64) * schema.list_size
+    else:  # A copy lets the decompressed extent be freed while it is in the CPU cache.
+        offsets = buffers[1][: (row_count + 1) * int(schema.offset_dtype[2])].tobytes()
+    return content, len(values), offsets, validity, offset + prefix_size, offset
 
 
-def open_arrow_column(name: str, array: "pa.Array") -> Column:
+def open_arrow_column(array: "pa.Array") -> Column:
     """Describe values of any other type by their index. pyarrow converts them."""
-    byte_count = array.get_total_buffer_size()
-    return Column(ColumnForm(name, ColumnKind.OTHER), array, [np.arange(len(array))], byte_count)
+    return array, array.get_total_buffer_size(), None, None, 0, 0
 
 
-def create_row_table(columns: Sequence[Column], row_count: int) -> RowTable:
-    forms, contents, column_fields, byte_counts = zip(*columns, strict=True)
-    fields = [field[:row_count] for fields in column_fields for field in fields]
-    return RowTable(_get_codec(forms), contents, np.array(fields, np.int64).T, sum(byte_counts))
+def create_row_table(forms: tuple[ColumnForm, ...], blocks: list[OpenBlock]) -> RowTable:
+    """Build the records of blocks with equal `forms`, with no NumPy call per block."""
+    keys, row_counts, block_columns = zip(*blocks, strict=True)
+    counts, rows = np.array(row_counts), np.arange(sum(row_counts))
+    offset_indices = rows + np.arange(len(blocks)).repeat(counts)  # A block has an extra offset.
+    fields, column_contents, column_sizes = [], [], []
+    for form, columns in zip(forms, zip(*block_columns, strict=True), strict=True):
+        contents, sizes, stored, validities, *bases = zip(*columns, strict=True)
+        column_contents.append(contents)
+        column_sizes.append(sizes)
+        if form.schema.kind is ColumnKind.OTHER:
+            fields.append(rows - (counts.cumsum() - counts).repeat(counts))
+        elif form.schema.kind is _NUMBER:
+            numbers = np.frombuffer(b"".join(stored), form.schema.value_dtype)
+            with np.errstate(invalid="ignore"):  # A signaling NaN.
+                fields.append(numbers.astype(_WIDE_DTYPES[numbers.dtype.kind]).view(np.int64))
+        else:
+            offsets = np.frombuffer(b"".join(stored), form.schema.offset_dtype or "i8")
+            starts, stops = np.array(bases, np.int64).repeat(counts, axis=1)
+            fields += [starts + offsets[offset_indices], stops + offsets[1:][offset_indices]]
+        if form.has_nulls:
+            fields.append(np.concatenate(validities))
+    block_contents = list(zip(*column_contents, strict=True))
+    byte_counts = list(map(sum, zip(*column_sizes, strict=True)))
+    records = np.array(fields, np.int64).T
+    return RowTable(_get_codec(forms), keys, block_contents, row_counts, byte_counts, records)
 
 
 def _decode_strings(
     name: str, ranges: list[list[Any]], errors: dict[int, Exception]
 ) -> list[str | None]:
-    try:
-        return [str(data[start:stop], "utf-8") for data, start, stop in zip(*ranges, strict=True)]
-    except UnicodeDecodeError:
-        values: list[str | None] = []
+    values: list[str | None] = []
     for data, start, stop in zip(*ranges, strict=True):
         try:
-            values.append(str(data[start:stop], "utf-8"))
+            values.append(data[start:stop].decode())
         except UnicodeDecodeError as error:
             error.reason += f" (column {name!r})"
             errors.setdefault(len(values), error.with_traceback(None))
@@ -153,15 +165,15 @@ def _convert_arrow_values(
 def _convert_values(
     form: ColumnForm, contents: list[Any], fields: IntArray, errors: dict[int, Exception]
 ) -> list[Any]:
-    if form.kind is ColumnKind.OTHER:
+    if form.schema.kind is ColumnKind.OTHER:
         return _convert_arrow_values(contents, fields[0], errors)
     # The range of a null may hold arbitrary bytes, so it is read as an empty range.
     stops = fields[1] * fields[2] if form.has_nulls else fields[1]
     ranges = [contents, fields[0].tolist(), stops.tolist()]
-    if form.kind is ColumnKind.STRING:
-        return _decode_strings(form.name, ranges, errors)
-    if form.kind is ColumnKind.BINARY:
-        return [data[start:stop].tobytes() for data, start, stop in zip(*ranges, strict=True)]
+    if form.schema.kind is ColumnKind.STRING:
+        return _decode_strings(form.schema.name, ranges, errors)
+    if form.schema.kind is ColumnKind.BINARY:
+        return [data[start:stop] for data, start, stop in zip(*ranges, strict=True)]
     return _convert_lists(ranges, form.lists_as_numpy)
 
 
@@ -188,15 +200,15 @@ class _ColumnarCodec:
         fields, columns = records.T, []
         errors: dict[int, Exception] = {}
         for index, form in enumerate(self._forms):
-            if form.kind is ColumnKind.NUMBER:
-                values = fields[0].view(form.number_dtype).tolist()
+            if form.schema.kind is ColumnKind.NUMBER:
+                values = fields[0].view(_WIDE_DTYPES[form.schema.value_dtype[1]]).tolist()
             else:
                 column_contents = list(map(itemgetter(index), contents))
                 values = _convert_values(form, column_contents, fields, errors)
-            count = 1 if form.kind in (ColumnKind.NUMBER, ColumnKind.OTHER) else 2
+            count = 1 if form.schema.kind in (ColumnKind.NUMBER, ColumnKind.OTHER) else 2
             columns.append(_insert_nulls(values, fields[count]) if form.has_nulls else values)
             fields = fields[count + form.has_nulls :]
-        rows = _create_dicts([form.name for form in self._forms], columns)
+        rows = _create_dicts([form.schema.name for form in self._forms], columns)
         for index in errors:
             rows[index] = None
         return rows, errors
