@@ -5,7 +5,7 @@ from __future__ import annotations
 import threading
 from collections.abc import Sequence
 from functools import partial
-from operator import call
+from operator import attrgetter, call
 
 from xxhash import xxh3_64_intdigest
 
@@ -42,12 +42,18 @@ class ExtentFetcher:
         )
         if len(extents) == 1 and (is_checked or not extents[0].is_in_sidecar):
             return self._fetch_adjacent_extents(file, extents)
+        if not self.has_high_latency and extents and (is_checked or not extents[-1].is_in_sidecar):
+            payload: Payload = []  # A local read costs less than sorting the extents to save one.
+            for group in _group_adjacent_extents(extents):
+                payload += self._fetch_adjacent_extents(file, group)
+            return payload
         buffers: dict[Extent, bytes] = {}
 
         def fetch_group(group: Sequence[Extent]) -> None:
             buffers.update(zip(group, self._fetch_adjacent_extents(file, group), strict=True))
 
-        requests = [partial(fetch_group, group) for group in _group_adjacent_extents(extents)]
+        ordered = sorted(extents, key=attrgetter("is_in_sidecar", "start", "stop"))
+        requests = [partial(fetch_group, group) for group in _group_adjacent_extents(ordered)]
         if not is_checked and all(extent.is_in_sidecar for extent in extents):
             requests.append(partial(self._check_copied_file, file))
         map_requests(
@@ -123,7 +129,7 @@ def _includes_check_offset(extent: Extent) -> bool:
 def _group_adjacent_extents(extents: Sequence[Extent]) -> list[list[Extent]]:
     groups: list[list[Extent]] = []
     group_end = None
-    for extent in sorted(extents, key=lambda item: (item.is_in_sidecar, item.start, item.stop)):
+    for extent in extents:
         if (extent.is_in_sidecar, extent.start) != group_end:
             groups.append([])
         groups[-1].append(extent)
