@@ -182,3 +182,18 @@ def test_text_is_read_without_importing_pyarrow(tmp_path, text_table, name, writ
     )
     command = [sys.executable, "-c", script, index_file(tmp_path / name).index_location]
     assert subprocess.check_output(command, text=True).split() == ["7", "False"]
+
+
+@pytest.mark.parametrize("value_type", [pa.int16(), pa.int32(), pa.int64(), pa.uint64()])
+@pytest.mark.parametrize("list_size", [-1, 3])
+def test_copied_integer_lists_keep_values_and_type(tmp_path, value_type, list_size):
+    limits = np.iinfo(dtype := np.dtype(str(value_type)))
+    extremes = [-1, 0, 255, 256, 65_535, 65_536, 2**32 - 1, 2**32, limits.max]
+    for extreme in (value for value in extremes if limits.min <= value <= limits.max):
+        values = [[i % 200, extreme, 0] for i in range(300)] + [None, [1, None, 2]]
+        path = tmp_path / str(extreme) / "data.arrow"
+        path.parent.mkdir()
+        write_arrow(pa.table({"a": pa.array(values, pa.list_(value_type, list_size))}), path)
+        summary, _ = assert_round_trip(path, [{"a": value} for value in values], always_copy=True)
+        array = read_index(summary.index_location, lists_as_numpy=True).rows[7]["a"]
+        assert (array.dtype, array.tolist()) == (dtype, values[7])

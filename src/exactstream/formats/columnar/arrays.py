@@ -141,6 +141,21 @@ def get_buffers(array: pa.Array) -> list[memoryview]:
     return [memoryview(buffer or b"").cast("B") for buffer in buffers]
 
 
+def narrow_list_values(array: pa.Array) -> NDArray[Any] | None:
+    """Return the values of an unsliced array of integer lists in a smaller type, if they fit one.
+
+    Token IDs in 16 bits take a fifth less space after zstd, and decompress twice as fast.
+    """
+    column = describe_column(pa.field("", array.type))
+    if column.kind is not ColumnKind.NUMBER_LIST or "f" in column.value_dtype:
+        return None
+    values = np.frombuffer(array.buffers()[-1] or b"", column.value_dtype, len(array.values))
+    if not len(values) or values.min() < 0:
+        return None
+    dtype = np.min_scalar_type(values.max())
+    return values.astype(dtype) if dtype.itemsize < values.itemsize else None
+
+
 def get_value_offsets(array: pa.Array, column: ColumnSchema) -> NDArray[np.int64]:
     """Return the `len(array) + 1` offsets of a string, binary or number list array."""
     start, stop = array.offset, array.offset + len(array) + 1

@@ -7,11 +7,17 @@ import cramjam
 import msgspec
 import numpy as np
 import pyarrow as pa
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from exactstream.formats.base import BlockRecord, Extent, FileScan, IntArray
 from exactstream.formats.columnar import arrays
-from exactstream.formats.columnar.layout import BufferColumn, ColumnKind, ShardSchema, StoredColumn
+from exactstream.formats.columnar.layout import (
+    BufferColumn,
+    ColumnKind,
+    NarrowListColumn,
+    ShardSchema,
+    StoredColumn,
+)
 
 SEQUENCE_KINDS = (ColumnKind.STRING, ColumnKind.BINARY, ColumnKind.NUMBER_LIST)
 MAX_IN_PLACE_ROW_COUNT = 1 << 20
@@ -104,7 +110,13 @@ class BlockBuilder:
 
     def copy_column(self, chunks: list[pa.Array]) -> ColumnRecord:
         array = pa.concat_arrays(chunks)  # This also drops the bytes outside a slice.
-        return self._copy_buffers(arrays.get_buffers(array), arrays.list_node_lengths(array))
+        buffers, node_lengths = arrays.get_buffers(array), arrays.list_node_lengths(array)
+        if (narrow := arrays.narrow_list_values(array)) is None:
+            return self._copy_buffers(buffers, node_lengths)
+        stored, extents, size = self._copy_buffers([*buffers[:-1], narrow.tobytes()], node_lengths)
+        size += len(buffers[-1]) - narrow.nbytes
+        column = NarrowListColumn(**asdict(stored), stored_dtype=narrow.dtype.str)
+        return ColumnRecord(column, extents, size)
 
     def copy_offsets(
         self, array: pa.Array, column_index: int, offsets: IntArray, values: Extent, **fields: int

@@ -7,12 +7,14 @@ from itertools import accumulate
 from typing import TYPE_CHECKING, Any
 
 import msgspec
+import numpy as np
 
 from exactstream.errors import ConfigurationError
 from exactstream.formats.base import Block, Extent, IntArray, Payload, ReadOptions
 from exactstream.formats.columnar.layout import (
     BufferColumn,
     ColumnKind,
+    NarrowListColumn,
     PageChunk,
     ShardSchema,
     StoredColumn,
@@ -161,10 +163,14 @@ def _open_columns(
         elif schema.kind is ColumnKind.OTHER:
             from exactstream.formats.columnar.arrays import build_array
 
+            data = list(map(bytes, data))  # A view would keep the other columns in memory twice.
             nodes = iter(stored.node_lengths), iter(_decompress_buffers(stored, data))
             columns[index] = open_arrow_column(build_array(shard.fields[index].type, *nodes))
         else:
             buffers = _decompress_buffers(stored, data)
+            if isinstance(stored, NarrowListColumn):
+                values = np.frombuffer(buffers[-1], stored.stored_dtype)
+                buffers[-1] = values.astype(schema.value_dtype).view(np.uint8).data
             columns[index] = open_buffer_column(
                 schema, buffers, stored.prefix_size, row_count, key, store_buffer
             )

@@ -51,6 +51,12 @@ class BufferColumn(msgspec.Struct, array_like=True, frozen=True, tag=0):
     prefix_size: int = 0
 
 
+class NarrowListColumn(BufferColumn, array_like=True, frozen=True, tag=2):
+    """Copied lists of integers, whose last buffer has the smaller type `stored_dtype`."""
+
+    stored_dtype: str = ""
+
+
 class PageChunk(msgspec.Struct, array_like=True, frozen=True):
     """`size` bytes of Parquet pages of one leaf column, led by their dictionary page if any."""
 
@@ -67,4 +73,4 @@ class PageColumn(msgspec.Struct, array_like=True, frozen=True, tag=1):
     chunks: list[PageChunk]
 
 
-StoredColumn = BufferColumn | PageColumn
+StoredColumn = BufferColumn | NarrowListColumn | PageColumn

@@ -61,10 +61,14 @@ def open_buffer_column(
     key: int,
     store_buffer: StoreBuffer,
 ) -> Column:
-    """Store the values of strings, bytes or lists. Numbers go into the records instead."""
+    """Store the values of strings, bytes or lists. Numbers go into the records instead.
+
+    The result holds no view of `buffers`, which would keep the whole payload in memory.
+    """
     validity = _unpack_validity(buffers[0])[:row_count] if buffers[0] else None
     if schema.kind is _NUMBER:
-        return None, 0, buffers[1][: row_count * int(schema.value_dtype[2])], validity, 0, 0
+        numbers = buffers[1][: row_count * int(schema.value_dtype[2])].tobytes()
+        return None, 0, numbers, validity, 0, 0
     content, offset = store_buffer(key, values := buffers[-1])
     if schema.kind is _NUMBER_LIST:
         item_size = int(schema.value_dtype[2])
@@ -72,7 +76,7 @@ def open_buffer_column(
         content, offset = (elements, _unpack_validity(buffers[-2]) if buffers[-2] else None), 0
     if schema.list_size:
         offsets: Any = np.arange(row_count + 1, dtype=np.int64) * schema.list_size
-    else:  # A copy lets the decompressed extent be freed while it is in the CPU cache.
+    else:
         offsets = buffers[1][: (row_count + 1) * int(schema.offset_dtype[2])].tobytes()
     return content, len(values), offsets, validity, offset + prefix_size, offset
 
