@@ -1,12 +1,11 @@
 """Reused memory for the contents of open blocks. See journal/array-data-path.md.
 
-A shuffle reads each row from another of thousands of blocks. If they share a few mappings with huge
-pages, a row misses neither the TLB nor the CPU cache for its block's object header.
+A shuffle reads each row from another of thousands of blocks. If they share a few mappings, a row
+costs no CPU cache miss for its block's object header, and no `memoryview`.
 """
 
 import mmap
 from bisect import bisect_left, insort
-from contextlib import suppress
 from typing import Any
 
 _CHUNK_BYTES = 32 << 20
@@ -72,9 +71,6 @@ class Arena:
             chunk = mmap.mmap(-1, _CHUNK_BYTES, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
         except OSError as error:
             raise MemoryError(f"cannot map {_CHUNK_BYTES} bytes for open blocks") from error
-        if self._chunks:  # The first steps do not wait for huge pages, which can be slow to get.
-            with suppress(AttributeError, OSError):  # The system has none.
-                chunk.madvise(mmap.MADV_HUGEPAGE)
         self._chunks[number] = chunk
         self._add_free_range(number * _CHUNK_STRIDE, number * _CHUNK_STRIDE + _CHUNK_BYTES)
 

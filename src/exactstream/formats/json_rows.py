@@ -19,6 +19,7 @@ from exactstream.formats.row_table import (
     RowTable,
     StoreBuffer,
     open_table_rows,
+    select_store,
 )
 
 MAX_NESTING_DEPTH = 200  # jiter's fixed limit, which does not depend on the caller's stack.
@@ -152,7 +153,8 @@ class JsonLinesDecoder:
         opened = []
         for key, block, payload in blocks:
             text, stops = self._locate_lines(block, payload)
-            opened.append((key, *store_buffer(key, text), block.row_count, len(text), stops))
+            content, offset = select_store(block, store_buffer)(key, text)
+            opened.append((key, content, offset, block.row_count, len(text), stops))
         keys, contents, offsets, row_counts, byte_counts, block_stops = zip(*opened, strict=True)
         counts = np.array(row_counts)
         records = np.empty((sum(row_counts), 2), np.int64)

@@ -5,6 +5,8 @@ from typing import Any, NamedTuple, Protocol, TypeAlias
 
 from exactstream.formats.base import Block, IntArray, Payload
 
+_LONG_ROW_BYTES = 2000
+
 DecodedRows: TypeAlias = tuple[list[Any], dict[int, Exception]]
 """Rows, and the errors of the bad ones by list index. A bad row is None."""
 
@@ -37,11 +39,21 @@ OpenTables: TypeAlias = Callable[[FetchedBlocks, StoreBuffer], list[RowTable]]
 """The optional method `open_tables` of a `BlockDecoder`. It takes at least one block."""
 
 
+def _keep_buffer(_key: int, data: Any) -> tuple[Any, int]:
+    return data, 0
+
+
+def select_store(block: Block, store_buffer: StoreBuffer) -> StoreBuffer:
+    """Return `store_buffer`, unless the block's rows are too long for its copy to save time."""
+    has_long_rows = block.decoded_byte_count >= _LONG_ROW_BYTES * block.row_count
+    return _keep_buffer if has_long_rows else store_buffer
+
+
 def open_table_rows(
     open_tables: OpenTables, block: Block, payload: Payload, row_order: IntArray
 ) -> "TableRows":
     """Implement `BlockDecoder.open_block` for a decoder that has `open_tables`."""
-    (table,) = open_tables([(0, block, payload)], lambda _, data: (bytes(data), 0))
+    (table,) = open_tables([(0, block, payload)], _keep_buffer)
     return TableRows(table, row_order)
 
 

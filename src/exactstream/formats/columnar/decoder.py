@@ -35,6 +35,7 @@ from exactstream.formats.row_table import (
     StoreBuffer,
     TableRows,
     open_table_rows,
+    select_store,
 )
 
 if TYPE_CHECKING:
@@ -116,7 +117,8 @@ class ColumnarDecoder:
         for key, block, payload in blocks:
             shard = _load_shard_reader(block.file.context)
             indices = self._select_columns(block, shard)
-            columns = _open_columns(shard, indices, block, payload, key, store_buffer)
+            store = select_store(block, store_buffer)
+            columns = _open_columns(shard, indices, block, payload, key, store)
             null_flags = [validity is not None for _, _, _, validity, _, _ in columns]
             groups[shard, indices, *null_flags].append((key, block.row_count, columns))
         tables = []

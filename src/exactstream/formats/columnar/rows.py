@@ -63,7 +63,7 @@ def open_buffer_column(
 ) -> Column:
     """Store the values of strings, bytes or lists. Numbers go into the records instead.
 
-    The result holds no view of `buffers`, which would keep the whole payload in memory.
+    Numbers and offsets are copied, because a view would keep the whole payload in memory.
     """
     validity = _unpack_validity(buffers[0])[:row_count] if buffers[0] else None
     if schema.kind is _NUMBER:
@@ -119,8 +119,9 @@ def _decode_strings(
 ) -> list[str | None]:
     values: list[str | None] = []
     for data, start, stop in zip(*ranges, strict=True):
+        part = data[start:stop]
         try:
-            values.append(data[start:stop].decode())
+            values.append(part.decode() if type(part) is bytes else str(part, "utf-8"))
         except UnicodeDecodeError as error:
             error.reason += f" (column {name!r})"
             errors.setdefault(len(values), error.with_traceback(None))
@@ -177,7 +178,7 @@ def _convert_values(
     if form.schema.kind is ColumnKind.STRING:
         return _decode_strings(form.schema.name, ranges, errors)
     if form.schema.kind is ColumnKind.BINARY:
-        return [data[start:stop] for data, start, stop in zip(*ranges, strict=True)]
+        return [bytes(data[start:stop]) for data, start, stop in zip(*ranges, strict=True)]
     return _convert_lists(ranges, form.lists_as_numpy)
 
 
