@@ -229,9 +229,9 @@ Four more results were not the product's violations:
 
 - Two jobs with a small repeating source, which the table omits, exceeded the harness's timeouts at a
   load above 150. One was still taking steps after 180 s. In the other, three first steps took over 3 s.
-  At a load of 70, a first step took 1.0 to 1.6 s with every kind of row cache, and the same seed and
-  limits gave neither timeout. Overload is likely, but not proven.
-- The last launch of another omitted job changed weights while skips were pending, and was refused.
+  At a load of 70, a first step took 1.0 to 1.6 s with every kind of row cache, and that job
+  finished when repeated with the same seed and limits. Overload is likely, but not proven.
+- In the repeat of the first job, the last launch changed weights while skips were pending, and was refused.
   The harness now passes the skips first. That history was continued, and had no other violation.
 - A client failed three model saves in a row in a launch that had to survive, which raises as documented.
   Such launches now inject that failure into every fourth save at most.
