@@ -12,8 +12,9 @@ from exactstream.storage import Store
 
 
 class CacheCollector:
-    """Writes the reports once all have arrived or their checkpoint is saved, and late ones at once.
+    """Writes the reports once their checkpoint is saved, and late ones at once.
 
+    Earlier writes, of tens of megabytes, would share the coordinator's link with the commit.
     `submit_task` runs blocking functions one at a time, in a thread that no commit waits for.
     """
 
@@ -26,7 +27,6 @@ class CacheCollector:
         submit_task: Callable[[Callable[[], None]], None],
     ) -> None:
         self._store = store
-        self._world_size = settings.world_size
         self._run_number = run_number
         self._content_key = row_cache.compute_content_key(settings.job, point.state)
         self._submit_task = submit_task
@@ -45,7 +45,7 @@ class CacheCollector:
 
     def add_report(self, report: CacheReport) -> None:
         self._held_reports.append(report)
-        if report.step <= self._saved_step or len(self._held_reports) >= self._world_size:
+        if report.step <= self._saved_step:
             self._release_reports()
 
     def handle_commit(self, step: int) -> None:

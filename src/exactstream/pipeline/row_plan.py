@@ -212,6 +212,8 @@ class RowPlan:
         """
         queues, source = self._sequencer.queues, self._sources[source_index]
         block_table = self._block_tables[source_index]
+        if not self._sequencer.builder.assembled_item_count:
+            return  # Further bytes would delay the first step.
         max_count = self._max_idle_bytes * source.row_count // source.stored_byte_count
         count = int(min(_EXPECTED_QUEUE_ROWS, min(max_count, _MAX_EXPECTED_ROWS) // len(queues)))
         if count * source.block_count < layout.lane_count * source.row_count:

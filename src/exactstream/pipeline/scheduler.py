@@ -38,6 +38,9 @@ _PLANNED_ROW_COUNT = 16_384  # Beyond the demands, for the same reason.
 _MIN_PLANNED_QUEUE_ROWS = 16
 _READ_SECONDS = 0.25  # Reads that no step awaits are as concurrent as the rows of this duration.
 _DEMANDED_RATE_FACTOR = 2  # Until the transformed rows, which a row cache holds, reach their depth.
+# In a large job, reads for the second step would queue in the store ahead of others' for the first.
+_MAX_UNDELAYED_WORLD_SIZE = 64
+_FIRST_STEP_TIMEOUT_SECONDS = 10.0  # A rank that needs no confirmation then goes on alone.
 _STALLED_READ_SECONDS = 1.0  # An older read does not count against that limit.
 
 
@@ -126,6 +129,7 @@ class Scheduler:
         self._row_seconds = self._result_bytes = 0.0
         self._task_row_count = 2 * max(1, len(self.sequencer.split_ids))
         self._estimate_time = -math.inf
+        self._first_read_time = math.inf
         self._start_phase()
 
     @property
@@ -466,6 +470,15 @@ class Scheduler:
     def _can_read(self, deadline: float, now: float) -> bool:
         cache, options = self.cache, self._settings.prefetch
         if len(self._read_times) >= options.request_count:
+            return False
+        self._first_read_time = min(self._first_read_time, now)
+        if (
+            self._settings.world_size > _MAX_UNDELAYED_WORLD_SIZE
+            and self.sequencer.builder.step_count
+            and self._is_starting()
+            and now < self._first_read_time + _FIRST_STEP_TIMEOUT_SECONDS
+        ):
+            self.next_read_time = self._first_read_time + _FIRST_STEP_TIMEOUT_SECONDS
             return False
         is_demanded = self._has_untaken_demands and deadline <= self._plan.demand_deadline
         free_bytes: float = options.max_bytes - cache.byte_count - self._plan.page_byte_count

@@ -28,7 +28,7 @@ _MIN_HEAD_COMPRESSION_RATIO = 2.5  # A head that is that large must shrink by th
 _MAX_SPLIT_HEAD_BYTES = 128 << 10
 _CHUNK_BYTES = 192 << 10  # Before compression. A later cache may need any chunk in its first steps.
 _INTERVAL_SECONDS = 5.0  # Between two caches. A cache also serves the next steps' checkpoints.
-_COMMIT_SECONDS = 1.0  # The longest that an upload waits so as not to compete with the commit.
+_COMMIT_SECONDS = 4.0  # The longest that an upload waits so as not to compete with the commit.
 
 logger = logging.getLogger(__name__)
 
