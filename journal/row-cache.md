@@ -75,6 +75,10 @@ Two kinds of pause then shortened the commits. Pages at 55 requests/s, 128 round
   one, and the fifth step waited 0.9 to 1.8 s. Chunks now have about 192 KiB before compression.
 - **Check rows were not enough.** A transform that changed for 5% of the rows passed them, and old tokens were
   delivered. Pickles differ between processes, so the key now has a hash of the transform's code and named values.
+- **Heads were written as soon as all had arrived.** At 1,024 workers, where a busy machine could upload about 5 MB/s,
+  commits took 3.4 and 6.5 s, which is the time for up to 33 MB of heads. They now follow the commit.
+- **Merging slowed a first launch.** At 1,024 workers it took 10.4 s and 423 MB, also because ranks read their second step
+  before the slowest had its first. Neither happens now. These last two changes came after every measurement here.
 - The pause after queued reads looked useless in one run (0.65 s without it, 1.2 s with it), and was useful in three.
 
 ## Costs and open points
