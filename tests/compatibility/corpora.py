@@ -14,7 +14,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import zstandard
 
-from exactstream import build_index
+from exactstream import TokenFileOptions, build_index
 from exactstream.formats import jsonl_gzip
 from exactstream.index import publish
 from tests.support.columnar_files import write_arrow
@@ -25,6 +25,7 @@ from tests.support.jsonl_files import (
     encode_rows,
     generate_rows,
 )
+from tests.token_formats import files as token_formats
 
 
 def write_plain_corpus(directory):
@@ -37,7 +38,7 @@ def write_plain_corpus(directory):
     (directory / "data/unix.jsonl").write_bytes(b"".join(lines[:400]))
     (directory / "data/windows.jsonl").write_bytes(windows_text)
     limits = {"_MAX_INLINE_TABLE_BYTES": 0, "_TABLE_OBJECT_BYTES": 1024, "MAX_SEGMENT_COUNT": 64}
-    with mock.patch.multiple(publish, **limits):
+    with mock.patch.multiple(publish, _MIN_BLOCKS_PER_PAGE=16, **limits):
         build_index(directory / "data", directory / "index", block_bytes=128)
     return {"unix.jsonl": rows[:400], "windows.jsonl": rows[400:]}
 
@@ -74,7 +75,14 @@ def write_compressed_corpus(directory):
         (directory / "data" / name).write_bytes(compress(encode_rows(file_rows)))
     # This text compresses so well that one chunk of the default size passes its seek points.
     with mock.patch.object(jsonl_gzip, "_MAX_CHUNK_BYTES", 1024):
-        build_index(directory / "data", directory / "index", block_bytes=128 << 10, process_count=1)
+        build_index(
+            directory / "data",
+            directory / "index",
+            pattern="*",
+            block_bytes=128 << 10,
+            prefer_in_place=True,
+            process_count=1,
+        )
     return {name: file_rows for name, (file_rows, _) in files.items()}
 
 
@@ -130,7 +138,7 @@ def write_columnar_corpus(directory):
         "compressed.arrow": (texts, {"compression": "zstd"}),
     }
     rows = write_tables(directory, files)
-    build_index(directory / "data", directory / "index", block_bytes=1024)
+    build_index(directory / "data", directory / "index", block_bytes=1024, prefer_in_place=True)
     return rows
 
 
@@ -140,8 +148,48 @@ def write_copied_corpus(directory):
     for name, compress in ("copy.jsonl.gz", gzip.compress), ("copy.jsonl.zst", zstandard.compress):
         (directory / "data" / name).write_bytes(compress(encode_rows(rows) + b"[]\n"))
         files[name] = [*rows, None]
+    build_index(
+        directory / "data", directory / "index", pattern="*", block_bytes=4096, always_copy=True
+    )
+    return files
+
+
+def write_list_corpus(directory):
+    """A copy stores each of these int64 columns in another integer type."""
+    offsets = {"small": 0, "tokens": 50_000, "labels": -200, "large": 1 << 20, "wide": 1 << 40}
+    columns = {
+        name: [list(range(offset, offset + i % 20)) for i in range(40)]
+        for name, offset in offsets.items()
+    }
+    files = write_tables(directory, {"lists.parquet": (pa.table(columns), {})})
     build_index(directory / "data", directory / "index", block_bytes=4096, always_copy=True)
     return files
+
+
+def write_token_corpus(directory):
+    documents = token_formats.generate_documents(120, max_length=30)
+    token_formats.write_flat_array(directory / "data/flat.bin", documents[:50])
+    token_formats.write_megatron(directory / "data/megatron.bin", documents[50:])
+    options = TokenFileOptions(dtype="uint16", eos_token_id=token_formats.EOS_TOKEN_ID)
+    paths = ["flat.bin", "megatron.bin"]
+    build_index(directory / "data", directory / "index", paths=paths, token_files=options)
+    rows = [{"token_ids": document} for document in documents]
+    return {"flat.bin": rows[:50], "megatron.bin": rows[50:]}
+
+
+def write_sample_corpus(directory):
+    texts = [row["text"].encode() for row in generate_rows(30, mean_word_count=5)]
+    token_formats.write_mds(directory / "data/shard.mds", texts)
+    members = [(f"{index}.txt", text) for index, text in enumerate(texts)]
+    token_formats.write_tar(directory / "data/shard.tar.gz", members)
+    build_index(directory / "data", directory / "index", pattern="shard.*")
+    return {
+        "shard.mds": [{"text": text.decode()} for text in texts],
+        "shard.tar.gz": [
+            {"__key__": str(index), "__url__": "shard.tar.gz", "txt": text}
+            for index, text in enumerate(texts)
+        ],
+    }
 
 
 CORPUS_WRITERS = {
@@ -149,4 +197,7 @@ CORPUS_WRITERS = {
     "compressed": write_compressed_corpus,
     "columnar": write_columnar_corpus,
     "copied": write_copied_corpus,
+    "lists": write_list_corpus,
+    "tokens": write_token_corpus,
+    "samples": write_sample_corpus,
 }

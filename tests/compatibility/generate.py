@@ -1,6 +1,6 @@
 """Writes the fixtures of a new format version. An existing directory is never regenerated.
 
-    python -m tests.compatibility.generate tests/compatibility/version_2
+    python -m tests.compatibility.generate tests/compatibility/version_3
 
 Expected rows are those given to the file writers. Expected steps and final bad rows come from an
 uninterrupted run of one worker.
@@ -15,7 +15,13 @@ import tempfile
 from contextlib import closing
 from pathlib import Path
 
-from exactstream import list_checkpoints, roll_back_to_checkpoint
+from exactstream import (
+    LoaderOptions,
+    TransformOptions,
+    compile_excluded_row_ids,
+    list_checkpoints,
+    roll_back_to_checkpoint,
+)
 from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.storage import open_store
@@ -41,6 +47,8 @@ def is_rebalanced(state):
 
 
 def is_inside_packed_tail(state):
+    if state.phase.order_version > 1:
+        return is_mid_round(state) and any(map(any, state.token_ranges.values()))
     return is_mid_round(state) and any(
         source.tail_counts is not None and any(cursors.token_offsets)
         for source, cursors in zip(state.phase.sources, state.cursors, strict=True)
@@ -56,8 +64,9 @@ STATE_PREDICATES = {
 
 def find_step(arguments, predicate):
     """Return the first step whose checkpoint satisfies `predicate`."""
+    options = LoaderOptions(transform=TransformOptions(process_count=0))  # For a quicker start.
     while True:
-        jobs.run_job(arguments, 1, step_count=1)
+        jobs.run_job({**arguments, "options": options}, 1, step_count=1)
         if predicate(state := read_state(arguments["checkpoint_location"])):
             return state.step
 
@@ -94,6 +103,9 @@ def write_fixtures(directory):
         (directory / "corpora" / name / "data").mkdir(parents=True)
         files = write_corpus(directory / "corpora" / name)
         rows[name] = jobs.convert_to_json([row for path in sorted(files) for row in files[path]])
+    compile_excluded_row_ids(
+        directory / "corpora/plain/index", range(5, 600, 7), directory / "excluded-row-ids"
+    )
     results = {name: write_checkpoints(directory, name) for name in jobs.JOB_NAMES}
     expected = json.dumps({"rows": rows, "jobs": results})
     (directory / jobs.EXPECTED_NAME).write_bytes(lzma.compress(expected.encode()))

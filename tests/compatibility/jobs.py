@@ -4,17 +4,25 @@ import json
 from collections import defaultdict
 from itertools import islice
 
+import numpy as np
+
 from exactstream import (
     LoaderOptions,
     PackedSequence,
     PackingOptions,
+    PrefetchOptions,
     Source,
     iterate_bad_rows,
     list_checkpoints,
 )
 from tests.support.loader_jobs import run_ranks
 
-JOB_NAMES = ("mid_round", "rebalanced", "rolled_back", "retention", "packed_mixture_tail")
+VERSION_1_JOB_NAMES = ("mid_round", "rebalanced", "rolled_back", "retention", "packed_mixture_tail")
+JOB_NAMES = (
+    *VERSION_1_JOB_NAMES,
+    *("schedules", "exclusions", "subset", "token_files", "whole_documents"),
+    *("row_cache", "packed_row_cache"),
+)
 EXPECTED_NAME = "expected.json.xz"
 BAD_ROW_FIELDS = ("source", "epoch", "row_id", "path", "row_index", "stage", "error_type")
 CHECKPOINT_FIELDS = (
@@ -29,9 +37,18 @@ def tokenize_row(row):
     return list(row["text"].encode())
 
 
+def has_even_id(row):
+    return row["id"] % 2 == 0
+
+
 def get_arguments(directory, job_name):
-    arguments = {
-        "index_location": directory / "corpora/plain/index",
+    plain, copied, tokens = (
+        directory / f"corpora/{name}/index" for name in ("plain", "copied", "tokens")
+    )
+    packing = PackingOptions(sequence_length=16, separator_token_id=256)
+    cache_options = LoaderOptions(prefetch=PrefetchOptions(row_cache=True))
+    shared_arguments = {
+        "index_location": plain,
         "checkpoint_location": directory / "checkpoints" / job_name,
         "global_batch_size": 5,
         "split_count": 12,
@@ -39,20 +56,54 @@ def get_arguments(directory, job_name):
         "transform": tokenize_row,
         "transform_version": "1",
     }
-    if job_name == "retention":
-        arguments["options"] = LoaderOptions(retained_checkpoint_count=2)
-    if job_name != "packed_mixture_tail":
-        return {**arguments, "epoch_count": 2}
-    sources = {
-        "plain": Source(directory / "corpora/plain/index", weight=3),
-        "copied": Source(directory / "corpora/copied/index", epoch_count=2),
+    job_arguments = {
+        "mid_round": {"epoch_count": 2},
+        "rebalanced": {"epoch_count": 2},
+        "rolled_back": {"epoch_count": 2},
+        "retention": {"epoch_count": 2, "options": LoaderOptions(retained_checkpoint_count=2)},
+        "packed_mixture_tail": {
+            "index_location": {"plain": Source(plain, 3), "copied": Source(copied, epoch_count=2)},
+            "packing": packing,
+        },
+        "schedules": {
+            "index_location": {
+                "plain": Source(plain, {0: 3, 15: 9, 50: 1}, epoch_count=1.5),
+                "copied": Source(copied, {0: 0, 8: 1}, epoch_count=3),
+            },
+            "global_batch_size": {0: 5, 20: 8, 55: 12},
+        },
+        "exclusions": {
+            "index_location": {
+                "plain": Source(plain, 5, excluded_row_ids=directory / "excluded-row-ids"),
+                "copied": Source(
+                    copied,
+                    excluded_paths=["copy.parquet"],
+                    excluded_row_ids=[1, 2, 30],
+                    epoch_count=2,
+                ),
+            },
+        },
+        "subset": {
+            "index_location": Source(plain, subset=(0.2, 0.9), filter=has_even_id, epoch_count=3)
+        },
+        "token_files": {
+            "index_location": tokens,
+            "transform": None,
+            "packing": PackingOptions(16, separator_token_id=50256),
+            "epoch_count": 3,
+        },
+        "whole_documents": {"packing": PackingOptions(32, 256, split_documents=False)},
+        "row_cache": {"options": cache_options},
+        "packed_row_cache": {"options": cache_options, "packing": packing},
     }
-    packing = PackingOptions(sequence_length=16, separator_token_id=256)
-    return {**arguments, "index_location": sources, "packing": packing}
+    return shared_arguments | job_arguments[job_name]
 
 
 def convert_to_json(value):
-    return json.loads(json.dumps(value, default=lambda item: f"{type(item).__name__}: {item}"))
+    def convert_item(item):
+        return item.tolist() if isinstance(item, np.ndarray) else f"{type(item).__name__}: {item}"
+
+    return json.loads(json.dumps(value, default=convert_item))
 
 
 def describe_row(row):
@@ -75,7 +126,7 @@ def run_job(arguments, world_size, step_count=None):
     for batches in run_ranks(world_size, consume, **arguments):
         for batch in batches:
             columns = [batch.split_ids, batch.row_ids, map(describe_row, batch.rows)]
-            if "packing" in arguments:
+            if isinstance(arguments["index_location"], dict):
                 columns += [batch.source_names, batch.source_epochs]
             steps[batch.step] += ([*item, batch.epoch] for item in zip(*columns, strict=True))
     return [[step, sorted(items, key=lambda item: item[0])] for step, items in steps.items()]

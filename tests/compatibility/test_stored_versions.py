@@ -25,7 +25,19 @@ BLOCK_KINDS = {
 }
 
 
-@pytest.fixture(params=["version_1"])
+CORPUS_NAMES = {
+    "version_1": ("plain", "compressed", "columnar", "copied"),
+    "version_2": tuple(CORPUS_WRITERS),
+}
+JOB_NAMES = {"version_1": jobs.VERSION_1_JOB_NAMES, "version_2": jobs.JOB_NAMES}
+
+
+def parametrize_by_version(parameter_name, names_by_version):
+    cases = [(version, name) for version, names in names_by_version.items() for name in names]
+    return pytest.mark.parametrize(("directory", parameter_name), cases, indirect=["directory"])
+
+
+@pytest.fixture(params=list(JOB_NAMES))
 def directory(request, tmp_path):
     return shutil.copytree(Path(__file__).parent / request.param, tmp_path / "copy")
 
@@ -35,14 +47,14 @@ def expected(directory):
     return json.loads(lzma.decompress((directory / jobs.EXPECTED_NAME).read_bytes()))
 
 
-@pytest.mark.parametrize("corpus_name", CORPUS_WRITERS)
+@parametrize_by_version("corpus_name", CORPUS_NAMES)
 def test_rows_are_unchanged(directory, expected, corpus_name):
     rows = read_index(directory / "corpora" / corpus_name / "index").rows
     assert jobs.convert_to_json(rows) == expected["rows"][corpus_name]
 
 
 @pytest.mark.parametrize("world_size", [1, 5])
-@pytest.mark.parametrize("job_name", jobs.JOB_NAMES)
+@parametrize_by_version("job_name", JOB_NAMES)
 def test_checkpoint_resumes_at_another_world_size(directory, expected, job_name, world_size):
     arguments, job = jobs.get_arguments(directory, job_name), expected["jobs"][job_name]
     assert jobs.describe_location(arguments["checkpoint_location"]) == job["location"]
@@ -63,6 +75,12 @@ def test_order_from_step_0_is_unchanged(directory, expected, job_name, monkeypat
 @pytest.mark.parametrize("job_name", STATE_PREDICATES)
 def test_checkpoint_has_the_state_that_its_name_says(directory, job_name):
     assert STATE_PREDICATES[job_name](read_state(directory / "checkpoints" / job_name))
+
+
+@pytest.mark.parametrize("job_name", ["row_cache", "packed_row_cache"])
+def test_fixture_has_a_row_cache(job_name):
+    location = Path(__file__).parent / "version_2/checkpoints" / job_name
+    assert list(location.glob(f"row-cache/heads/*-{read_state(location).step}-*"))
 
 
 def classify_lines(block):
@@ -94,7 +112,7 @@ def classify_columns(block):
 
 def test_fixtures_contain_every_block_kind(directory):
     kinds = {format_name: set() for format_name in BLOCK_KINDS}
-    for corpus_name in CORPUS_WRITERS:
+    for corpus_name in CORPUS_NAMES["version_1"]:
         for block in read_index(directory / "corpora" / corpus_name / "index").blocks:
             name = block.file.format_name
             is_jsonl = name.startswith("jsonl")
