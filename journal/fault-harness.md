@@ -121,7 +121,13 @@ faults took effect:
 
 The 126 jobs that finished had no gap, duplicate, partial checkpoint or lost checkpoint in 3,468 epochs,
 2,651,904 delivered rows and 3,162 acknowledged checkpoints. In one of the other two, a worker did not
-exit within 120 s of rank 0's exception.
+exit within 120 s of rank 0's exception. The cause was not found. Closing the event loop has had a time
+limit since, and that job passed in ten later runs.
+
+A run on commit 634c462 failed two jobs: a burst of `MemoryError` or `OSError` used up a row's retries when no
+other row of its block was at hand to poll. The resolver now reads one. On commit 4932fe3, all 132 jobs passed,
+with 1,336 faults that took effect, 3,682 epochs and 3,263 acknowledged checkpoints. Those faults include 30 kills
+of pipeline processes and 10 of coordinator processes, after which all workers exited within 1 s and 11 s.
 
 ## Results on several machines
 
