@@ -15,6 +15,7 @@ from exactstream import (
     PackingOptions,
     PrefetchOptions,
     TimeoutOptions,
+    TransformOptions,
     list_checkpoints,
 )
 from exactstream.errors import ConfigurationError, CoordinationError
@@ -81,9 +82,28 @@ def test_loaders_without_checkpoints_can_repeat(arguments, tmp_path):
         assert sorted(row_ids) == [row_id for row_id in range(600) if row_id % 50]
 
 
+def test_transform_calls_stay_within_prefetch_rows(tmp_path):
+    transformed_rows, delivered_count = [], 0
+    with Loader(
+        create_corpus(tmp_path, 5000, create_row=lambda _: {"text": "x" * 1000}),
+        global_batch_size=8,
+        split_count=8,
+        transform=transformed_rows.append,
+        prefetch_rows=1000,
+        options=LoaderOptions(transform=TransformOptions(process_count=0)),
+    ) as loader:
+        for batch in loader:
+            delivered_count += len(batch.rows)
+            if batch.step == 100:  # By now, the depth follows the measured step rate.
+                wait_until(lambda: len(transformed_rows) >= 808 + 990)
+            sample_row_count = 32  # The transform's audit evaluates these once more.
+            assert len(transformed_rows) <= delivered_count + 1008 + sample_row_count
+
+
 @pytest.mark.parametrize(
     ("prefetch_rows", "max_bytes", "row_counts"),
-    [(1000, 2**30, range(990, 1009)), (20_000, 10_080_000, range(700, 1009))],
+    # Blocks fill about 13/16 of max_bytes. The rest is for results and the next task.
+    [(1000, 2**30, range(990, 1009)), (20_000, 12_650_000, range(990, 1266))],
 )
 def test_prefetch_fills_up_to_its_limits(tmp_path, prefetch_rows, max_bytes, row_counts):
     with Loader(

@@ -102,11 +102,12 @@ MUTATIONS = [
     Mutation(
         "treat_read_error_as_bad_row",
         "pipeline/reader.py",
-        "                cache.contents[entry_id] = payload = index.fetch_block(block)\n",
-        "                try:\n"
-        "                    cache.contents[entry_id] = payload = index.fetch_block(block)\n"
-        "                except OSError:\n"
-        "                    cache.contents[entry_id] = payload = [b'unreadable']\n",
+        "            contents[entry_id] = None\n",
+        "            contents[entry_id] = None\n"
+        "            try:\n"
+        "                payload = index.fetch_block(block) if payload is None else payload\n"
+        "            except OSError:\n"
+        "                payload = [b'unreadable']\n",
         f"{_LOADER_TESTS}::test_read_error_makes_no_row_bad",
         "rows were lost or repeated",
     ),

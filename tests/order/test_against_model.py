@@ -224,7 +224,7 @@ class Scenario:
             assert all(count <= 1 + (key in self.partial_epochs) for key, count in counts.items())
 
 
-@pytest.mark.parametrize("first_seed", range(0, 150, 50))
+@pytest.mark.parametrize("first_seed", range(0, 300, 50))
 @pytest.mark.parametrize("is_mixture", [False, True], ids=["single", "mixed"])
 @pytest.mark.parametrize("is_packed", [False, True], ids=["rows", "packed"])
 @pytest.mark.parametrize("order_version", MODELS)
@@ -248,7 +248,7 @@ def test_steps_equal_the_model_when_rows_change(order_version, is_packed, is_mix
         scenario.check_skipped_rows()
 
 
-if __name__ == "__main__":  # A longer campaign: python -m tests.order.test_against_model 150 2000
+if __name__ == "__main__":  # A longer campaign: python -m tests.order.test_against_model 300 2000
     first_seeds = range(int(sys.argv[1]), int(sys.argv[2]), 50)
     for first_seed, *case in itertools.product(first_seeds, MODELS, [False, True], [False, True]):
         test_steps_equal_the_model(*case, first_seed)

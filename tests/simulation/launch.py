@@ -39,6 +39,8 @@ class Launch:
         self.max_fault_count = 0 if is_last else random.choice([1, 2, 3, 6])
         self.is_delayed = self.may_fail = self.may_be_superseded = False
         self.conflicts_with_skips = False
+        # By the rollback in force at this launch's start, or by a later one.
+        self.discarded_ids = set(simulation.monitor.discarded_ids)
         self.has_long_timeouts = random.random() < 0.25
         self.timeouts = _LONG_TIMEOUTS if self.has_long_timeouts else _SHORT_TIMEOUTS
         self.settings = self._draw_settings(is_read_only, is_last)
@@ -75,9 +77,8 @@ class Launch:
 
     @property
     def may_undo_rollback(self):
-        discarded_ids = self.simulation.monitor.ever_discarded_ids
         settings = self.settings
-        return settings.saves_checkpoints and settings.requested_checkpoint_id in discarded_ids
+        return settings.saves_checkpoints and settings.requested_checkpoint_id in self.discarded_ids
 
     def check_error(self, process, error):
         """Check that the faults so far explain an error that a worker received."""

@@ -77,7 +77,7 @@ class Monitor:
         self.required_step_settings = []  # After each record; None without pending skips.
         self._root_ids = {}  # Each checkpoint's oldest ancestor.
         self.discarded_ids = set()  # By the last rollback. "" stands for step 0.
-        self.ever_discarded_ids = set()
+        self._started_jobs = []  # The first step and the `JobSettings` of each start record.
         self._simulation = simulation
         self._record_count = 0
         self._exclusion_levels = [{}]  # By source name, for each entry of `latest_ids`.
@@ -93,6 +93,13 @@ class Monitor:
 
     def list_retained_ids(self):
         return [key for key in self.checkpoints if key and key not in self.expired_ids]
+
+    def has_settings_change(self, checkpoint_id, step):
+        """Return whether a run started at the later `step` with other settings than before."""
+        saved_step = self.checkpoints[checkpoint_id].state.step
+        earlier = [job for first_step, job in self._started_jobs if first_step <= saved_step]
+        later = [job for first_step, job in self._started_jobs if saved_step < first_step == step]
+        return any(first != second for first in earlier for second in later)
 
     def store_object(self, name, data, creator=None):
         """`creator` is the process of a conditional create, and None for a plain write."""
@@ -231,13 +238,16 @@ class Monitor:
         check_equal(run.run_number, 0, "the number of a run's earlier start record")
         check_condition(requested_id not in self.discarded_ids, "a start undid a rollback")
         run.run_number = record.number
+        first_step = self.checkpoints[checkpoint_id].state.step
+        self._started_jobs.append((first_step, run.launch.settings.job))
         self._transfer_ownership(run, checkpoint_id)
         self._resume_run(run, checkpoint_id, self._exclusion_levels[-1])
 
     def _apply_rollback(self, rollback):
         rollback.record_count += 1
         self.discarded_ids = {key or "" for key in self.checkpoints} - {rollback.checkpoint_id}
-        self.ever_discarded_ids |= self.discarded_ids
+        for launch in self._simulation.launches:
+            launch.discarded_ids |= self.discarded_ids
         if (steps := rollback.skip_steps) is not None:
             saved = self.checkpoints[rollback.checkpoint_id]
             step = saved.state.step
