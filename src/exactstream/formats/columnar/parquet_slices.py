@@ -18,7 +18,8 @@ from exactstream.formats.columnar.parquet_metadata import SNAPPY, UNCOMPRESSED, 
 from exactstream.formats.columnar.snappy import FRAGMENT_BYTES, SnappyPage
 
 _LENGTH_PREFIX_BYTES = 4
-_MAX_OVERLAP_FRACTION = 1 / 32
+# A lower limit makes blocks of long rows larger. See journal/array-data-path.md.
+_MAX_OVERLAP_FRACTION = 1 / 12
 _MAX_COPIED_FRACTION = 0.25
 
 
