@@ -86,12 +86,31 @@ outside the test suite. "Programs" is `program_campaign`, and "files" is `file_v
 | 63 | A row equals what `json` or pyarrow reads, and a token file's row is a document with one separator. | Files |
 | 64 | Too little `max_bytes` changes no row. | Files |
 | 65 | A transform that differs between runs, workers or replicas in a sample row is refused, unless its version is accepted. | Direct, between runs only |
+| 66 | Skips accumulate, an empty range cancels them, and a rollback to a later checkpoint undoes a rollback. | Direct |
+| 67 | After an accepted change of the transform, exactly the partly delivered rows whose tokens changed are listed as `dropped`. | Direct |
+| 68 | A source may have exactly its limit of bad rows, a small source too. One more raises. | Direct |
+| 69 | `raise ValueError(...) from None` skips a row despite an environment error. | Direct |
+| 70 | A job ends when no source with a positive weight has rows, even if a later step would activate another. | Direct |
+| 71 | `row_cache=False` writes no cache, and `close()` right after a checkpoint leaves one otherwise. | Direct |
+| 72 | Loaders listen from `EXACTSTREAM_PORT` upward, only on a loopback `EXACTSTREAM_HOST`, and delete their address at the close. | Direct |
+| 73 | Metadata above 1 MiB, and more than a million excluded ranges, are refused. | Direct |
+| 74 | A job that 0.1 started accepts exclusions, a filter and a batch size schedule. | Direct, with the source of 0.1 |
+| 75 | A launch supersedes a live run of 0.1 without waiting, and loses no row. | Direct, with the source of 0.1 |
 
-The project also promises the following, which only its own tests check: the refusals of ambiguous
-directories, lost checkpoint locations, undone rollbacks, renamed sources and changes during pending
-skips; resuming on a replaced index; the `dropped` rest of a row; compiled exclusions and
-`remove-copies`; MDS and WebDataset; packed fields and `PackedCollator`; redaction; credential renewal;
-the trainer integrations; and that indexes and checkpoints of 0.1 keep their order.
+The project also promises the following, which only its own tests check:
+
+- The refusals of ambiguous directories, lost checkpoint locations, undone rollbacks, renamed sources,
+  changes during pending skips and launcher environments that would repeat rows.
+- Resuming on a replaced index; table manifests; interrupted and distributed indexing; MDS and WebDataset.
+- Compiled exclusions and `remove-copies`; packed fields and `PackedCollator`; the output of `plan` and `status`.
+- Library settings in the pipeline process; a second worker's check of a bad row; what retention keeps for
+  an older model; the waits of `close()`; redaction; credential renewal.
+- The trainer integrations, and that indexes and checkpoints of 0.1 keep their order.
+
+Neither this check nor a test that it found covers these: that the sampled bad-row limit refuses a valid
+source less than once in a million runs; that a worker above an eighth of `max_bytes` writes no row cache;
+and the default of `OMP_NUM_THREADS` in the pipeline process. The manual itself marks Kubernetes, Slurm's
+`--requeue` and `--signal`, NFS, Lustre and the cloud stores as untested.
 
 ## Design
 
