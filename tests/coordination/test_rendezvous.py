@@ -2,9 +2,11 @@
 
 import asyncio
 import socket
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
+from types import ModuleType
 
 import pytest
 from msgspec.structs import replace
@@ -129,6 +131,11 @@ def test_workers_in_a_process_group_make_no_request_for_the_address(start_worker
     """
     workers = [start_worker(program, rank=rank, world_size=2) for rank in range(2)]
     assert [int(worker.stdout.readline()) > 0 for worker in workers] == [True, False]
+
+
+def test_workers_join_while_another_thread_imports_pytorch(arguments, monkeypatch):
+    monkeypatch.setitem(sys.modules, "torch.distributed", ModuleType("torch.distributed"))
+    assert run_ranks(2, lambda loader: next(loader).step, **arguments) == [0, 0]
 
 
 def test_workers_join_over_ipv6(arguments, monkeypatch):

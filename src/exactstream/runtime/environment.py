@@ -18,9 +18,11 @@ _LAUNCHER_VARIABLES = (
 _RANK_ONLY_VARIABLES = ("PMIX_RANK", "PALS_RANKID", "ALPS_APP_PE", "LOCAL_RANK")
 
 
-def _find_torch_distributed() -> ModuleType | None:
+def find_torch_distributed() -> ModuleType | None:
+    """Return `torch.distributed` if it has a default process group."""
     module = sys.modules.get("torch.distributed")
-    return module if module and module.is_available() and module.is_initialized() else None
+    # The function is absent while another thread imports PyTorch, for example to unpickle a tensor.
+    return module if getattr(module, "is_initialized", lambda: False)() else None
 
 
 def _read_integer(name: str) -> int:
@@ -34,7 +36,7 @@ def _read_integer(name: str) -> int:
 
 def detect_rank() -> tuple[int, int]:
     """Return this process's rank and the world size."""
-    if distributed := _find_torch_distributed():
+    if distributed := find_torch_distributed():
         return distributed.get_rank(), distributed.get_world_size()
     if "RANK" in os.environ or os.environ.get("WORLD_SIZE", "1") != "1":
         return _read_integer("RANK"), _read_integer("WORLD_SIZE")
@@ -52,7 +54,7 @@ def detect_rank() -> tuple[int, int]:
 
 def find_process_group_size() -> int | None:
     """Return the size of the default `torch.distributed` process group, if there is one."""
-    distributed = _find_torch_distributed()
+    distributed = find_torch_distributed()
     return int(distributed.get_world_size()) if distributed else None
 
 

@@ -1,17 +1,15 @@
 """Shares the coordinator's address through the store of a `torch.distributed` process group."""
 
-import sys
 from functools import cache
 
 from exactstream.coordination.transport.rendezvous import ValueRendezvous
+from exactstream.runtime.environment import find_torch_distributed
 
 
 def find_process_group_rendezvous(key: str, min_group_size: int = 1) -> ValueRendezvous | None:
     """Return a value in the default process group's store, if that group is large enough."""
-    distributed = sys.modules.get("torch.distributed")
-    if not (distributed and distributed.is_available() and distributed.is_initialized()):
-        return None
-    if distributed.get_world_size() < min_group_size:
+    distributed = find_torch_distributed()
+    if distributed is None or distributed.get_world_size() < min_group_size:
         return None
     group_store, name = distributed.group.WORLD.get_group_store(), f"exactstream/{key}"
     # A store client serves one call at a time, and the training thread can block in it (in
