@@ -84,7 +84,7 @@ def test_status_names_the_rank_that_delays_a_checkpoint(job, start_run):
         pending = status["run"]["pending_checkpoints"] if status["run"] else []
         return [(checkpoint["step"], checkpoint["missing_ranks"]) for checkpoint in pending]
 
-    launcher = start_run(3, "--inject-fault stop:mid-checkpoint:10:2")
+    launcher = start_run(3, "--inject-fault stop:mid-checkpoint:10:2 --wait-for-checkpoints")
     wait_until(lambda: find_stopped_worker(launcher))
     wait_until(lambda: get_pending_checkpoints() == [(10, [2])])
     expected = f"s for rank 2 on {socket.gethostname()}\n"

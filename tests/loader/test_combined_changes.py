@@ -1,7 +1,6 @@
 """Exclusions, filters and subsets together with the row cache, replicas and token files."""
 
 import random
-import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -64,7 +63,7 @@ def test_the_row_cache_changes_no_step(index_location, tmp_path, packing):
 
 
 def test_the_filter_runs_again_on_cached_rows_of_a_packed_job(tmp_path):
-    """The data is gone at the resume. The stricter filter spares all sample and partial rows."""
+    """Only the sample rows' file remains. The stricter filter spares them and all partial rows."""
     index_location = create_corpus(tmp_path, 3000)
     job = {
         "global_batch_size": 8,
@@ -75,11 +74,13 @@ def test_the_filter_runs_again_on_cached_rows_of_a_packed_job(tmp_path):
         "options": CACHED,
     }
     run_job(1, 2, 12, index_location=Source(index_location, filter=keep_most_rows), **job)
-    shutil.rmtree(tmp_path / "data")
+    for name in ("shard-001.jsonl", "shard-002.jsonl"):
+        (tmp_path / "data" / name).unlink()
     source = Source(index_location, filter=lambda row: row["id"] % 3 > (row["id"] >= 300))
     with Loader(source, prefetch_rows=0, read_only=True, **job) as loader:
         row_ids = next(loader).row_ids
     assert {row_id % 3 for row_id in row_ids if row_id >= 300} == {2}
+    assert max(row_ids) >= 1000
 
 
 def test_an_exclusion_purges_the_row_cache_before_any_checkpoint(tmp_path):

@@ -10,6 +10,7 @@ import hashlib
 import hmac
 import http.client
 import os
+import random
 import secrets
 import shutil
 import socket
@@ -17,7 +18,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -142,8 +143,11 @@ def find_minio_executable() -> str:
 
 
 def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
+    """Avoid the ephemeral range, in which any new connection could take the port meanwhile."""
+    for port in random.SystemRandom().sample(range(10_000, 29_000), 100):
+        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            return port
+    raise OSError("100 random ports of 127.0.0.1 are all in use")
 
 
 @contextmanager
