@@ -255,6 +255,32 @@ Four more results were not the product's violations:
 - A client failed three model saves in a row in a launch that had to survive, which raises as documented.
   Such launches now inject that failure into every fourth save at most.
 
+## The repeat on commit e21951a
+
+A second checker, which wrote neither the source nor the harness, ran everything once from an unchanged
+copy of that commit, on a 32-core AMD EPYC machine. The first two commands ran together, and then the last two.
+
+```sh
+python -m tests.promises campaign faults --fault-seconds 90 --epoch-count 14 --max-process-count 5 --seed 2
+python -m tests.promises.file_variations 400 480
+python -m tests.promises campaign relayed --relayed --stores minio --fault-seconds 45
+python -m tests.promises.program_campaign programs --first-seed 2000 --seed-count 120
+```
+
+| Campaign | Time | Checked | Violations |
+|---|---|---|---|
+| Faults, 1 to 10 workers | 247 s | 10 jobs, 310 runs, 251 faults of all 23 kinds, 137 altered row caches, 652,758 rows or sequences, 4,907 saved and 270 failed checkpoints | 0 |
+| Files | 269 s | 80 corpora of JSON Lines, Parquet and Arrow, and 80 of token files | 0 |
+| `--relayed`, 66 to 72 workers | 203 s | 2 jobs, 22 runs, 17 faults, 13 altered row caches, 90,733 rows or sequences, 711 saved and 41 failed checkpoints | 0 |
+| Programs | 175 s | 120, with 94 rollbacks, 108 forks, 119 exclusions and 52 altered row caches | 0 |
+
+With default timeouts, the last process exited within 21.7 s of each fatal fault. The direct scripts of the
+previous section, and that of the new promises 66 to 75, also ran on this commit. Those of promises 27 to 44
+last ran on 9efa92e.
+
+One finding remains open: if rank 0 of a read-only job is refused, a worker that starts more than 5 s later
+waits out `join_seconds` and gets a timeout instead of the cause.
+
 ## Not covered
 
 The histories have no `ends_job`, endless source, `after_batch` or batched transform, and no launch
