@@ -1,6 +1,6 @@
 # The job on a thousand machines
 
-Results and method are in [docs/performance/scale.md](../docs/performance/scale.md). The order was 16 workers, 1,024
+Results, method and scripts are at 925260f, in `docs/performance/scale.md` and `benchmarks/scale`. The order was 16 workers, 1,024
 on one machine, 256 on 49 machines, then 1,024 on 512, 975 and 256 machines.
 
 ## Making a small corpus load the system like a large one

@@ -6,6 +6,7 @@ import os
 import signal
 import sys
 import threading
+from contextlib import suppress
 from dataclasses import dataclass
 from multiprocessing.connection import wait
 from pathlib import Path
@@ -50,7 +51,7 @@ class Launch:
             process = context.Process(target=self._run_worker, args=(train_model, rank, port))
             process.start()
             processes[process.sentinel] = process
-        exit_code = 0
+        exit_code, group_ids = 0, [process.pid for process in processes.values()]
         try:
             while processes and not exit_code:
                 sentinels = wait(list(processes), TIMEOUT_SECONDS)
@@ -63,12 +64,16 @@ class Launch:
             for process in processes.values():
                 process.kill()
                 process.join()
+            for group_id in group_ids:  # A killed trainer leaves its checkpoint writers running.
+                with suppress(ProcessLookupError):
+                    os.killpg(group_id, signal.SIGKILL)
         records = {}
         for name, value in map(json.loads, (self.directory / "records").read_text().splitlines()):
             records.setdefault(name, []).append(value)
         return exit_code, records
 
     def _run_worker(self, train_model, rank, port):
+        os.setpgid(0, 0)
         variables = {"RANK": rank, "LOCAL_RANK": rank, "MASTER_PORT": port, "GROUP_RANK": 0}
         variables |= {"WORLD_SIZE": self.process_count, "LOCAL_WORLD_SIZE": self.process_count}
         os.environ.update({k: str(v) for k, v in variables.items()}, TORCHELASTIC_RUN_ID="test")
