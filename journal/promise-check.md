@@ -281,6 +281,23 @@ last ran on 9efa92e.
 One finding remains open: if rank 0 of a read-only job is refused, a worker that starts more than 5 s later
 waits out `join_seconds` and gets a timeout instead of the cause.
 
+### The same commit on nine machines
+
+One AMD EPYC virtual machine ran MinIO, and eight ran the workers; each had 8 cores. The jobs `plain`,
+`packed-mixed-repeating` and `drop-last-retention` ran together, with default options in all launches but the
+fifth. Their 18 runs delivered 331,294 rows or sequences; 2,699 checkpoints were saved and 26 failed.
+There was no violation.
+
+| Launch | Workers | Faults | Observed |
+|---|---|---|---|
+| 1 | 16 | Power loss of all nine machines | The next launch resumed from the last commit. |
+| 2, with another batch size and weights | 8 | Power loss of rank 0's machine | Launch 3 started without `supersede`. |
+| 3, with two replicas | 16 | Paused for 10 s while launch 4 took over | It then raised `RunSupersededError`, and committed nothing. |
+| 4 | 24 | One-way partition from rank 0's machine for 4 s; that machine cut off from MinIO for 4 s; power loss of MinIO | The runs continued until launch 5 superseded them. |
+| 5 | 8 | 5% packet loss for 12 s; rollbacks of two jobs with skipped steps; power loss of the workers' machines | Launch 6, with 16 workers, applied the rollbacks and finished. |
+
+No relay and no checkpoints on a file system were part of it. Their last power losses were on 9efa92e.
+
 ## Not covered
 
 The histories have no `ends_job`, endless source, `after_batch` or batched transform, and no launch
