@@ -149,3 +149,6 @@ processes without closing their connections, and dropped its unsynced writes.
 | Full disk: file system, MinIO | 8, 1 | The error names the cause. No saved checkpoint was lost. |
 
 `verify` passed for every job but the control. NFS, Lustre and cloud object stores were not tested.
+
+The whole campaign with seed 0 was repeated on the source of e21951a: all 132 jobs passed in 313 s, with 1,336
+faults, 3,270 acknowledged checkpoints and 2,833,920 delivered rows.
