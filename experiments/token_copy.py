@@ -16,7 +16,7 @@ from operator import getitem
 import numpy as np
 
 from exactstream import Loader, PackingOptions
-from exactstream.pipeline.row_batch import TokenRows, create_object_array
+from exactstream.reading.row_batch import TokenRows, create_object_array
 
 
 def iterate_slices(starts, counts):

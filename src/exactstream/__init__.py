@@ -64,9 +64,9 @@ if TYPE_CHECKING:
     from exactstream.order.packing import PackedSequence
     from exactstream.order.state import BadRow
     from exactstream.packed_collator import PackedCollator
-    from exactstream.pipeline.transform import RowContext
     from exactstream.preemption import PreemptionMonitor
     from exactstream.storage import StorageOptions
+    from exactstream.transform.caller import RowContext
 else:
 
     def __getattr__(name: str) -> object:

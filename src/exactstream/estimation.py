@@ -18,7 +18,7 @@ from exactstream.order.changes import check_weights
 from exactstream.order.defaults import choose_lane_counts, choose_split_count
 from exactstream.order.forecast import JobForecast, count_steps, forecast_epochs, forecast_job
 from exactstream.order.state import JobSettings, PackingSettings
-from exactstream.pipeline.memory import WorkerLoad, predict_memory
+from exactstream.reading.memory import WorkerLoad, predict_memory
 from exactstream.runtime.configuration import describe_batch_sizes, describe_source
 from exactstream.threads import map_requests
 from exactstream.validation import check_integer

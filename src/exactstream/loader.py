@@ -24,14 +24,14 @@ from exactstream.options import LoaderOptions, PackingOptions, Source
 from exactstream.order.defaults import choose_split_count
 from exactstream.order.state import JobSettings
 from exactstream.order.steps import StepBoundary
+from exactstream.pipeline.launcher import PipelineLauncher
 from exactstream.pipeline.prefetcher import PipelineSettings
-from exactstream.pipeline.process.launcher import PipelineLauncher
-from exactstream.pipeline.transform_isolation import copy_tokenizers
 from exactstream.runtime import configuration, exclusions, misuse
 from exactstream.runtime.launch import LoaderResources, prepare_coordinator
 from exactstream.runtime.metrics import collect_metrics
 from exactstream.runtime.run import OTHER_PROCESS_MESSAGE, Run, is_failure
 from exactstream.storage import Location, open_store
+from exactstream.transform.isolation import copy_tokenizers
 from exactstream.validation import check_integer, check_number, check_optional_count, check_type
 
 _STATE_VERSION = 1

@@ -38,13 +38,13 @@ from exactstream.order.shuffle import IntArray
 from exactstream.order.state import BadRow, JobSettings, JobState
 from exactstream.order.steps import Step, StepBoundary
 from exactstream.order.transitions import PhaseTables
-from exactstream.pipeline.bad_rows import BadRowRecorder
-from exactstream.pipeline.row_batch import ObjectRows
 from exactstream.pipeline.row_processor import RowProcessor
 from exactstream.pipeline.scheduler import Scheduler, SchedulerSettings
-from exactstream.pipeline.transform_pool import TransformPool
+from exactstream.reading.row_batch import ObjectRows
 from exactstream.storage import Store
 from exactstream.threads import map_requests
+from exactstream.transform.bad_rows import BadRowRecorder
+from exactstream.transform.executor import TransformPool
 
 _MAX_LISTED_ITEM_COUNT = 1 << 19  # Per call of `Sequencer.get_demands`.
 _LISTED_BAD_ROW = BadRow("", 0, 0, 0, "", "", "")  # A buffer needs a value, and replay no details.

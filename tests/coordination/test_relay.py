@@ -12,8 +12,8 @@ import pytest
 from msgspec.structs import replace
 
 from exactstream.coordination.transport import host, relay, relay_process
+from exactstream.ipc.child_process import start_process
 from exactstream.options import TimeoutOptions
-from exactstream.processes import start_process
 from tests.coordination.loopback_run import SETTINGS, LoopbackRun
 from tests.coordination.test_live_coordinator import (
     UNAUTHENTICATED_REQUESTS,
@@ -120,7 +120,7 @@ def test_relay_exits_when_its_link_closes():
 def test_relay_ends_with_its_parent_although_a_fork_keeps_its_link_open():
     program = f"""
 import os, socket, sys
-from exactstream.processes import start_process
+from exactstream.ipc.child_process import start_process
 from {relay.__name__} import run_relay
 listening_socket = socket.create_server(("127.0.0.1", 0))
 process, link = start_process(run_relay, {{}}, listening_socket.fileno())

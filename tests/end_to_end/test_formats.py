@@ -16,7 +16,7 @@ from exactstream import (
 )
 from exactstream.errors import DataError
 from exactstream.index import open_index
-from exactstream.pipeline import read_queue
+from exactstream.reading import read_queue
 from exactstream.storage import Store, open_store
 from tests.support.columnar_files import generate_texts
 from tests.support.consume_job import ConsumeJob

@@ -9,7 +9,7 @@ import pytest
 from exactstream import Loader, LoaderOptions, PrefetchOptions, TransformOptions
 from exactstream.estimation import PlanRequest, compute_plan
 from exactstream.index import open_index
-from exactstream.pipeline.memory import estimate_object_bytes
+from exactstream.reading.memory import estimate_object_bytes
 from tests.support.loader_jobs import create_corpus, wait_until
 
 

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from exactstream.order.token_fields import create_records
-from exactstream.pipeline.row_encoding import decode_value, encode_value
+from exactstream.reading.row_encoding import decode_value, encode_value
 
 
 @pytest.mark.parametrize(

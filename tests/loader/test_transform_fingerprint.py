@@ -6,7 +6,7 @@ import sys
 
 PROGRAM = """
 import argparse, functools, os, re, threading
-from exactstream.pipeline.transform import TransformCaller
+from exactstream.transform.caller import TransformCaller
 from exactstream.pipeline.transform_fingerprint import compute_transform_fingerprint
 
 BLOCKED = {"spam", "scam", "ads"}

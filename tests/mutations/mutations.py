@@ -101,7 +101,7 @@ MUTATIONS = [
     ),
     Mutation(
         "treat_read_error_as_bad_row",
-        "pipeline/reader.py",
+        "reading/decoder.py",
         "            contents[entry_id] = None\n",
         "            contents[entry_id] = None\n"
         "            try:\n"
@@ -113,7 +113,7 @@ MUTATIONS = [
     ),
     Mutation(
         "treat_storage_error_in_transform_as_bad_row",
-        "pipeline/failures.py",
+        "transform/failures.py",
         "if isinstance(error, OSError):",
         "if False:",
         f"{_LOADER_TESTS}::test_storage_error_in_transform_makes_no_row_bad",
@@ -121,7 +121,7 @@ MUTATIONS = [
     ),
     Mutation(
         "ignore_failed_control_rows",
-        "pipeline/verdicts.py",
+        "transform/failure_classifier.py",
         "repeats = [failures.pop(offset) for offset in offsets]",
         "repeats, failures = [failures[offset] for offset in offsets], {}",
         f"{_LOADER_TESTS}::test_host_fault_in_transform_makes_no_row_bad",

@@ -15,9 +15,9 @@ from exactstream.index.row_selection import ExcludedRows, RowSelection
 from exactstream.options import PrefetchOptions
 from exactstream.order.events import PhaseChange
 from exactstream.order.steps import compute_release_round
-from exactstream.pipeline.block_cache import ABSENT, EXTRACTED, OPEN, STORED
-from exactstream.pipeline.row_plan import EXCLUDED_ROW_INDEX
 from exactstream.pipeline.scheduler import Scheduler, SchedulerSettings, TaskResult
+from exactstream.reading.block_cache import ABSENT, EXTRACTED, OPEN, STORED
+from exactstream.reading.planner import EXCLUDED_ROW_INDEX
 from tests.simulation.monitor import check_condition, check_equal
 from tests.simulation.row_cache import SimulatedRowCache
 from tests.simulation.workload import get_exclusion_level, set_exclusion_levels

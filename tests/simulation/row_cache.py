@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from exactstream.checkpoint.row_cache import SplitCache
 from exactstream.pipeline.row_cache.chunks import LayoutKeys, RowCacheSettings, encode_chunk
 from exactstream.pipeline.row_cache.reader import CachedRows
-from exactstream.pipeline.row_encoding import encode_value
+from exactstream.reading.row_encoding import encode_value
 
 
 class DamagingStore:

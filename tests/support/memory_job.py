@@ -19,7 +19,7 @@ from exactstream.order.planner import Planner
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.state import BadRow, JobState, RowOutcome
 from exactstream.order.token_fields import create_records
-from exactstream.pipeline.row_batch import ObjectRows, TokenRows
+from exactstream.reading.row_batch import ObjectRows, TokenRows
 from tests.support.row_variants import EXCLUDED, FILTERED, RevisedLength
 from tests.support.sequential_model import Item
 

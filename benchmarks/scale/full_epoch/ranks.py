@@ -14,7 +14,7 @@ from exactstream.order.layout import create_layout, read_row_ids
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.state import JobSettings, JobState
 from exactstream.order.steps import ROW_ID, Step
-from exactstream.pipeline.row_batch import ObjectRows
+from exactstream.reading.row_batch import ObjectRows
 
 _PREFETCH_ROUNDS = (256, 512)  # Each rank draws its depth from this range for every window.
 _HASH_MULTIPLIER = np.uint64(0xD6E8FEB86659FD93)

@@ -23,10 +23,10 @@ from exactstream.importing import import_transform
 from exactstream.index import Index, open_index
 from exactstream.options import PackingOptions, Source, TransformOptions
 from exactstream.order.state import DEFAULT_SOURCE_NAME
-from exactstream.pipeline.transform_pool import TransformPool
-from exactstream.pipeline.verdicts import create_row_context
 from exactstream.replay import ReplayedStep, StepReplayer
 from exactstream.runtime.configuration import check_token_sources, create_transform_caller
+from exactstream.transform.executor import TransformPool
+from exactstream.transform.failure_classifier import create_row_context
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -10,7 +10,7 @@ from typing import NamedTuple, cast
 
 from exactstream.errors import ExactStreamError
 from exactstream.index.scan import ReportBytes, ScanTask, run_task
-from exactstream.processes import start_process
+from exactstream.ipc.child_process import start_process
 from exactstream.storage import Location, StorageOptions, open_store
 
 _MIN_PROGRESS_MESSAGE_BYTES = 1 << 20

@@ -22,8 +22,8 @@ from exactstream.integrations.model_location import METADATA_KEY, ModelLocation,
 from exactstream.integrations.model_state import ModelState, ModelStateLoadPlanner
 from exactstream.integrations.replica_keys import ReplicaSavePlanner
 from exactstream.integrations.scheduler_tracker import SchedulerTracker
+from exactstream.ipc.child_process import raise_descriptor_limit
 from exactstream.loader import Loader
-from exactstream.processes import raise_descriptor_limit
 from exactstream.storage import Location, Store
 
 _SPARE_DESCRIPTOR_COUNT = 1024

@@ -17,18 +17,18 @@ from exactstream.options import PrefetchOptions
 from exactstream.order.events import PlannerEvent, ProbeRequest, SequencerEvent, TransformNotice
 from exactstream.order.state import JobSettings, JobState
 from exactstream.order.steps import Step, StepBoundary, compute_release_round
-from exactstream.pipeline.bad_rows import BadRowRecorder
-from exactstream.pipeline.memory import release_free_memory
-from exactstream.pipeline.probe_queue import ProbeQueue
-from exactstream.pipeline.read_queue import ReadRequest
 from exactstream.pipeline.row_cache.chunks import MEMORY_SHARE, LayoutKeys, RowCacheSettings
 from exactstream.pipeline.row_cache.reader import FIRST_PAGE_ID, CachedRows
 from exactstream.pipeline.row_cache.worker import WorkerRowCache
 from exactstream.pipeline.row_cache.writer import CacheCommand, CacheEvent, CacheRequest
 from exactstream.pipeline.row_processor import RowProcessor
 from exactstream.pipeline.scheduler import REQUIRED_STEP_COUNT, Scheduler, SchedulerSettings
-from exactstream.pipeline.transform_pool import TransformPool
+from exactstream.reading.memory import release_free_memory
+from exactstream.reading.read_queue import ReadRequest
 from exactstream.threads import DaemonThreadPool
+from exactstream.transform.bad_rows import BadRowRecorder
+from exactstream.transform.executor import TransformPool
+from exactstream.transform.probe_queue import ProbeQueue
 
 _POLL_SECONDS = 0.25
 _LOCAL_POLL_SECONDS = 5.0

@@ -17,20 +17,20 @@ from exactstream.order.events import PhaseChange, PlannerEvent
 from exactstream.order.ragged import EMPTY_INTEGERS, encode_runs
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import DROPPED_STAGE, BadRow, JobSettings, JobState
-from exactstream.pipeline.bad_rows import BadRowRecorder, shorten_message
-from exactstream.pipeline.block_cache import OPEN
-from exactstream.pipeline.failures import FILTERED, Failure, FailureKind, describe_decode_error
-from exactstream.pipeline.memory import estimate_object_bytes
-from exactstream.pipeline.reader import BlockReader
-from exactstream.pipeline.row_batch import NO_TOKENS, ObjectRows, TokenRows, create_object_array
 from exactstream.pipeline.row_cache.worker import RowCopies, WorkerRowCache
-from exactstream.pipeline.row_plan import EXCLUDED_ROW_INDEX
 from exactstream.pipeline.scheduler import RowTask, Scheduler, TaskResult
-from exactstream.pipeline.source_rows import SourceRow, describe_row
 from exactstream.pipeline.token_reader import LocatedTokens, TokenReader
-from exactstream.pipeline.transform import RowContext, TransformResult
-from exactstream.pipeline.transform_pool import RowKeys, TransformPool, TransformTask
-from exactstream.pipeline.verdicts import VerdictResolver, create_row_context
+from exactstream.reading.block_cache import OPEN
+from exactstream.reading.decoder import BlockReader
+from exactstream.reading.memory import estimate_object_bytes
+from exactstream.reading.planner import EXCLUDED_ROW_INDEX
+from exactstream.reading.row_batch import NO_TOKENS, ObjectRows, TokenRows, create_object_array
+from exactstream.reading.source_rows import SourceRow, describe_row
+from exactstream.transform.bad_rows import BadRowRecorder, shorten_message
+from exactstream.transform.caller import RowContext, TransformResult
+from exactstream.transform.executor import RowKeys, TransformPool, TransformTask
+from exactstream.transform.failure_classifier import VerdictResolver, create_row_context
+from exactstream.transform.failures import FILTERED, Failure, FailureKind, describe_decode_error
 
 _MAX_CALL_ROWS = 256
 _CALLS_PER_EXECUTOR = 4  # More calls shorten the wait for the last one; fewer cost less to send.

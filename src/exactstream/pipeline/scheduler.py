@@ -17,15 +17,15 @@ from exactstream.order.ragged import EMPTY_INTEGERS, expand_ranges
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.shuffle import IntArray, group_indices
 from exactstream.order.state import BadRow, JobSettings, JobState
-from exactstream.pipeline.block_cache import OPEN, REQUESTED, STORED
-from exactstream.pipeline.block_table import SourceShape
-from exactstream.pipeline.depth import DepthController, ReadPacer
-from exactstream.pipeline.memory import RESERVE_SHARE, divide_budget
 from exactstream.pipeline.progress import ProgressFilter
-from exactstream.pipeline.read_queue import ReadRequest
-from exactstream.pipeline.row_batch import create_object_array
 from exactstream.pipeline.row_cache.reader import CachedRows
-from exactstream.pipeline.row_plan import ENTRY_ID, ROW_INDEX, RowPlan
+from exactstream.reading.block_cache import OPEN, REQUESTED, STORED
+from exactstream.reading.block_table import SourceShape
+from exactstream.reading.depth import DepthController, ReadPacer
+from exactstream.reading.memory import RESERVE_SHARE, divide_budget
+from exactstream.reading.planner import ENTRY_ID, ROW_INDEX, RowPlan
+from exactstream.reading.read_queue import ReadRequest
+from exactstream.reading.row_batch import create_object_array
 
 REQUIRED_STEP_COUNT = 2  # Built whatever the limits, so that no rank can block another.
 _TOKEN_BYTES = 4

@@ -9,9 +9,9 @@ from exactstream.formats.token_blocks import TOKEN_COLUMN, load_token_block
 from exactstream.index import Index
 from exactstream.order.ragged import EMPTY_INTEGERS, extend_array
 from exactstream.order.shuffle import IntArray, compute_offsets
-from exactstream.pipeline.block_cache import OPEN, BlockCache
-from exactstream.pipeline.row_batch import TokenRows, create_object_array
 from exactstream.pipeline.scheduler import RowTask
+from exactstream.reading.block_cache import OPEN, BlockCache
+from exactstream.reading.row_batch import TokenRows, create_object_array
 
 _HAS_BAD_ROWS = -1
 

@@ -14,8 +14,8 @@ from typing import Any
 import numpy as np
 import xxhash
 
-from exactstream.pipeline.transform import TransformCaller
-from exactstream.pipeline.transform_code import find_program_module, is_installed_file, iterate_code
+from exactstream.transform.caller import TransformCaller
+from exactstream.transform.program_code import find_program_module, is_installed_file, iterate_code
 
 _SCALAR_TYPES = (str, bytes, int, float, range, type(None), PurePath)
 _MAX_DEPTH = 24

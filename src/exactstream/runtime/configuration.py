@@ -21,11 +21,11 @@ from exactstream.order.state import (
     PackingSettings,
     SourceSettings,
 )
-from exactstream.pipeline.transform import TransformCaller
 from exactstream.runtime.environment import detect_rank
 from exactstream.runtime.shared_roots import read_shared_roots
 from exactstream.storage import Location
 from exactstream.threads import map_requests
+from exactstream.transform.caller import TransformCaller
 from exactstream.validation import (
     check_epoch_count,
     check_integer,

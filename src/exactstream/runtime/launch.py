@@ -24,8 +24,8 @@ from exactstream.index import describe_corpus_difference
 from exactstream.index.exclusions import ExclusionRequest
 from exactstream.index.overlap import list_shared_files
 from exactstream.options import LoaderOptions
+from exactstream.pipeline.launcher import PipelineLauncher
 from exactstream.pipeline.prefetcher import PipelineSettings
-from exactstream.pipeline.process.launcher import PipelineLauncher
 from exactstream.runtime.configuration import Topology
 from exactstream.runtime.environment import detect_launch_id
 from exactstream.runtime.exclusions import extend_source_exclusions

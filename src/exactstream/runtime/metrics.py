@@ -1,10 +1,10 @@
 """Collects the counters of a run from its threads and its pipeline process."""
 
+from exactstream.ipc.shared_queue import PipelineStatus
 from exactstream.metrics import LoaderMetrics
+from exactstream.pipeline.client import PipelineClient
 from exactstream.pipeline.prefetcher import PipelineSettings
-from exactstream.pipeline.process.client import PipelineClient
-from exactstream.pipeline.process.step_buffer import PipelineStatus
-from exactstream.pipeline.statistics import sum_statistics
+from exactstream.reading.statistics import sum_statistics
 from exactstream.runtime.run import Run
 
 

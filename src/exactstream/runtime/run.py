@@ -19,10 +19,9 @@ from exactstream.metrics import ThreadTimer
 from exactstream.order.events import PlannerEvent, SequencerEvent
 from exactstream.order.state import JobState
 from exactstream.order.steps import StepBoundary
+from exactstream.pipeline.client import PipelineClient
 from exactstream.pipeline.prefetcher import PrefetchedStep, Prefetcher
-from exactstream.pipeline.process.client import PipelineClient
 from exactstream.pipeline.row_cache.writer import CacheCommand, CacheEvent, CacheResult
-from exactstream.pipeline.transform_calls import CallMonitor
 from exactstream.runtime.cache_requests import CacheRequests
 from exactstream.runtime.configuration import warn_about_balance
 from exactstream.runtime.exit_status import find_exit_error, watch_exit_calls
@@ -30,6 +29,7 @@ from exactstream.runtime.launch import LoaderResources, create_rendezvous, creat
 from exactstream.runtime.replaced_indexes import select_indexes
 from exactstream.runtime.saver import CheckpointSaver
 from exactstream.runtime.skip_filter import SkipFilter
+from exactstream.transform.call_monitor import CallMonitor
 
 OTHER_PROCESS_MESSAGE = (
     "a Loader works only in the process that created it. Iterate over it directly instead of "

@@ -17,7 +17,7 @@ import msgspec
 import xxhash
 
 from exactstream.index.layout import ROOT_NAME
-from exactstream.processes import check_peer_user, close_in_forks
+from exactstream.ipc.child_process import check_peer_user, close_in_forks
 from exactstream.runtime.environment import detect_run_id
 from exactstream.storage import Location, StorageOptions, open_store
 from exactstream.threads import map_requests

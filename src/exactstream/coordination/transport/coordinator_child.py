@@ -18,7 +18,7 @@ from exactstream.checkpoint.run_log import ResumePoint, RunLog
 from exactstream.coordination.transport.event_loop import SupervisedLoop
 from exactstream.coordination.transport.remote_calls import RemoteCalls, unpickle_with_references
 from exactstream.coordination.transport.server import CoordinatorServer, ServerSettings
-from exactstream.processes import exit_with_parent
+from exactstream.ipc.child_process import exit_with_parent
 from exactstream.storage import StorageOptions, open_store
 
 STORE_REFERENCE = "store"

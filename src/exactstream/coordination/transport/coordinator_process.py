@@ -20,7 +20,7 @@ from exactstream.coordination.transport.event_loop import SupervisedLoop
 from exactstream.coordination.transport.remote_calls import RemoteCalls, pickle_with_references
 from exactstream.coordination.transport.server import ServerSettings
 from exactstream.errors import CoordinationError
-from exactstream.processes import handle_log_record
+from exactstream.ipc.child_process import handle_log_record
 from exactstream.storage import StorageOptions
 from exactstream.threads import DaemonThreadPool
 

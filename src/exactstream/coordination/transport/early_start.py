@@ -7,7 +7,7 @@ from concurrent.futures import Future
 from contextlib import suppress
 from multiprocessing.connection import Connection
 
-from exactstream.processes import start_process
+from exactstream.ipc.child_process import start_process
 
 # Larger jobs get a coordinator process. journal/coordinator-process.md has the measurements.
 MAX_IN_PROCESS_WORKER_COUNT = 8

@@ -14,7 +14,7 @@ import xxhash
 
 from exactstream.coordination.transport.address import Address
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
-from exactstream.processes import check_peer_user, close_in_forks
+from exactstream.ipc.child_process import check_peer_user, close_in_forks
 from exactstream.threads import DaemonThreadPool
 
 _MAX_INTERVAL_SECONDS = 0.4

@@ -19,7 +19,7 @@ from exactstream.coordination.transport.framing import (
     MAX_JOIN_BYTES,
     SocketConnection,
 )
-from exactstream.processes import exit_with_parent
+from exactstream.ipc.child_process import exit_with_parent
 
 # A frame, the reason why the connection is closed, or None for a new connection.
 LinkEvent = bytes | str | None

@@ -8,7 +8,7 @@ from contextlib import ExitStack, suppress
 
 from exactstream.coordination.transport import relay
 from exactstream.coordination.transport.framing import CloseHandler, FrameHandler
-from exactstream.processes import start_process
+from exactstream.ipc.child_process import start_process
 
 _MAX_DIRECT_WORKER_COUNT = 4096
 _WORKERS_PER_RELAY = 4096

@@ -18,7 +18,7 @@ from exactstream.pipeline.row_cache.chunks import (
     RowCacheSettings,
     decode_chunk,
 )
-from exactstream.pipeline.row_encoding import decode_value
+from exactstream.reading.row_encoding import decode_value
 from exactstream.storage import Store
 from exactstream.storage.timeout import read_with_timeout
 

@@ -16,14 +16,14 @@ from exactstream.index import Index
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.shuffle import IntArray
 from exactstream.order.steps import StepBoundary
-from exactstream.pipeline.digests import compute_value_digest
 from exactstream.pipeline.row_cache.reader import CachedRows
 from exactstream.pipeline.row_cache.recorder import RowRecorder
 from exactstream.pipeline.row_cache.writer import CacheEncoder, CacheEvent, CacheWriter
-from exactstream.pipeline.row_encoding import decode_value, encode_value
 from exactstream.pipeline.scheduler import RowTask, TaskResult
-from exactstream.pipeline.source_rows import SourceRow
-from exactstream.pipeline.verdicts import VerdictResolver
+from exactstream.reading.row_encoding import decode_value, encode_value
+from exactstream.reading.source_rows import SourceRow
+from exactstream.transform.digests import compute_value_digest
+from exactstream.transform.failure_classifier import VerdictResolver
 
 # A check row delays the first step, so the search for a smaller one ends only below this size.
 _CHECK_ROW_BYTES = 4 << 10

@@ -18,7 +18,7 @@ from exactstream.checkpoint.row_cache import CacheReport, CheckRow, RowChunk, Sp
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.row_cache.chunks import EncodedRow, RowCacheSettings, encode_chunk
 from exactstream.pipeline.row_cache.recorder import RowRecorder, RowSnapshot, UpcomingRow
-from exactstream.pipeline.row_encoding import encode_value
+from exactstream.reading.row_encoding import encode_value
 from exactstream.storage import Store
 
 # The first round of each tier after the *head*, which goes to the coordinator if it is small.

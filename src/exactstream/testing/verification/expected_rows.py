@@ -15,8 +15,6 @@ from exactstream.errors import ConfigurationError
 from exactstream.formats.registry import TOKEN_FORMATS
 from exactstream.formats.token_options import TokenFileOptions
 from exactstream.importing import import_transform
-from exactstream.pipeline.failures import FailureKind, classify_error, reclassify_quotation
-from exactstream.pipeline.verdicts import create_row_context
 from exactstream.storage import Location, ObjectInfo, StorageOptions, open_store
 from exactstream.testing.digests import compute_row_digest, compute_token_digest
 from exactstream.testing.events import LoggedSettings, LoggedSource
@@ -28,6 +26,8 @@ from exactstream.testing.verification.data_files import (
 )
 from exactstream.testing.verification.log_reader import Column
 from exactstream.testing.verification.parallel import map_files
+from exactstream.transform.failure_classifier import create_row_context
+from exactstream.transform.failures import FailureKind, classify_error, reclassify_quotation
 
 GOOD_ROW = 0
 FAILED_STAGE_CODES = {"decode": 1, "transform": 2}

@@ -10,7 +10,7 @@ from queue import SimpleQueue
 from typing import TypeVar
 
 from exactstream.errors import ExactStreamError
-from exactstream.processes import exit_with_parent, start_process
+from exactstream.ipc.child_process import exit_with_parent, start_process
 
 _Argument = TypeVar("_Argument")
 _Result = TypeVar("_Result")

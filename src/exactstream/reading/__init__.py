@@ -1,0 +1,1 @@
+"""Plans, reads, holds and decodes the blocks that a rank needs next."""

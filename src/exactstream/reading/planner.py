@@ -1,0 +1,257 @@
+"""The blocks and rows at the next positions of all of a rank's queues. It does no I/O."""
+
+from collections import defaultdict
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+
+from exactstream.order.layout import LayoutCache
+from exactstream.order.layout_base import Layout
+from exactstream.order.ragged import (
+    EMPTY_INTEGERS,
+    RaggedQueues,
+    encode_runs,
+    expand_ranges,
+    extend_array,
+)
+from exactstream.order.sequencer import Sequencer
+from exactstream.order.shuffle import IntArray, group_indices
+from exactstream.order.state import JobSettings
+from exactstream.pipeline.row_cache.reader import FIRST_PAGE_ID, NOT_CACHED, CachedRows
+from exactstream.reading.block_cache import BlockCache
+from exactstream.reading.block_table import BlockTable, SourceShape
+from exactstream.reading.read_queue import ReadQueue
+
+ENTRY_ID, ROW_INDEX, ROW_ID = range(3)  # The fields of a planned row.
+EXCLUDED_ROW_INDEX = -1  # Such a row's entry has no block, so nothing is read for it.
+# A block's read includes the adjacent blocks of this many further positions of its queue. With 16
+# lanes and 4 rows a block, that saves two requests in three. See journal/row-cache.md.
+_EXPECTED_QUEUE_ROWS = 192
+_MAX_EXPECTED_ROWS = 4096  # Of all queues.
+
+
+class RowPlan:
+    """Has a record for each planned position that has no result in the sequencer's buffer.
+
+    Attributes:
+        row_rates: The expected rows of each queue per item of the job.
+        reads_ahead: For each source, whether its blocks are read before a task needs them.
+        demand_deadline: The latest deadline of a read that the sequencer's demands need.
+    """
+
+    def __init__(
+        self,
+        settings: JobSettings,
+        sequencer: Sequencer,
+        sources: Mapping[int, SourceShape],
+        max_idle_bytes: float,
+        cached_rows: CachedRows | None = None,
+    ) -> None:
+        """Blocks without planned rows that no lane is in may take `max_idle_bytes`."""
+        self.table = RaggedQueues(3)
+        self.cache = BlockCache()
+        self.reads = ReadQueue(self.cache)
+        self.row_rates: Any = np.empty(0)
+        self.reads_ahead = np.zeros(len(sequencer.source_names), bool)
+        self.demand_deadline = self.page_byte_count = 0
+        self._sequencer = sequencer
+        self._sources = sources
+        self._max_idle_bytes = max_idle_bytes
+        self._cached_rows = cached_rows
+        self._layouts = LayoutCache(settings)
+        self._block_tables = {index: BlockTable(source) for index, source in sources.items()}
+        self._awaited_pages = EMPTY_INTEGERS  # By queue, 1 + the page that it lacks, or 0.
+        self._waiting_queues: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
+        self._item_rates: Any = np.empty(0)
+        self.change_phase(EMPTY_INTEGERS)
+
+    def change_phase(self, replaced_ids: IntArray) -> None:
+        """Discard the plans of `replaced_ids`, and the positions that a rebalance has removed."""
+        queues, schedule = self._sequencer.queues, self._sequencer.schedule
+        self.table.set_queue_count(len(queues))
+        self._awaited_pages = extend_array(self._awaited_pages, len(queues))
+        self._awaited_pages[replaced_ids] = 0
+        max_counts = queues.lengths - self._sequencer.buffer.get_stop_indices()
+        max_counts[replaced_ids] = 0
+        if len(removed := self.table.truncate_queues(max_counts)):
+            self.cache.cancel_rows(self.table.records[removed, ENTRY_ID])
+        if len(replaced_ids):
+            self.cache.expiry_indices[max_counts[self.cache.last_queue_ids] == 0] = 0
+        # A source's positions are divided among its queues in proportion to their rates.
+        shares = np.zeros(len(self.reads_ahead))
+        shares[list(schedule.shares)] = list(schedule.shares.values())
+        self._queue_counts = np.bincount(queues.source_indices, minlength=len(shares))
+        lengths = np.bincount(queues.source_indices, queues.lengths, len(shares))
+        shares /= max(1, shares.sum()) * np.maximum(lengths, 1)
+        rates = shares[queues.source_indices] * queues.lengths
+        self._item_rates = np.minimum(rates, 1 / self._sequencer.split_count)
+        if len(schedule.shares) == 1:
+            self._item_rates = (rates > 0) / self._sequencer.split_count
+        self.update_rates()
+
+    def update_rates(self) -> None:
+        rows_per_item = self._sequencer.buffer.estimate_rows_per_item()
+        self.row_rates = self._item_rates * rows_per_item[self._sequencer.queues.source_indices]
+
+    def extend_queues(self, min_counts: IntArray, counts: IntArray, demands: IntArray) -> None:
+        """If a queue has under `min_counts` rows, plan all of its source's up to `counts`.
+
+        A queue stops at a page that is not in memory, whose read is then queued.
+        """
+        queues, table = self._sequencer.queues, self.table
+        stop_indices = self._sequencer.buffer.get_stop_indices()
+        missing_counts = np.minimum(counts, queues.lengths - stop_indices) - table.counts
+        is_extendable = (missing_counts > 0) & (self._awaited_pages == 0)
+        is_selected = np.zeros(len(self.reads_ahead), bool)
+        is_selected[queues.source_indices[is_extendable & (table.counts < min_counts)]] = True
+        if len(queue_ids := (is_extendable & is_selected[queues.source_indices]).nonzero()[0]):
+            indices = stop_indices + table.counts
+            for group in group_indices(queues.source_indices[queue_ids]):
+                ids = queue_ids[group]
+                self._plan_positions(ids, indices[ids], missing_counts[ids])
+            table.merge_records()
+            indices = stop_indices + table.counts
+            indices[indices == queues.lengths] = 1 << 62
+            self.cache.free_abandoned_entries(indices, self._max_idle_bytes)
+        if self._waiting_queues:
+            self._queue_pages(((self._awaited_pages > 0) & (table.counts < demands)).nonzero()[0])
+
+    def add_page(self, source_index: int, page_id: int, page: Any) -> None:
+        """Store a page of the source's index or of the row cache."""
+        if self._cached_rows and page_id >= FIRST_PAGE_ID:
+            self._cached_rows.add_page(page_id, page)
+        else:
+            block_table = self._block_tables[source_index]
+            self.page_byte_count -= block_table.byte_count
+            block_table.add_page(page_id, page)
+            self.page_byte_count += block_table.byte_count
+        self.reads.finish_page(source_index, page_id)
+        self._awaited_pages[self._waiting_queues.pop((source_index, page_id))] = 0
+
+    def estimate_deadlines(self, queue_ids: IntArray, offsets: IntArray) -> IntArray:
+        """Return after how many of the run's items the rows at `offsets` of the plan are needed."""
+        offsets = offsets + self._sequencer.buffer.row_counts[queue_ids]
+        delays: IntArray = (offsets / np.maximum(self.row_rates[queue_ids], 1e-9)).astype(np.int64)
+        return delays + self._sequencer.builder.assembled_item_count
+
+    def _queue_pages(self, queue_ids: IntArray, is_demanded: bool = True) -> None:
+        deadlines = self.estimate_deadlines(queue_ids, self.table.counts[queue_ids])
+        if is_demanded:
+            deadlines = np.minimum(deadlines, self.demand_deadline)
+        sources = self._sequencer.queues.source_indices[queue_ids].tolist()
+        page_ids = (self._awaited_pages[queue_ids] - 1).tolist()
+        for entry in zip(sources, page_ids, deadlines.tolist(), strict=True):
+            self.reads.add_page(*entry)
+
+    def _plan_positions(self, queue_ids: IntArray, indices: IntArray, counts: IntArray) -> None:
+        """Append `counts` records to queues of one source, or as many as its pages allow."""
+        queues, phase = self._sequencer.queues, self._sequencer.schedule.phase
+        source_index = queues.source_indices.item(queue_ids[0])
+        source, block_table = self._sources[source_index], self._block_tables[source_index]
+        layout = self._layouts.get_layout(phase, source_index, source)
+        positions = queues.list_positions(queue_ids, indices, counts)
+        segment_ids, offsets = layout.locate_positions(positions)
+        missing, page_ids = block_table.find_missing_pages(segment_ids)
+        references = None
+        if self._cached_rows:
+            references = self._cached_rows.find_rows(phase.sources[source_index], positions)
+        if references is not None:
+            missing, page_ids = _merge_missing_pages(missing, page_ids, references)
+        waiting_ids = EMPTY_INTEGERS
+        if len(missing):
+            starts = counts.cumsum() - counts
+            groups, run_lengths = encode_runs(starts.searchsorted(missing, "right") - 1)
+            firsts, waiting_ids = run_lengths.cumsum() - run_lengths, queue_ids[groups]
+            counts[groups] = missing[firsts] - starts[groups]
+            self._awaited_pages[waiting_ids] = page_ids[firsts] + 1
+            for pair in zip(page_ids[firsts].tolist(), waiting_ids.tolist(), strict=True):
+                self._waiting_queues[source_index, pair[0]].append(pair[1])
+            kept, groups = expand_ranges(starts, counts), counts.nonzero()[0]
+            segment_ids, offsets = segment_ids[kept], offsets[kept]
+            references = None if references is None else references[kept]
+            queue_ids, indices, counts = queue_ids[groups], indices[groups], counts[groups]
+        records = np.empty((len(offsets), 3), np.int64)
+        rows = slice(None) if references is None else self._plan_cached_rows(references, records)
+        segment_ids, offsets = segment_ids[rows], offsets[rows]
+        if len(offsets):
+            block_ids, row_indices, row_ids = block_table.locate_rows(layout, segment_ids, offsets)
+            excluded = source.selection.excluded
+            if excluded and not (is_kept := ~excluded.contains_rows(row_ids)).all():
+                rows = np.arange(len(records))[rows]
+                self._plan_excluded_rows(records, rows[~is_kept], row_ids[~is_kept])
+                rows, offsets, block_ids = rows[is_kept], offsets[is_kept], block_ids[is_kept]
+                row_indices, row_ids = row_indices[is_kept], row_ids[is_kept]
+        if len(offsets):
+            is_small = source.decoded_byte_count * len(self._sources) <= self._max_idle_bytes
+            entry_ids = self.cache.plan_rows(source_index, block_ids, block_table, is_small)
+            row_queue_ids = queue_ids.repeat(counts)[rows]
+            self.cache.last_queue_ids[entry_ids] = row_queue_ids
+            expiry_indices = expand_ranges(indices + 2 * layout.lane_count, counts)
+            self.cache.expiry_indices[entry_ids] = expiry_indices[rows]
+            if self.reads_ahead[source_index]:
+                offsets = expand_ranges(self.table.counts[queue_ids], counts)[rows]
+                self.reads.add_blocks(entry_ids, self.estimate_deadlines(row_queue_ids, offsets))
+                if source.blocks_per_segment > 1 and not (is_small or layout.permutes_blocks):
+                    self._expect_blocks(source_index, layout, queue_ids, indices + counts)
+            records.T[:, rows] = (entry_ids, row_indices, row_ids)
+            self.page_byte_count -= block_table.byte_count
+            block_table.evict_pages(layout.lane_count * self._queue_counts.item(source_index))
+            self.page_byte_count += block_table.byte_count
+        if len(records):
+            self.table.append_records(queue_ids, counts, records)
+        if len(waiting_ids):
+            self._queue_pages(waiting_ids, is_demanded=False)
+
+    def _expect_blocks(
+        self, source_index: int, layout: Layout, queue_ids: IntArray, indices: IntArray
+    ) -> None:
+        """Let reads include the blocks of the positions from `indices` on, whose pages are held.
+
+        A queue's plan ends at the first lane that lacks a page, which is too early for merging.
+        """
+        queues, source = self._sequencer.queues, self._sources[source_index]
+        block_table = self._block_tables[source_index]
+        if not self._sequencer.builder.assembled_item_count:
+            return  # Further bytes would delay the first step.
+        max_count = self._max_idle_bytes * source.row_count // source.stored_byte_count
+        count = int(min(_EXPECTED_QUEUE_ROWS, min(max_count, _MAX_EXPECTED_ROWS) // len(queues)))
+        if count * source.block_count < layout.lane_count * source.row_count:
+            return  # Most lanes would not reach their next block.
+        counts = np.minimum(count, queues.lengths[queue_ids] - indices)
+        positions = queues.list_positions(queue_ids, indices, counts)
+        segment_ids, offsets = layout.locate_positions(positions)
+        rows = np.delete(np.arange(len(positions)), block_table.find_missing_pages(segment_ids)[0])
+        if not len(rows):
+            return
+        block_ids, _, row_ids = block_table.locate_rows(layout, segment_ids[rows], offsets[rows])
+        if excluded := source.selection.excluded:
+            block_ids = block_ids[~excluded.contains_rows(row_ids)]
+        entry_ids = self.cache.expect_blocks(source_index, block_ids, block_table)
+        self.cache.last_queue_ids[entry_ids] = queue_ids[0]
+        self.cache.expiry_indices[entry_ids] = indices[0] + 2 * count
+
+    def _plan_excluded_rows(self, records: IntArray, offsets: IntArray, row_ids: IntArray) -> None:
+        records[offsets, ENTRY_ID] = self.cache.plan_cached_rows([None] * len(offsets))
+        records[offsets, ROW_INDEX], records[offsets, ROW_ID] = EXCLUDED_ROW_INDEX, row_ids
+
+    def _plan_cached_rows(self, references: IntArray, records: IntArray) -> IntArray:
+        """Fill in the records of the cached rows, and return the offsets of the others."""
+        offsets = (references != NOT_CACHED).nonzero()[0]
+        if self._cached_rows and len(offsets):
+            records[offsets, ROW_ID], rows = self._cached_rows.get_rows(references[offsets])
+            records[offsets, ENTRY_ID] = self.cache.plan_cached_rows(rows)
+            records[offsets, ROW_INDEX] = np.arange(len(offsets))
+        return np.flatnonzero(references == NOT_CACHED)
+
+
+def _merge_missing_pages(
+    offsets: IntArray, page_ids: IntArray, references: IntArray
+) -> tuple[IntArray, IntArray]:
+    """Combine the results of `find_missing_pages` and `find_rows`, in the form of the former."""
+    awaited_ids = np.full(len(references), -1)
+    awaited_ids[offsets] = page_ids
+    awaited_ids[references != NOT_CACHED] = -1
+    awaited_ids = np.where(references >= FIRST_PAGE_ID, references, awaited_ids)
+    offsets = (awaited_ids >= 0).nonzero()[0]
+    return offsets, awaited_ids[offsets]

@@ -1,0 +1,85 @@
+"""Reads rows by ID, outside the job's order, and keeps copies that a transform cannot modify."""
+
+import pickle
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from typing import Any
+
+import numpy as np
+
+from exactstream.index import Block, Index
+from exactstream.reading.row_encoding import decode_value, encode_value
+
+_MAX_CONTENT_BYTES = 64 << 10  # Of the rows in one message. Larger ones are read from the store.
+
+
+class SourceRow:
+    """A decoded row that can be transformed repeatedly, or the error of decoding it."""
+
+    def __init__(
+        self, index: Index, row_id: int, epoch: int, row: Any, error: Exception | None = None
+    ) -> None:
+        self.row_id = row_id
+        self.epoch = epoch
+        self.decode_error = error
+        self._index = index
+        self._pickled_row = b""
+        with suppress(RecursionError):  # `copy_row` then decodes the row again.
+            self._pickled_row = pickle.dumps(row, protocol=5)
+
+    @property
+    def byte_count(self) -> int:
+        return len(self._pickled_row) or _MAX_CONTENT_BYTES
+
+    def copy_row(self) -> Any:
+        if self._pickled_row:
+            return pickle.loads(self._pickled_row)
+        return self._index.read_row(self.row_id)
+
+    def describe_location(self) -> str:
+        return describe_row(self._index.find_block(self.row_id), self.row_id)
+
+
+def describe_row(block: Block, row_id: int) -> str:
+    row_index = block.first_row_index + row_id - block.first_row_id
+    return f"row {row_index} of {block.path!r} (row ID {row_id})"
+
+
+def decode_block_rows(
+    index: Index, block: Block, payload: Any, row_ids: Sequence[int], epoch: int
+) -> Iterator[SourceRow]:
+    """Yield the rows `row_ids` of a fetched block, decoding each on demand."""
+    selected = np.asarray(row_ids, np.int64) - block.first_row_id
+    row_order = np.concatenate([selected, np.delete(np.arange(block.row_count), selected)])
+    block_rows = index.open_block(block, payload, row_order)
+    for offset, row_id in enumerate(row_ids):
+        rows, errors = block_rows.decode_rows(offset, offset + 1)
+        yield SourceRow(index, row_id, epoch, rows[0], errors.get(0))
+
+
+def read_rows(index: Index, row_ids: Sequence[int], epoch: int) -> Iterator[SourceRow]:
+    """Yield the rows with the ascending `row_ids`, fetching each block once and on demand.
+
+    Rows that the source excludes, or that are outside its subset, are neither read nor yielded.
+    """
+    row_ids = index.selection.filter_row_ids(row_ids)
+    while row_ids:
+        block = index.find_block(row_ids[0])
+        count = sum(row_id < block.first_row_id + block.row_count for row_id in row_ids)
+        yield from decode_block_rows(index, block, index.fetch_block(block), row_ids[:count], epoch)
+        row_ids = row_ids[count:]
+
+
+def encode_content(rows: Sequence[SourceRow]) -> bytes:
+    """Encode rows for another worker. Return b"" if they are too large or would change type."""
+    is_small = sum(row.byte_count for row in rows) < _MAX_CONTENT_BYTES
+    if not is_small or any(row.decode_error for row in rows):
+        return b""
+    return encode_value([row.copy_row() for row in rows]) or b""
+
+
+def decode_content(
+    index: Index, row_ids: Sequence[int], epoch: int, content: bytes
+) -> list[SourceRow]:
+    values = decode_value(content)
+    return [SourceRow(index, i, epoch, row) for i, row in zip(row_ids, values, strict=True)]

@@ -1,0 +1,1 @@
+"""Runs the user's transforms and filters, and classifies their failures."""

@@ -1,0 +1,174 @@
+"""Calls the user's transform. This also runs in child processes."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+from exactstream.errors import TransformError
+from exactstream.transform.failures import (
+    FILTERED,
+    Failure,
+    FailureKind,
+    classify_error,
+    format_traceback,
+)
+
+_MAX_TRACEBACK_COUNT = 256
+
+
+class RowContext(NamedTuple):
+    """The transform's second argument under `TransformOptions(with_context=True)`.
+
+    `seed` is a 64-bit function of the loader's seed and the other three fields.
+
+    Attributes:
+        row_id: The row's index in its source, as in `Batch.row_ids`.
+        epoch: The source's zero-based epoch.
+        source: The name of the row's source.
+
+    Example:
+        def choose_caption(row, context):
+            return random.Random(context.seed).choice(row["captions"])
+    """
+
+    seed: int
+    row_id: int
+    epoch: int
+    source: str
+
+
+TransformResult = tuple[list[Any], dict[int, Failure]]
+RowFunction = Callable[..., Any]
+SourceRuns = Sequence[tuple[str, int]]  # The source and the count of consecutive rows.
+
+
+class _Call(NamedTuple):
+    """The arguments of `transform_rows`, and its result so far."""
+
+    rows: list[Any]
+    contexts: list[RowContext] | None
+    is_unbatched: bool
+    progress: memoryview
+    values: list[Any]
+    failures: dict[int, Failure]
+
+
+@dataclass
+class TransformCaller:
+    """Calls `function`, or a source's own filter and transform. None keeps the row as is."""
+
+    function: RowFunction | None
+    batch_size: int | None
+    convert_result: Callable[[Any], Any] | None
+    source_functions: dict[str, tuple[RowFunction | None, RowFunction | None]] = field(
+        default_factory=dict
+    )
+    _tracebacks: dict[str, str] = field(default_factory=dict)  # By cause: formatting is slow.
+
+    def transform_rows(
+        self,
+        rows: list[Any],
+        contexts: list[RowContext] | None,
+        is_unbatched: bool,
+        source_runs: SourceRuns,
+        progress: memoryview,
+    ) -> TransformResult:
+        """Return a value per row, and the failures by index. `progress[0]` is the current index."""
+        call = _Call(rows, contexts, is_unbatched, progress, [None] * len(rows), {})
+        if not self.source_functions:
+            self._call_transform(self.function, call, range(len(rows)))
+            return call.values, call.failures
+        start = 0
+        for source_name, row_count in source_runs:
+            predicate, function = self.source_functions.get(source_name, (None, None))
+            indices: Sequence[int] = range(start, start := start + row_count)
+            if predicate is not None:
+                indices = self._call_filter(predicate, call, indices)
+            self._call_transform(self.function if function is None else function, call, indices)
+        return call.values, call.failures
+
+    def _call_filter(
+        self, predicate: RowFunction, call: _Call, indices: Sequence[int]
+    ) -> list[int]:
+        """Return the indices of the rows that `predicate` keeps."""
+        rows, _, _, progress, _, failures = call
+        kept_indices = []
+        for index in indices:
+            progress[0] = index
+            try:
+                if predicate(rows[index]):
+                    kept_indices.append(index)
+                else:
+                    failures[index] = FILTERED
+            except BaseException as error:
+                failures[index] = self._describe_error(error)
+        return kept_indices
+
+    def _call_transform(
+        self, function: RowFunction | None, call: _Call, indices: Sequence[int]
+    ) -> None:
+        rows, contexts, is_unbatched, progress, values, failures = call
+        if function is None:
+            function = _get_token_ids if self.convert_result else _get_row
+        elif self.batch_size:
+            self._call_batches(function, call, indices, 1 if is_unbatched else self.batch_size)
+            return
+        convert_result = self.convert_result
+        for index in indices:
+            progress[0], row = index, rows[index]
+            try:
+                value = function(row, contexts[index]) if contexts else function(row)
+                # The conversion copies, and must precede a call that could reuse the same array.
+                values[index] = convert_result(value) if convert_result else value
+            except BaseException as error:
+                failures[index] = self._describe_error(error)
+
+    def _call_batches(
+        self, function: RowFunction, call: _Call, indices: Sequence[int], size: int
+    ) -> None:
+        rows, contexts, _, progress, values, failures = call
+        columns = [rows, contexts] if contexts else [rows]
+        for batch in (indices[start : start + size] for start in range(0, len(indices), size)):
+            progress[0] = batch[0]
+            try:
+                results = function(*(list(map(column.__getitem__, batch)) for column in columns))
+            except BaseException as error:
+                is_row_known = len(batch) == 1
+                failure = (
+                    self._describe_error(error) if is_row_known else Failure(FailureKind.BATCH)
+                )
+                failures.update(dict.fromkeys(batch, failure))
+                continue
+            _check_results(results, len(batch))
+            for index, value in zip(batch, results, strict=False):
+                try:
+                    values[index] = self.convert_result(value) if self.convert_result else value
+                except Exception as error:
+                    failures[index] = self._describe_error(error)
+
+    def _describe_error(self, error: BaseException) -> Failure:
+        failure = classify_error(error)
+        text = self._tracebacks.get(failure.cause)
+        if text is None or failure.kind is not FailureKind.BAD_ROW:
+            text = format_traceback(error)
+        if len(self._tracebacks) < _MAX_TRACEBACK_COUNT:
+            self._tracebacks[failure.cause] = text
+        return failure._replace(traceback=text)
+
+
+def _get_row(row: Any, _context: object = None) -> Any:
+    return row
+
+
+def _get_token_ids(row: Any, _context: object = None) -> Any:
+    return row["token_ids"]
+
+
+def _check_results(results: Any, row_count: int) -> None:
+    is_sequence = hasattr(results, "__len__") and not hasattr(results, "keys")
+    if not is_sequence or len(results) != row_count:
+        actual = f"{len(results)} results" if is_sequence else type(results).__name__
+        raise TransformError(
+            f"a transform with batch_size must return a list with one result for each of its "
+            f"{row_count} rows, got {actual}"
+        )

@@ -1,0 +1,257 @@
+"""Decides whether a failed call of the transform is the fault of the row or of the host.
+
+A *control row* is a row that the transform has accepted. See journal/bad-row-verdicts.md.
+"""
+
+import math
+import time
+from collections import Counter, deque
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain, cycle, islice
+from typing import Any, NamedTuple
+
+import numpy as np
+import xxhash
+
+from exactstream.errors import TooManyBadRowsError, TransformError
+from exactstream.index import Index
+from exactstream.order.shuffle import derive_key
+from exactstream.order.state import JobSettings, RowOutcome
+from exactstream.reading.source_rows import SourceRow, read_rows
+from exactstream.transform.caller import RowContext, TransformResult
+from exactstream.transform.executor import RowKeys, TransformPool, TransformTask
+from exactstream.transform.failures import FILTERED, Failure, FailureKind, reclassify_quotation
+
+_FIRST_RETRY_SECONDS = 0.1
+_MAX_RETRY_SECONDS = 30.0
+# A trial calls the transform on a control row, on the failed row 2 or 3 times, and on another
+# control row. A cause that has made a row bad, and has never been transient, needs one trial.
+_NEW_CAUSE_TRIAL_COUNT = 4
+_TRANSIENT_CAUSE_TRIAL_COUNT = 12
+_MAX_TRIAL_COUNT = 64
+_MAX_CONTROL_COUNT = 32
+# Some faults end after a number of calls instead of a time, as in a pool of stale connections.
+_RECOVERY_CALL_COUNTS = [2**exponent for exponent in range(10)]
+_MAX_RECOVERY_TASK_BYTES = 16 << 20
+_MAX_RECOVERY_SECONDS = 1.0
+_SEARCH_RANGE_LENGTH = 64
+_EXPECTED_GOOD_RANGE_COUNT = 24
+
+
+class Verdict(NamedTuple):
+    """The transform's result for a good row, or the failure of a bad or filtered one."""
+
+    value: Any
+    failure: Failure | None = None
+
+
+def create_row_context(seed: int, source: str, epoch: int, row_id: int) -> RowContext:
+    source_key = xxhash.xxh3_64_intdigest(source.encode())
+    return RowContext(derive_key(source_key, seed, epoch, row_id), row_id, epoch, source)
+
+
+class VerdictResolver:
+    """Repeats the failed calls of one source's transform. Only the prefetch thread calls it."""
+
+    def __init__(
+        self,
+        pool: TransformPool,
+        settings: JobSettings,
+        source_name: str,
+        index: Index,
+        saved_sample: Iterable[RowOutcome],
+    ) -> None:
+        """`saved_sample` provides a control row from before the resume."""
+        self._pool = pool
+        self._settings = settings
+        self._source_name = source_name
+        self._index = index
+        self._saved_control_ids = [
+            o.row_id for o in saved_sample if not (o.error_type or o.is_filtered)
+        ]
+        self._controls: deque[SourceRow] = deque(maxlen=_MAX_CONTROL_COUNT)
+        self._trial_counts: dict[str, int] = {}  # By cause.
+        self._recovery_time = -math.inf
+
+    def add_controls(self, rows: Iterable[SourceRow]) -> None:
+        self._controls.extend(rows)
+
+    def suggest_control(self, row_id: int) -> None:
+        """Note a row that the transform has accepted. Behind a filter, a search can be long."""
+        self._saved_control_ids = [row_id]
+
+    def transform_rows(self, rows: Sequence[SourceRow]) -> TransformResult:
+        """Call the transform once per row, in order, in a single thread or process."""
+        contexts = None
+        if self._pool.options.with_context:
+            seed, name = self._settings.seed, self._source_name
+            contexts = [create_row_context(seed, name, row.epoch, row.row_id) for row in rows]
+        copies = [row.copy_row() for row in rows]
+        keys = RowKeys([self._source_name], [0] * len(rows), [row.row_id for row in rows])
+        runs = [(self._source_name, len(rows))]
+        task = TransformTask(
+            copies, contexts, lambda i: rows[i].describe_location(), True, keys, runs
+        )
+        values, failures = self._pool.run_task(task)
+        return values, {i: _check_quotation(failure, rows[i]) for i, failure in failures.items()}
+
+    def resolve_failure(
+        self, row: SourceRow, failure: Failure, nearby_rows: Iterable[SourceRow] = ()
+    ) -> Verdict:
+        """Transform `row` again until it succeeds, or fails between successful control rows.
+
+        `nearby_rows` cost no read. They are tried first if there is no control row yet.
+
+        Raises:
+            TransformError: An environment error or a control row's failure outlasts the retries.
+            TooManyBadRowsError: The transform accepts no row of the source.
+        """
+        failure = _check_quotation(failure, row)
+        retry_count = trial_count = passed_count = 0
+        row_failures = [failure]
+        # The fault that failed this row may have ended while an earlier row was retried.
+        is_outdated = time.monotonic() - self._recovery_time < _MAX_RECOVERY_SECONDS
+        while passed_count < self._trial_counts.get(failure.cause, _NEW_CAUSE_TRIAL_COUNT):
+            calls, offsets = [row], range(1)
+            if failure.kind is FailureKind.BAD_ROW:
+                if (trial_count := trial_count + 1) > _MAX_TRIAL_COUNT:
+                    raise _create_host_error(row, failure, "and intermittently on good rows")
+                if not self._controls:
+                    self._controls.append(self.find_good_row(row.epoch, nearby_rows))
+                self._controls.rotate(2)
+                offsets = range(1, 4 - trial_count % 2)
+                calls = [self._controls[0], *[row] * len(offsets), self._controls[-1]]
+            elif failure.kind is not FailureKind.BATCH:
+                self._check_retryable(row, failure, retry_count)
+                if not is_outdated:
+                    _sleep_before_retry(retry_count)
+                    retry_count += 1
+                    self._poll_other_row(row, nearby_rows)
+            is_outdated = False
+            values, failures = self.transform_rows(calls)
+            for offset in offsets:
+                if failures.get(offset, FILTERED) == FILTERED:
+                    self._record_recovery(failure)
+                    return Verdict(values[offset], failures.get(offset))
+            repeats = [failures.pop(offset) for offset in offsets]
+            row_failures += repeats
+            failure = next((f for f in repeats if f.kind is not FailureKind.BAD_ROW), repeats[0])
+            for offset, control_failure in failures.items():
+                self._wait_for_recovery(calls[offset], control_failure)
+            if len(calls) > 1 and not failures and failure.kind is FailureKind.BAD_ROW:
+                passed_count += 1
+            elif failure.kind is not FailureKind.BAD_ROW:
+                passed_count = 0
+        failure = _select_main_failure(row_failures)
+        self._trial_counts.setdefault(failure.cause, 1)
+        return Verdict(None, failure)
+
+    def find_good_row(self, epoch: int, nearby_rows: Iterable[SourceRow] = ()) -> SourceRow:
+        """Return a row that the transform accepts, or accepted before the resume."""
+        saved_rows = read_rows(self._index, self._saved_control_ids, 0)
+        failed_rows: deque[SourceRow] = deque(maxlen=_MAX_CONTROL_COUNT)
+        good_fraction = max(1 - self._settings.max_bad_row_fraction, 1 / self._index.row_count)
+        range_count = math.ceil(_EXPECTED_GOOD_RANGE_COUNT / good_fraction)
+        example, failed_range_count = "", 0
+        for rows in chain([nearby_rows], self._iterate_search_ranges(epoch, range_count)):
+            failure_count, has_bad_row = 0, False
+            for row in rows:
+                if row.decode_error:
+                    has_bad_row = True
+                    continue
+                if (failure := self.transform_rows([row])[1].get(0)) is None:
+                    return row
+                if failure != FILTERED and (failure_count := failure_count + 1) <= 2:
+                    failed_rows.append(row)
+                    example = example or f"{row.describe_location()}:\n{failure.traceback}"
+            if saved_row := next(saved_rows, None):
+                return saved_row
+            failed_range_count += has_bad_row or failure_count > 0
+            if failed_range_count > range_count:  # A source within its limit has a good row by now.
+                break
+        for retry_count in range(self._pool.options.retry_count):
+            _sleep_before_retry(retry_count)
+            if failed_rows and (good_row := self._poll_rows(failed_rows)):
+                return good_row
+        raise TooManyBadRowsError(
+            f"the transform failed on every row that was tried, across all of source "
+            f"{self._source_name!r}. Fix the transform or its host. The first was {example}"
+        )
+
+    def _iterate_search_ranges(self, epoch: int, count: int) -> Iterator[Iterator[SourceRow]]:
+        """Yield all ranges of the source, in sweeps of at most `count` evenly spread ones."""
+        rows, length = self._index.selection.list_candidates(), _SEARCH_RANGE_LENGTH
+        stride = -(-rows.row_count // (count * length)) * length
+        for first_start in range(0, stride, length):
+            for start in range(first_start, rows.row_count, stride):
+                row_ids = rows.find_row_ids(np.arange(start, min(start + length, rows.row_count)))
+                yield read_rows(self._index, row_ids.tolist(), epoch)
+
+    def _record_recovery(self, failure: Failure) -> None:
+        if failure.kind is not FailureKind.BATCH:
+            self._trial_counts[failure.cause] = _TRANSIENT_CAUSE_TRIAL_COUNT
+            self._recovery_time = time.monotonic()
+
+    def _wait_for_recovery(self, control: SourceRow, failure: Failure) -> None:
+        """Return once the transform accepts `control` again, or raise after the retries."""
+        for attempt in range(self._pool.options.retry_count + 1):
+            if attempt:
+                _sleep_before_retry(attempt - 1)
+            if self._poll_rows([control]):
+                self._record_recovery(failure)
+                return
+        raise _create_host_error(control, failure, "which it accepted earlier")
+
+    def _poll_other_row(self, row: SourceRow, nearby_rows: Iterable[SourceRow]) -> None:
+        """Wait for a fault that affects all rows to end, without using up the retries of `row`."""
+        first_rows = next(self._iterate_search_ranges(row.epoch, 1))  # A task can have one row.
+        for other in chain(self._controls, nearby_rows, first_rows):
+            if other.row_id != row.row_id and not other.decode_error:
+                self._poll_rows([other])
+                return
+
+    def _poll_rows(self, rows: Sequence[SourceRow]) -> SourceRow | None:
+        """Return one of `rows` that the transform accepts within the call and time limits."""
+        max_call_count = max(1, _MAX_RECOVERY_TASK_BYTES // max(row.byte_count for row in rows))
+        deadline, repeated_rows = time.monotonic() + _MAX_RECOVERY_SECONDS, cycle(rows)
+        for call_count in _RECOVERY_CALL_COUNTS:
+            calls = list(islice(repeated_rows, min(call_count, max_call_count)))
+            _, failures = self.transform_rows(calls)
+            if len(failures) < len(calls):
+                return next(row for offset, row in enumerate(calls) if offset not in failures)
+            if time.monotonic() > deadline:
+                break
+        return None
+
+    def _check_retryable(self, row: SourceRow, failure: Failure, retry_count: int) -> None:
+        if failure.kind is FailureKind.EXIT or retry_count >= self._pool.options.retry_count:
+            raise TransformError(
+                f"the transform raised {failure.error_type} at {row.describe_location()} on "
+                f"attempt {retry_count + 1}. It is, or was caused by, an environment error such as "
+                "MemoryError, which never makes a row bad. To skip the row, use "
+                f"`raise ValueError(...) from None`.\n{failure.traceback}"
+            )
+
+
+def _select_main_failure(failures: list[Failure]) -> Failure:
+    """Return a bad row's most frequent failure. Any other came from a brief fault of the host."""
+    candidates = [failure for failure in reversed(failures) if failure.kind is FailureKind.BAD_ROW]
+    cause_counts = Counter(failure.cause for failure in candidates)
+    return max(candidates, key=lambda failure: cause_counts[failure.cause])
+
+
+def _check_quotation(failure: Failure, row: SourceRow) -> Failure:
+    return reclassify_quotation(failure, row.copy_row()) if failure.memory_text else failure
+
+
+def _sleep_before_retry(retry_count: int) -> None:
+    time.sleep(min(_FIRST_RETRY_SECONDS * 4 ** min(retry_count, 8), _MAX_RETRY_SECONDS))
+
+
+def _create_host_error(row: SourceRow, failure: Failure, evidence: str) -> TransformError:
+    return TransformError(
+        f"the transform keeps raising {failure.error_type} at {row.describe_location()}, "
+        f"{evidence}. The host is faulty or the transform has changed, so the row is not skipped. "
+        "Fix the cause and resume, or raise TransformOptions.retry_count to outlast a longer "
+        f"fault.\n{failure.traceback}"
+    )

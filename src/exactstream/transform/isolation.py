@@ -1,0 +1,180 @@
+"""Gives a function that runs in a thread of the trainer its own Hugging Face tokenizers.
+
+Each call of such a tokenizer stores its truncation and padding settings in the tokenizer and then
+encodes, so a call from the training thread can change the transform's result.
+
+Only the objects on a path from the transform to a tokenizer are copied, shallowly. All others, such
+as locks, files and lists of statistics, stay shared with the trainer.
+"""
+
+import copy
+import gc
+import logging
+import sys
+from collections import defaultdict
+from dataclasses import replace
+from functools import partial
+from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from typing import Any, TypeVar, cast
+
+from exactstream.errors import format_message
+from exactstream.transform.caller import TransformCaller
+from exactstream.transform.program_code import is_installed_file, iterate_code
+
+T = TypeVar("T")
+
+_MAX_DEPTH = 14
+_MAX_CONTAINER_LENGTH = 256  # A larger container holds data, such as a vocabulary.
+
+logger = logging.getLogger(__name__)
+
+
+class _Globals(dict[str, Any]):
+    """A function's copied globals. Every other name resolves to its current original value."""
+
+    def __init__(self, original: dict[str, Any]) -> None:
+        super().__init__((name, v) for name, v in original.items() if name.startswith("__"))
+        self._original = original
+
+    def __missing__(self, name: str) -> Any:
+        return self._original[name]
+
+
+def _select_globals(function: FunctionType) -> dict[str, Any]:
+    names = {name for code in iterate_code(function.__code__) for name in code.co_names}
+    return {name: function.__globals__[name] for name in names & function.__globals__.keys()}
+
+
+def _select_methods(value: object) -> dict[str, FunctionType]:
+    """Return the methods of `value` that its program defines. They can name a global tokenizer."""
+    members = {k: v for cls in reversed(type(value).__mro__) for k, v in vars(cls).items()}
+    return {k: v for k, v in members.items() if type(v) is FunctionType and _is_program_code(v)}
+
+
+def _is_program_code(function: FunctionType) -> bool:
+    return not is_installed_file(function.__code__.co_filename)
+
+
+def _list_parts(value: Any) -> list[Any]:
+    value_type = type(value)
+    if value_type is FunctionType:
+        used_globals = _select_globals(value).values() if _is_program_code(value) else ()
+        return [*(value.__closure__ or ()), value.__defaults__, value.__kwdefaults__, *used_globals]
+    if value_type is CellType:
+        return gc.get_referents(value)  # Empty if the variable is unassigned.
+    if value_type is MethodType:
+        return [value.__func__, value.__self__]
+    if value_type is partial:
+        return [value.func, value.args, value.keywords]
+    if value_type in (list, tuple, dict):
+        items = value.values() if value_type is dict else value
+        return list(items) if len(value) <= _MAX_CONTAINER_LENGTH else []
+    if issubclass(value_type, type | ModuleType) or not value_type.__dictoffset__:
+        return []
+    return [*vars(value).values(), *_select_methods(value).values()]
+
+
+def _find_paths(root: object, tokenizer_type: type) -> set[int]:
+    """Return the IDs of the tokenizers, and of the objects through which `root` reaches one."""
+    parent_ids: dict[int, list[int]] = defaultdict(list, {id(root): []})
+    level, pending_ids = [root], []
+    for _ in range(_MAX_DEPTH):
+        values, level = level, []
+        for value in values:
+            if issubclass(type(value), tokenizer_type):
+                pending_ids.append(id(value))
+                continue
+            for part in _list_parts(value):
+                if id(part) not in parent_ids:
+                    level.append(part)
+                parent_ids[id(part)].append(id(value))
+    path_ids: set[int] = set()
+    while pending_ids:
+        if (object_id := pending_ids.pop()) not in path_ids:
+            path_ids.add(object_id)
+            pending_ids += parent_ids[object_id]
+    return path_ids
+
+
+class _PathCopier:
+    def __init__(self, root: object, tokenizer_type: type) -> None:
+        self._path_ids = _find_paths(root, tokenizer_type)
+        self._tokenizer_type = tokenizer_type
+        self._copies: dict[int, Any] = {}
+
+    def copy_value(self, value: Any) -> Any:
+        if id(value) not in self._path_ids:
+            return value
+        if id(value) not in self._copies:
+            # A mutable copy is registered before it is filled, which ends reference cycles.
+            result = self._create_copy(value)
+            if self._copies.setdefault(id(value), result) is result:
+                self._fill_copy(result, value)
+        return self._copies[id(value)]
+
+    def _create_copy(self, value: Any) -> Any:
+        value_type = type(value)
+        if value_type is FunctionType:
+            closure = tuple(map(self.copy_value, value.__closure__ or ()))
+            namespace = value.__globals__
+            if any(id(part) in self._path_ids for part in _select_globals(value).values()):
+                namespace = self._copies.setdefault(id(namespace), _Globals(namespace))
+            return FunctionType(value.__code__, namespace, closure=closure)
+        if value_type is MethodType:
+            return MethodType(self.copy_value(value.__func__), self.copy_value(value.__self__))
+        if value_type is partial:
+            function, arguments, keywords = map(self.copy_value, _list_parts(value))
+            return partial(function, *arguments, **keywords)
+        if value_type is tuple:
+            return tuple(map(self.copy_value, value))
+        if value_type is CellType:
+            return CellType()
+        try:
+            return (copy.deepcopy if isinstance(value, self._tokenizer_type) else copy.copy)(value)
+        except Exception as error:  # For example, a tokenizer with a component written in Python.
+            logger.warning(
+                "The transform shares a tokenizer with this process, because a %s cannot be copied "
+                "(%s). Do not call that tokenizer while the loader is open",
+                value_type.__name__,
+                format_message(error),
+            )
+            return value
+
+    def _fill_copy(self, result: Any, value: Any) -> None:
+        value_type = type(value)
+        if result is value or value_type in (MethodType, partial, tuple):
+            return
+        if value_type is FunctionType:
+            result.__defaults__ = self.copy_value(value.__defaults__)
+            result.__kwdefaults__ = self.copy_value(value.__kwdefaults__)
+            result.__dict__ = value.__dict__
+            result.__globals__.update(self._copy_members(_select_globals(value)))
+        elif value_type is CellType:
+            result.cell_contents = self.copy_value(value.cell_contents)
+        elif value_type is list:
+            result[:] = map(self.copy_value, value)
+        elif value_type is dict:
+            result.update(self._copy_members(value))
+        elif not isinstance(value, self._tokenizer_type):
+            vars(result).update(self._copy_members(vars(value)))
+            if methods := self._copy_members(_select_methods(value)):
+                subclass = type(value_type.__name__, (value_type,), {"__slots__": (), **methods})
+                object.__setattr__(result, "__class__", subclass)
+
+    def _copy_members(self, members: dict[Any, Any]) -> dict[Any, Any]:
+        return {k: self.copy_value(v) for k, v in members.items() if id(v) in self._path_ids}
+
+
+def copy_tokenizers(value: T) -> T:
+    """Return an equivalent of `value` that shares no `transformers` tokenizer with it."""
+    module = sys.modules.get("transformers.tokenization_utils_base")
+    if (tokenizer_type := getattr(module, "PreTrainedTokenizerBase", None)) is None:
+        return value
+    return cast(T, _PathCopier(value, tokenizer_type).copy_value(value))
+
+
+def isolate_tokenizers(caller: TransformCaller) -> TransformCaller:
+    # A namespace, because a dict with hundreds of sources would be taken for data.
+    functions = (caller.function, SimpleNamespace(**caller.source_functions))
+    function, source_functions = copy_tokenizers(functions)
+    return replace(caller, function=function, source_functions=vars(source_functions))

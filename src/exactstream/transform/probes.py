@@ -1,0 +1,105 @@
+"""A worker's answers to `ProbeRequest`: read these rows, transform them, report the outcomes."""
+
+import numpy as np
+
+from exactstream.index import Index
+from exactstream.order.events import ProbeReport, ProbeRequest, RowContent
+from exactstream.order.state import RowOutcome
+from exactstream.reading.source_rows import SourceRow, decode_content, encode_content, read_rows
+from exactstream.transform.digests import compute_value_digest
+from exactstream.transform.failure_classifier import Verdict, VerdictResolver
+from exactstream.transform.failures import FILTERED, FailureKind, describe_decode_error
+
+_MAX_CANDIDATE_COUNT = 256
+_MAX_CANDIDATE_BLOCK_COUNT = 4
+_MIN_SAMPLE_COUNT = 2
+_MAX_SAMPLE_COUNT = 32
+_MAX_SAMPLE_ROW_BYTES = 4 << 10
+_MAX_SAMPLE_BYTES = 16 << 10  # Every worker receives and transforms this much per source.
+_MAX_EXAMPLE_LENGTH = 4000
+
+
+def has_usable_content(request: ProbeRequest, lists_as_numpy: bool) -> bool:
+    """Return whether the request holds the rows as this worker would decode them."""
+    return bool(request.content.data) and request.content.lists_as_numpy == lists_as_numpy
+
+
+def load_probe_rows(request: ProbeRequest, index: Index, lists_as_numpy: bool) -> list[SourceRow]:
+    """Return the rows of `request`. Any thread may call this, and it may wait for the store."""
+    if has_usable_content(request, lists_as_numpy):
+        return decode_content(index, request.row_ids, request.epoch, request.content.data)
+    row_ids = request.row_ids
+    if request.has_row_numbers:
+        row_ids = index.selection.rows.find_row_ids(np.array(row_ids)).tolist()
+    return list(read_rows(index, row_ids, request.epoch)) if row_ids else _choose_sample(index)
+
+
+def answer_probe(
+    request: ProbeRequest,
+    rows: list[SourceRow],
+    resolver: VerdictResolver | None,
+    lists_as_numpy: bool,
+) -> ProbeReport:
+    """Transform `rows`, on the prefetch thread. A row with an environment error has no outcome."""
+    verdicts = _resolve_rows(rows, resolver)
+    if request.is_sample and resolver:
+        if not request.row_ids and all(
+            v.failure not in (None, FILTERED) for v in verdicts.values()
+        ):
+            verdicts |= _resolve_rows([resolver.find_good_row(request.epoch)], resolver)
+        resolver.add_controls(row for row, verdict in verdicts.items() if not verdict.failure)
+    rows = sorted({row.row_id: row for row in verdicts}.values(), key=lambda row: row.row_id)
+    outcomes, example = [], ""
+    for row in rows:
+        value, failure = verdicts[row]
+        if failure == FILTERED:
+            outcomes.append(RowOutcome(row.row_id, None, 0, is_filtered=True))
+            continue
+        digest = compute_value_digest(value) if request.needs_digests and not failure else 0
+        outcomes.append(RowOutcome(row.row_id, failure.error_type if failure else None, digest))
+        if failure and not example:
+            example = failure.traceback or f"{failure.error_type}: {failure.message}"
+    content = RowContent(encode_content(rows) if request.needs_content else b"", lists_as_numpy)
+    return ProbeReport(request.request_id, outcomes, example[-_MAX_EXAMPLE_LENGTH:], content)
+
+
+def _choose_sample(index: Index) -> list[SourceRow]:
+    """Return small rows from the first blocks of the source."""
+    count, ranges = 0, index.selection.list_candidates()
+    row_ids = ranges.find_row_ids(np.arange(min(ranges.row_count, _MAX_CANDIDATE_COUNT)))
+    for _ in range(_MAX_CANDIDATE_BLOCK_COUNT):
+        if count < min(_MAX_SAMPLE_COUNT, len(row_ids)):
+            block = index.find_block(row_ids.item(count))
+            count = int(row_ids.searchsorted(block.first_row_id + block.row_count))
+    rows = read_rows(index, row_ids[:count].tolist(), 0)
+    candidates = [row for row in rows if not row.decode_error]
+    sample, free_bytes = [], _MAX_SAMPLE_BYTES
+    for row in candidates:
+        if row.byte_count <= min(free_bytes, _MAX_SAMPLE_ROW_BYTES):
+            sample.append(row)
+            free_bytes -= row.byte_count
+    if len(sample) < _MIN_SAMPLE_COUNT:
+        return sorted(candidates, key=lambda row: row.byte_count)[:_MIN_SAMPLE_COUNT]
+    return sample[:_MAX_SAMPLE_COUNT]
+
+
+def _resolve_rows(
+    rows: list[SourceRow], resolver: VerdictResolver | None
+) -> dict[SourceRow, Verdict]:
+    verdicts = {
+        row: Verdict(None, describe_decode_error(row.decode_error))
+        for row in rows
+        if row.decode_error
+    }
+    rows = [row for row in rows if not row.decode_error]
+    if resolver is None:
+        return verdicts | {row: Verdict(row.copy_row()) for row in rows}
+    values, failures = resolver.transform_rows(rows)
+    failure_count = sum(failure != FILTERED for failure in failures.values())
+    good_rows = [row for offset, row in enumerate(rows) if offset not in failures]
+    for offset, row in enumerate(rows):
+        if failures.get(offset, FILTERED) == FILTERED:
+            verdicts[row] = Verdict(values[offset], failures.get(offset))
+        elif failures[offset].kind is FailureKind.BAD_ROW or failure_count > len(good_rows):
+            verdicts[row] = resolver.resolve_failure(row, failures[offset], good_rows or rows)
+    return verdicts
