@@ -33,9 +33,10 @@ _LAZY_MODULES = {
     "order.packing": ("PackedSequence",),
     "order.state": ("BadRow",),
     "packed_collator": ("PackedCollator",),
-    "pipeline.transform": ("RowContext",),
     "preemption": ("PreemptionMonitor",),
     "storage": ("StorageOptions",),
+    "transform.caller": ("RowContext",),
+    "transform.factory": ("TransformFactory",),
 }
 
 if TYPE_CHECKING:
@@ -67,6 +68,7 @@ if TYPE_CHECKING:
     from exactstream.preemption import PreemptionMonitor
     from exactstream.storage import StorageOptions
     from exactstream.transform.caller import RowContext
+    from exactstream.transform.factory import TransformFactory
 else:
 
     def __getattr__(name: str) -> object:
@@ -102,6 +104,7 @@ __all__ = [
     "TimeoutOptions",
     "TokenFileOptions",
     "TooManyBadRowsError",
+    "TransformFactory",
     "TransformOptions",
     "build_index",
     "compile_excluded_row_ids",
