@@ -98,7 +98,7 @@ class WorldPlan:
         utilization: The mean rows per rank, over the mean rows of each step's largest batch.
         memory_bytes: The index, open blocks and full prefetch queue of the rank with most splits.
         read_amplification: The reads per block. Above 1, open blocks exceed the memory budget.
-        resume_bytes: What all workers read before the first step, without a row cache.
+        resume_bytes: What all workers read before the first step.
     """
 
     world_size: int

@@ -129,9 +129,6 @@ class PrefetchOptions:
             `prefetch_rows`, on top of three times the consumed bandwidth. Filling them at once
             would delay the next step and checkpoints.
         request_count: Concurrent reads from an object store.
-        row_cache: Whether each split's next rows are saved in the checkpoint location, so that a
-            resume need not wait for its blocks. None saves them unless the data is on a fast local
-            disk. False neither saves nor uses them.
 
     Raises:
         ConfigurationError: A value has the wrong type or is out of range.
@@ -140,14 +137,11 @@ class PrefetchOptions:
     max_bytes: int = 640 << 20
     ramp_bytes_per_second: float = 64 << 20
     request_count: int = 16
-    row_cache: bool | None = None
 
     def __post_init__(self) -> None:
         check_integer("max_bytes", self.max_bytes, 0)
         check_number("ramp_bytes_per_second", self.ramp_bytes_per_second, 0)
         check_integer("request_count", self.request_count, 1, 1024)
-        if self.row_cache is not None:
-            check_type("row_cache", self.row_cache, bool)
 
 
 @dataclass(frozen=True, kw_only=True)

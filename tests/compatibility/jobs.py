@@ -10,7 +10,6 @@ from exactstream import (
     LoaderOptions,
     PackedSequence,
     PackingOptions,
-    PrefetchOptions,
     Source,
     iterate_bad_rows,
     list_checkpoints,
@@ -46,7 +45,6 @@ def get_arguments(directory, job_name):
         directory / f"corpora/{name}/index" for name in ("plain", "copied", "tokens")
     )
     packing = PackingOptions(sequence_length=16, separator_token_id=256)
-    cache_options = LoaderOptions(prefetch=PrefetchOptions(row_cache=True))
     shared_arguments = {
         "index_location": plain,
         "checkpoint_location": directory / "checkpoints" / job_name,
@@ -93,8 +91,8 @@ def get_arguments(directory, job_name):
             "epoch_count": 3,
         },
         "whole_documents": {"packing": PackingOptions(32, 256, split_documents=False)},
-        "row_cache": {"options": cache_options},
-        "packed_row_cache": {"options": cache_options, "packing": packing},
+        "row_cache": {},
+        "packed_row_cache": {"packing": packing},
     }
     return shared_arguments | job_arguments[job_name]
 

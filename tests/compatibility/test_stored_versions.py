@@ -8,12 +8,14 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from exactstream import Loader
 from exactstream.formats.columnar.layout import PageColumn, StoredColumn
 from exactstream.formats.json_rows import AT_HEADER, LineLayout
 from tests.compatibility import jobs
 from tests.compatibility.corpora import CORPUS_WRITERS
 from tests.compatibility.generate import STATE_PREDICATES, read_state
 from tests.support.columnar_files import read_index
+from tests.support.loader_jobs import wait_until
 
 COMPRESSED_KINDS = {"header", "header inside a row", "seek point", "copy"}
 BLOCK_KINDS = {
@@ -78,9 +80,13 @@ def test_checkpoint_has_the_state_that_its_name_says(directory, job_name):
 
 
 @pytest.mark.parametrize("job_name", ["row_cache", "packed_row_cache"])
-def test_fixture_has_a_row_cache(job_name):
-    location = Path(__file__).parent / "version_2/checkpoints" / job_name
-    assert list(location.glob(f"row-cache/heads/*-{read_state(location).step}-*"))
+@pytest.mark.parametrize("directory", ["version_2"], indirect=True)
+def test_a_run_deletes_the_row_caches_of_earlier_runs(directory, job_name):
+    arguments = jobs.get_arguments(directory, job_name)
+    cache_directory = directory / "checkpoints" / job_name / "row-cache"
+    assert list(cache_directory.glob("*/[0-9]*"))
+    with Loader(**arguments):
+        wait_until(lambda: not list(cache_directory.glob("*/[0-9]*")))
 
 
 def classify_lines(block):

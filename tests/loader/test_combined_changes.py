@@ -1,47 +1,58 @@
-"""Exclusions, filters and subsets together with the row cache, replicas and token files."""
+"""Exclusions, filters and subsets together with resizes, replicas and token files."""
 
-import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from itertools import chain, islice
 
 import numpy as np
 import pytest
 
-from exactstream import Loader, PackingOptions, Source, TokenFileOptions, build_index
+from exactstream import (
+    Loader,
+    PackingOptions,
+    Source,
+    TokenFileOptions,
+    build_index,
+    iterate_bad_rows,
+)
 from tests.loader.test_changes import run_steps
 from tests.loader.test_exclusions import count_tokens
-from tests.loader.test_row_cache import (
-    CACHED,
-    PACKING,
-    UNCACHED,
-    describe_location,
-    list_cache_files,
-    run_job,
-    tokenize_row,
-)
-from tests.support.loader_jobs import create_corpus, wait_until
+from tests.support.loader_jobs import create_corpus, run_ranks
 
 
 def keep_most_rows(row):
     return row["id"] % 3 > 0
 
 
+def tokenize_row(row):
+    return [row["id"] * 300 + offset for offset in range(row["id"] * 7 % 53)]
+
+
 def retokenize_row(row):
     return tokenize_row(row)[row["id"] % 2 :]
 
 
-@pytest.mark.parametrize("packing", [None, PACKING], ids=["rows", "packed"])
-def test_the_row_cache_changes_no_step(index_location, tmp_path, packing):
+def consume_three_steps(loader):
+    items = [
+        (batch.step, split_id, row.token_ids.tolist() if hasattr(row, "token_ids") else row)
+        for batch in islice(loader, 3)
+        for split_id, row in zip(batch.split_ids, batch.rows, strict=True)
+    ]
+    loader.save_checkpoint().result()
+    return items
+
+
+@pytest.mark.parametrize("packing", [None, PackingOptions(32, 0)], ids=["rows", "packed"])
+def test_the_world_size_changes_no_step(index_location, tmp_path, packing):
     histories = []
-    for options in (CACHED, UNCACHED):
-        generator, location, items = random.Random(0), tmp_path / str(len(histories)), []
-        for number in range(6):
+    for world_sizes in ([1] * 6, [2, 1, 3, 2, 3, 1]):
+        location, items = tmp_path / str(len(histories)), []
+        for number, world_size in enumerate(world_sizes):
             excluded = range(number // 2, 600, 9)
             is_retokenized = number >= 4
-            items += run_job(
-                generator.randint(1, 2),
-                3,
-                2,
+            items += run_ranks(
+                world_size,
+                consume_three_steps,
                 index_location=Source(
                     index_location,
                     subset=(0, 0.9),
@@ -55,42 +66,9 @@ def test_the_row_cache_changes_no_step(index_location, tmp_path, packing):
                 accepted_transform_versions=["False"],
                 packing=packing,
                 checkpoint_location=location,
-                options=options,
             )
-        histories.append((items, describe_location(location)))
+        histories.append((sorted(chain(*items)), sorted(map(repr, iterate_bad_rows(location)))))
     assert histories[0] == histories[1]
-    assert list_cache_files(tmp_path / "0")
-
-
-def test_the_filter_runs_again_on_cached_rows_of_a_packed_job(tmp_path):
-    """Only the sample rows' file remains. The stricter filter spares them and all partial rows."""
-    index_location = create_corpus(tmp_path, 3000)
-    job = {
-        "global_batch_size": 8,
-        "split_count": 8,
-        "transform": lambda row: [row["id"]] * 4,
-        "packing": PackingOptions(4, None),
-        "checkpoint_location": tmp_path / "checkpoints",
-        "options": CACHED,
-    }
-    run_job(1, 2, 12, index_location=Source(index_location, filter=keep_most_rows), **job)
-    for name in ("shard-001.jsonl", "shard-002.jsonl"):
-        (tmp_path / "data" / name).unlink()
-    source = Source(index_location, filter=lambda row: row["id"] % 3 > (row["id"] >= 300))
-    with Loader(source, prefetch_rows=0, read_only=True, **job) as loader:
-        row_ids = next(loader).row_ids
-    assert {row_id % 3 for row_id in row_ids if row_id >= 300} == {2}
-    assert max(row_ids) >= 1000
-
-
-def test_an_exclusion_purges_the_row_cache_before_any_checkpoint(tmp_path):
-    index_location, location = create_corpus(tmp_path, 600), tmp_path / "checkpoints"
-    job = {"global_batch_size": 8, "checkpoint_location": location}
-    run_job(2, 3, 2, index_location=index_location, options=CACHED, **job)
-    assert list_cache_files(location)
-    with Loader(Source(index_location, excluded_paths=["shard-001.jsonl"]), **job) as loader:
-        assert not {row_id for batch in loader for row_id in batch.row_ids} & set(range(200, 400))
-        wait_until(lambda: not list_cache_files(location), 20)
 
 
 def test_replicas_share_a_filter_that_cannot_be_pickled(index_location, tmp_path):

@@ -1,7 +1,6 @@
-"""Several fields and whole documents, through the pipeline process, the row cache and resumes."""
+"""Several fields and whole documents, through the pipeline process and resumes."""
 
 import random
-import shutil
 from collections import defaultdict
 from itertools import islice, pairwise
 
@@ -10,16 +9,13 @@ import pytest
 
 from exactstream import (
     Loader,
-    LoaderOptions,
     PackingOptions,
-    PrefetchOptions,
     Source,
     iterate_bad_rows,
 )
 from exactstream.errors import ConfigurationError, TransformError
 from tests.support.loader_jobs import create_corpus, run_ranks, wait_until
 
-CACHED = LoaderOptions(prefetch=PrefetchOptions(row_cache=True))
 SEQUENCE_LENGTH = 24
 SEPARATOR = 7
 
@@ -56,7 +52,6 @@ def test_each_token_is_delivered_once_with_its_fields(tmp_path, split_documents)
         "transform": tokenize_row,
         "packing": PackingOptions(SEQUENCE_LENGTH, SEPARATOR, -1, split_documents=split_documents),
         "checkpoint_location": tmp_path / "checkpoints",
-        "options": CACHED,
     }
 
     def consume_steps(loader):
@@ -91,33 +86,22 @@ def test_each_token_is_delivered_once_with_its_fields(tmp_path, split_documents)
     assert (sum(map(len, rows.values())) > minimum_count) == split_documents
 
 
-def test_the_row_cache_holds_the_fields(tmp_path):
-    def tokenize_counted_row(row):
-        (tmp_path / "calls" / str(row["id"])).touch()
-        return tokenize_row(row)
-
+def test_a_resume_keeps_the_fields_and_refuses_other_packing(tmp_path):
     arguments = {
         "index_location": create_corpus(tmp_path, 2000),
         "global_batch_size": 8,
         "split_count": 8,
-        "transform": tokenize_counted_row,
+        "transform": tokenize_row,
         "packing": PackingOptions(SEQUENCE_LENGTH, SEPARATOR, split_documents=False),
         "checkpoint_location": tmp_path / "checkpoints",
-        "options": CACHED,
     }
-    (tmp_path / "calls").mkdir()
     with Loader(**arguments) as loader:
         next(loader)
         wait_until(lambda: loader.get_metrics().queued_batch_count >= 4)
         loader.save_checkpoint().result()
         expected = next(loader).rows
-    shutil.rmtree(tmp_path / "calls")
-    (tmp_path / "calls").mkdir()
     with Loader(**arguments) as loader:
         assert list(map(list_tokens, next(loader).rows)) == list(map(list_tokens, expected))
-    row_ids = {row_id for sequence in expected for row_id in sequence.row_ids}
-    transformed_ids = {int(path.name) for path in (tmp_path / "calls").iterdir()}
-    assert len(row_ids & transformed_ids) < len(row_ids) / 2  # A resume checks some rows again.
     with pytest.raises(ConfigurationError, match=r"packing mismatch.*split_documents=False"):
         next(Loader(**arguments | {"packing": PackingOptions(SEQUENCE_LENGTH, SEPARATOR)}))
 

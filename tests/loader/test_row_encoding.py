@@ -1,4 +1,4 @@
-"""Rows keep their exact types in the row cache and in probes, or are not encoded at all."""
+"""Rows keep their exact types in probes, or are not encoded at all."""
 
 import pickle
 from collections import OrderedDict

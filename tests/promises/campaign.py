@@ -20,7 +20,6 @@ from exactstream.storage import open_store
 from tests.promises import client, records
 from tests.promises.launch import NO_FAULT_OPTIONS, Launch, record_reference
 from tests.promises.process_faults import LAUNCH_OPTIONS, ProcessFaults
-from tests.promises.row_cache_faults import RowCacheFaults
 from tests.support import minio
 from tests.support.fault_proxy import run_fault_proxy
 from tests.support.worker_processes import is_running
@@ -337,7 +336,6 @@ def record_job(
         campaign = Campaign(job_name, epoch_count, directory, store, seed, max_process_count)
         stack.callback(campaign.kill_launches)
         client.create_corpus(campaign.corpus_location)
-        cache_faults = RowCacheFaults(random.Random(seed))
         for inject_fault in campaign.iterate_faults(fault_names, seconds):
             launch = campaign.start_fault_target(LAUNCH_OPTIONS.get(inject_fault.__name__, {}))
             if 0 in launch.get_exit_codes():
@@ -348,8 +346,6 @@ def record_job(
             inject_fault(launch)
             fault_counts[inject_fault.__name__] += 1
             campaign.kill_launches()
-            if name := cache_faults.inject_fault(campaign.checkpoint_location):
-                fault_counts[name] += 1
         campaign.kill_launches()
         campaign.finish_job()
     return fault_counts

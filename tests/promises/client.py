@@ -69,7 +69,6 @@ def create_loader(start, arguments):
     prefetch_rows = arguments.prefetch_rows
     if not arguments.default_options:
         prefetch_rows = prefetch_rows or random.choice([None, 0, 30, 500, 20_000])
-        options["prefetch"] = exactstream.PrefetchOptions(row_cache=True)  # Also for local data.
         options["transform"] = exactstream.TransformOptions(**random.choice(pool_sizes))
         options["timeouts"] = exactstream.TimeoutOptions(
             join_seconds=10 * timeout, checkpoint_seconds=timeout, peer_seconds=2 * timeout

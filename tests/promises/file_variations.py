@@ -223,7 +223,7 @@ def compare_deliveries(generator, directory, expected, is_packed, uses_numpy=Fal
     batches, choose = [], generator.choice
     for step_count in (choose([1, 3]), choose([2, 9]), None):
         memory_limit = choose([{}, {}, {"max_bytes": 4 << 20}])
-        prefetch = exactstream.PrefetchOptions(row_cache=True, **memory_limit)
+        prefetch = exactstream.PrefetchOptions(**memory_limit)
         with exactstream.Loader(
             directory / "index",
             global_batch_size=64,

@@ -1,7 +1,7 @@
 """Runs random programs: python -m tests.promises.program_campaign OUTPUT_DIRECTORY
 
 Each seed runs in its own process, whose output is `OUTPUT_DIRECTORY/SEED.log`. Even seeds use MinIO
-and therefore the row cache. Odd seeds use the file system.
+and odd seeds the file system.
 """
 
 import argparse

@@ -5,7 +5,6 @@ Each rank is a thread with default options, so its transform runs in a child pro
 
 import random
 import threading
-import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
@@ -13,7 +12,6 @@ from functools import partial
 
 import exactstream
 from tests.promises import client, corpus
-from tests.promises.row_cache_faults import RowCacheFaults
 
 
 @dataclass(frozen=True)
@@ -118,7 +116,6 @@ class Program:
         self.generator = random.Random(seed)
         self.corpus_location, self.checkpoint_location = corpus_location, checkpoint_location
         self.arguments = draw_arguments(self.generator)
-        self.cache_faults = RowCacheFaults(random.Random(seed))
         self.exclusions = {}  # Only the newest: the job must remember the others.
         self.saved_lineages = {}  # By checkpoint ID.
 
@@ -162,9 +159,7 @@ class Program:
                     batches.append(client.describe_batch(batch))
                     barrier.wait()
                     if len(batches) in saved_counts:
-                        time.sleep(0.05)  # The row cache holds prefetched rows only,
                         checkpoints.append(loader.save_checkpoint().result())
-                        time.sleep(0.2)  # and is written after the commit.
                     if len(batches) == step_count:
                         break
                 else:
@@ -223,8 +218,6 @@ class Program:
         elif name == "fork":
             self.checkpoint_location += "-fork"
             exactstream.fork_checkpoint(location, target_id, self.checkpoint_location)
-        if self.generator.random() < 0.5:
-            yield self.cache_faults.inject_fault(self.checkpoint_location) or "row_cache_absent"
 
     def record_launches(self):
         recording = Recording(

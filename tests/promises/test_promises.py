@@ -32,7 +32,7 @@ def test_history_keeps_the_promises(job_name, store_name, epoch_count, fault_nam
         max_process_count=3,
         fault_names=fault_names,
     )
-    assert [name for name in fault_counts if not name.startswith("row_cache")] == fault_names
+    assert list(fault_counts) == fault_names
     history = read_history(tmp_path / "records")
     assert len(history.rollbacks) == fault_counts["roll_back_live_run"]
     assert any(run.start.read_only for run in history.runs)

@@ -19,7 +19,6 @@ from exactstream.pipeline.scheduler import Scheduler, SchedulerSettings, TaskRes
 from exactstream.reading.block_cache import ABSENT, EXTRACTED, OPEN, STORED
 from exactstream.reading.planner import EXCLUDED_ROW_INDEX
 from tests.simulation.monitor import check_condition, check_equal
-from tests.simulation.row_cache import SimulatedRowCache
 from tests.simulation.workload import get_exclusion_level, set_exclusion_levels
 from tests.support.memory_job import create_probe_report, create_results
 from tests.support.row_variants import RowVariant
@@ -71,7 +70,6 @@ class SimulatedPipeline:
         for name in self._sources.keys() & state.exclusions:
             exclusions = replace(state.exclusions[name], compiled_lists=())
             self._sources[name].selection.excluded = ExcludedRows(exclusions, None)
-        self._cached_rows = SimulatedRowCache(state)
         settings = SchedulerSettings(
             replace(run.job, shuffle=False),
             process.worker % run.world_size,
@@ -80,7 +78,6 @@ class SimulatedPipeline:
             random.choice([None, None, None, 0, 6, 100]),
             PrefetchOptions(max_bytes=random.choice([0, 3000, 1 << 16, 1 << 30, 1 << 30])),
             has_transform=True,
-            cached_rows=self._cached_rows,
         )
         self._send_event = partial(process.session.send_event, generation)
         self._scheduler = Scheduler(settings, state, self._send_event)
@@ -163,8 +160,6 @@ class SimulatedPipeline:
             source = self._sources[self.sequencer.source_names[request.source_index]]
             if request.page_id is None:
                 result = [block.row_ids for block in scheduler.cache.blocks[request.entry_ids]]
-            elif self._cached_rows.count_page_bytes(request.page_id):
-                result = self._cached_rows.read_page(request.page_id)
             else:
                 result = source.read_page(request.page_id)
             if source.has_high_latency:

@@ -23,16 +23,12 @@ def url(minio_server, monkeypatch):
 
 
 @pytest.mark.parametrize("packing", ["", "--sequence-length 200 --separator-token-id 0"])
-def test_killed_job_resumes_exactly_from_a_whole_and_a_damaged_cache(url, tmp_path, packing):
+def test_killed_job_resumes_exactly(url, tmp_path, packing):
     job = create_remote_job(tmp_path, url, url)
-    store = open_store(job.checkpoint_location)
     for world_size, step in [(3, 9), (2, 14)]:
         fault = f"--wait-for-checkpoints --step-time 0.25 --inject-fault kill:mid-step:{step}"
         assert "signal 9" in job.run_processes(world_size, f"{packing} {fault}").stderr
     assert job.run_processes(3, f"{packing} --stop-step 15 --step-time 0.05").returncode == 0
-    assert store.list_objects("row-cache/heads")
-    for name, size in store.list_objects("row-cache/rows"):
-        store.write_object(name, store.read_object(name)[: size // 2].ljust(size))
     assert job.run_processes(2, packing).returncode == 0
     assert [run["start_step"] for run in verify_epoch(job)["runs"]] == [0, 5, 10, 15]
 

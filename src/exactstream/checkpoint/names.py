@@ -4,6 +4,7 @@ import re
 
 LOG_DIRECTORY = "log"
 MANIFEST_DIRECTORY = "manifests"
+ROW_CACHE_DIRECTORY = "row-cache"  # Only checkpoint format 2 wrote to it.
 BAD_ROW_DIRECTORY = "bad-rows"
 SETTINGS_DIRECTORY = "settings"
 FILE_TABLE_DIRECTORY = "corpora"

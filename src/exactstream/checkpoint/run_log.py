@@ -39,7 +39,12 @@ from exactstream.checkpoint.manifest import (
     read_manifest,
     read_settings_changes,
 )
-from exactstream.checkpoint.names import BAD_ROW_DIRECTORY, create_checkpoint_id, get_record_name
+from exactstream.checkpoint.names import (
+    BAD_ROW_DIRECTORY,
+    ROW_CACHE_DIRECTORY,
+    create_checkpoint_id,
+    get_record_name,
+)
 from exactstream.checkpoint.records import (
     CheckpointEntry,
     CommitRecord,
@@ -50,7 +55,6 @@ from exactstream.checkpoint.records import (
 )
 from exactstream.checkpoint.retention import list_unused_manifests, select_expired
 from exactstream.checkpoint.rollback_guard import check_rollback_holds
-from exactstream.checkpoint.row_cache import CachePart, ResumedCache, list_parts, read_cache
 from exactstream.checkpoint.skips import (
     check_added_exclusions,
     check_pending_skips,
@@ -89,7 +93,6 @@ class RunLogSettings:
 class ResumePoint(NamedTuple):
     entry: CheckpointEntry | None
     state: JobState
-    row_cache: ResumedCache = ResumedCache()
 
 
 class RunLog:
@@ -117,15 +120,8 @@ class RunLog:
 
     def read_resume_point(self) -> ResumePoint:
         """Return where the run would start now. Raise if its settings contradict the checkpoint."""
-        parts: list[CachePart] = []
-
-        def read_log() -> None:
-            self._last = read_last_record(self.store)
-
-        self._run_requests(read_log, lambda: parts.extend(list_parts(self.store)))
-        entry, state, _ = self._load_resume_point(is_starting=False)
-        cache = read_cache(self.store, parts, entry, self._run.settings, state)
-        return ResumePoint(entry, state, cache)
+        self._last = read_last_record(self.store)
+        return self._load_resume_point(is_starting=False)
 
     def start_run(self, point: ResumePoint) -> ResumePoint:
         """Fence all earlier runs. Return `point`, or a newer one if the log has grown since."""
@@ -144,9 +140,7 @@ class RunLog:
             if append_record(self.store, record):
                 break
             self._pass_record(read_record(self.store, record.number), is_starting=True)
-            point = self._load_resume_point(is_starting=True)._replace(
-                row_cache=point.row_cache._replace(splits={})
-            )
+            point = self._load_resume_point(is_starting=True)
         check_conditional_create(self.store, get_record_name(record.number), encode_object(record))
         self._last, self.run_number = record, record.number
         return point
@@ -156,6 +150,10 @@ class RunLog:
         if not self._has_written_file_tables:
             write_file_tables(self.store, self._run.settings, self._run.corpora)
             self._has_written_file_tables = True
+
+    def delete_row_caches(self) -> None:
+        """Delete the corpus text that runs of checkpoint format 2 left in the location."""
+        self.store.delete_objects([i.name for i in self.store.list_objects(ROW_CACHE_DIRECTORY)])
 
     def commit_checkpoint(
         self, state: JobState, metadata_json: str, chunks: list[BadRowChunk]

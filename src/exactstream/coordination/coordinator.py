@@ -7,10 +7,8 @@ from functools import partial
 from typing import Any
 
 from exactstream.checkpoint.records import CheckpointEntry
-from exactstream.checkpoint.row_cache import CacheReport
 from exactstream.checkpoint.run_log import ResumePoint, RunLog
 from exactstream.checkpoint.status import write_run_status
-from exactstream.coordination.cache_collector import CacheCollector
 from exactstream.coordination.channel import (
     Connection,
     Envelope,
@@ -52,7 +50,6 @@ from exactstream.errors import (
 )
 from exactstream.options import TimeoutOptions
 from exactstream.order.events import Message, SequencerEvent
-from exactstream.order.ownership import get_owned_splits
 from exactstream.order.planner import Planner
 from exactstream.order.resume import create_initial_state
 
@@ -101,7 +98,6 @@ class Coordinator:
         self._run_number: int | None = None
         self._planner: Planner | None = None
         self._collector: CheckpointCollector | None = None
-        self._cache_collector: CacheCollector | None = None
         self._departures: Departures | None = None
         self._liveness_check = LivenessCheck(self.membership, self._check_fence)
         self._unfinished_commit_count = 0
@@ -259,8 +255,6 @@ class Coordinator:
             self._stop_collector.add_proposal(member.worker, message.step, now)
         elif isinstance(message, CursorReport) and self._collector and self._run_log:
             self._collector.add_report(member.worker, message, now)
-        elif isinstance(message, CacheReport) and self._cache_collector:
-            self._cache_collector.add_report(message)
         elif isinstance(message, SequencerEvent) and self._planner:
             self._planner.handle_event(member.worker, message)
         else:
@@ -269,7 +263,6 @@ class Coordinator:
         self._advance_run()
 
     def _handle_join(self, member: Member, join: Join, now: float) -> None:
-        member.needs_row_cache |= self._planner is None  # Its last assignment may have been lost.
         absent_count = self._settings.worker_count - len(self.membership.members)
         # A few late workers cannot saturate the store, and all others are waiting for them.
         is_late = absent_count + len(self._prefetch_times) < _MAX_UNDELAYED_WORKER_COUNT
@@ -311,14 +304,9 @@ class Coordinator:
 
     def _send_assignment(self, member: Member) -> None:
         if (point := self._resume_point) and member.worker not in self._prefetch_times:
-            world_size, splits = self._settings.world_size, point.row_cache.splits
-            rank, cache = member.worker % world_size, []
-            if splits and member.needs_row_cache:
-                member.needs_row_cache = False
-                split_ids = get_owned_splits(point.state.split_count, rank, world_size).tolist()
-                cache = [splits[split_id] for split_id in split_ids if split_id in splits]
-            state = point.state.select_rank(rank, world_size)
-            member.channel.send_unnumbered(Assignment(point.entry, state, self._run_number, cache))
+            world_size = self._settings.world_size
+            state = point.state.select_rank(member.worker % world_size, world_size)
+            member.channel.send_unnumbered(Assignment(point.entry, state, self._run_number))
 
     def _allow_prefetch(self, now: float) -> None:
         if self.membership.is_fixed:  # The start record is being written.
@@ -340,9 +328,6 @@ class Coordinator:
             self._start_run(future.result())
         else:
             self._resume_point = future.result()
-            if self._resume_point.row_cache.splits:  # The first steps then need few reads.
-                self._delays_prefetch = False
-                self._prefetch_times.clear()
             self._append_start_record()  # Before the workers' first reads load the store.
             self._announce_resume_point(self._resume_point)
 
@@ -377,13 +362,7 @@ class Coordinator:
         if self._run_log:
             self._submit_task(self._run_log.maintain_location, self._finish_maintenance)
             self._submit_maintenance(self._run_log.write_file_tables, self._finish_maintenance)
-            self._cache_collector = CacheCollector(
-                self._run_log.store,
-                settings,
-                self._run_number,
-                point,
-                lambda task: self._submit_maintenance(task, self._finish_maintenance),
-            )
+            self._submit_maintenance(self._run_log.delete_row_caches, self._finish_maintenance)
 
     def _advance_run(self) -> None:
         """Commit the checkpoints and release the workers that no longer wait for anything."""
@@ -408,8 +387,6 @@ class Coordinator:
             self.abort_run(error)
         else:
             collector.report_commit(key, error or future.result())
-            if self._cache_collector and not error:
-                self._cache_collector.handle_commit(key[0])
 
     def _finish_maintenance(self, future: Future[None]) -> None:
         error = future.exception()

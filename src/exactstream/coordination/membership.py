@@ -31,7 +31,6 @@ class Member:
     channel: Channel = field(default_factory=Channel)
     heartbeat: Heartbeat = field(default_factory=Heartbeat)
     leave: Leave | None = None
-    needs_row_cache: bool = True
     is_released: bool = False
     has_hung_up: bool = False  # Its connection closed without `Reconnection`, as when it exits.
     has_exited: bool = False  # It hung up without `Leave`, and did not reconnect in time.

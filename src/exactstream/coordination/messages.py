@@ -9,7 +9,6 @@ import msgspec
 from exactstream import errors
 from exactstream.checkpoint.bad_rows import BadRowChunk
 from exactstream.checkpoint.records import CheckpointEntry
-from exactstream.checkpoint.row_cache import CacheReport, SplitCache
 from exactstream.order.events import Message, PlannerEvent, SequencerEvent
 from exactstream.order.state import JobSettings, JobState, SourceCursors
 
@@ -134,8 +133,6 @@ class Assignment(Message, frozen=True):
     checkpoint: CheckpointEntry | None
     state: JobState
     run_number: int | None
-    # Only in the first assignment on a connection.
-    row_cache: list[SplitCache] = msgspec.field(default_factory=list)
 
 
 class HeartbeatReply(Message, frozen=True):
@@ -191,15 +188,7 @@ class ProbeReply(Message, frozen=True):
 
 
 WorkerMessage = (
-    Join
-    | Probe
-    | Heartbeat
-    | Reconnection
-    | CursorReport
-    | Leave
-    | StopProposal
-    | SequencerEvent
-    | CacheReport
+    Join | Probe | Heartbeat | Reconnection | CursorReport | Leave | StopProposal | SequencerEvent
 )
 CoordinatorMessage = (
     Rejection

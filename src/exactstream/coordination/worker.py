@@ -6,7 +6,6 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from exactstream.checkpoint.records import CheckpointEntry
-from exactstream.checkpoint.row_cache import CacheReport, SplitCache
 from exactstream.coordination.channel import (
     Channel,
     Connection,
@@ -99,7 +98,6 @@ class WorkerSession:
         self.is_finished = False
         self.admission_count = 0
         self.confirmed_round = 0
-        self.row_cache: list[SplitCache] = []  # Set before each call of `start_prefetch`.
         self.token = ""  # The secret of the attached coordinator, which identifies its run.
         self.connection_problem = "it has published no address"
         self._settings = settings
@@ -168,11 +166,6 @@ class WorkerSession:
         else:
             self._report_times[report.key] = self._timer_time
             self.channel.send_message(report)
-
-    def report_cache(self, report: CacheReport) -> None:
-        """Send `report` at most once: a resume can do without it."""
-        if self.is_admitted:
-            self.channel.send_unnumbered(report)
 
     def request_stop(self) -> None:
         if self.is_started and (proposal := self.stop_participant.create_proposal()):
@@ -275,7 +268,6 @@ class WorkerSession:
             self._state = assignment.state
             self._generation += 1
             self._held_events.clear()
-            self.row_cache = assignment.row_cache
             self._listener.start_prefetch(assignment.state, self._generation)
         if assignment.run_number is not None:
             self.is_started = True

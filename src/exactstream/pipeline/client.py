@@ -15,7 +15,6 @@ from exactstream.pipeline.fallback import ResultKey, TrainerTasks
 from exactstream.pipeline.handle import PipelineHandle
 from exactstream.pipeline.prefetcher import PipelineSettings, PrefetchedStep
 from exactstream.pipeline.records import decode_record, describe_error
-from exactstream.pipeline.row_cache.writer import CacheCommand
 from exactstream.pipeline.step_queue import ReceivedStep, StepQueue
 from exactstream.storage import StorageOptions
 from exactstream.transform.call_monitor import CallMonitor
@@ -115,8 +114,8 @@ class PipelineClient:
     def describe_main_cause(self) -> str | None:
         return self._main_cause
 
-    def handle_event(self, event: PlannerEvent | CacheCommand) -> None:
-        self._event_count += not isinstance(event, ProbeRequest | CacheCommand)
+    def handle_event(self, event: PlannerEvent) -> None:
+        self._event_count += not isinstance(event, ProbeRequest)
         self._handle.link.send_message("handle_event", event)
 
     def close(self) -> None:

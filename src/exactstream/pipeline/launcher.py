@@ -15,7 +15,6 @@ from exactstream.pipeline.fallback import log_fallback
 from exactstream.pipeline.handle import PipelineHandle, start_pipeline_process
 from exactstream.pipeline.prefetcher import PipelineSettings, Prefetcher
 from exactstream.pipeline.records import describe_error
-from exactstream.pipeline.row_cache.writer import CacheEvent
 from exactstream.transform.call_monitor import CallMonitor
 from exactstream.transform.caller import TransformCaller
 from exactstream.transform.executor import TransformPool
@@ -80,7 +79,7 @@ class PipelineLauncher:
         settings: PipelineSettings,
         state: JobState,
         run_token: str,
-        send_event: Callable[[SequencerEvent | CacheEvent], None],
+        send_event: Callable[[SequencerEvent], None],
         fail_run: Callable[[Exception], None],
     ) -> StartedPipeline:
         """Start prefetching from `state`. Replicas with the same `run_token` share a process."""

@@ -11,16 +11,11 @@ from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple
 
-from exactstream.checkpoint.row_cache import compute_content_key
 from exactstream.index import Index
 from exactstream.options import PrefetchOptions
 from exactstream.order.events import PlannerEvent, ProbeRequest, SequencerEvent, TransformNotice
 from exactstream.order.state import JobSettings, JobState
 from exactstream.order.steps import Step, StepBoundary, compute_release_round
-from exactstream.pipeline.row_cache.chunks import MEMORY_SHARE, LayoutKeys, RowCacheSettings
-from exactstream.pipeline.row_cache.reader import FIRST_PAGE_ID, CachedRows
-from exactstream.pipeline.row_cache.worker import WorkerRowCache
-from exactstream.pipeline.row_cache.writer import CacheCommand, CacheEvent, CacheRequest
 from exactstream.pipeline.row_processor import RowProcessor
 from exactstream.pipeline.scheduler import REQUIRED_STEP_COUNT, Scheduler, SchedulerSettings
 from exactstream.reading.memory import release_free_memory
@@ -33,7 +28,6 @@ from exactstream.transform.probe_queue import ProbeQueue
 _POLL_SECONDS = 0.25
 _LOCAL_POLL_SECONDS = 5.0
 _COUNTER_SECONDS = 0.05
-_COMMIT_PAUSE_SECONDS = 0.6  # The longest that distant reads wait for a commit.
 _CLOSE_SECONDS = 0.5  # How long `close` waits for the thread to release its memory.
 
 logger = logging.getLogger(__name__)
@@ -50,7 +44,6 @@ class PipelineSettings:
     transform_pool: TransformPool | None
     collate_step: Callable[[Step], Any] | None
     lists_as_numpy: bool = False
-    row_cache: RowCacheSettings | None = None
 
 
 class PrefetchedStep(NamedTuple):
@@ -66,16 +59,6 @@ class _FinishedRead(NamedTuple):
     end_time: float
 
 
-def _load_cached_rows(settings: PipelineSettings, state: JobState) -> CachedRows | None:
-    if settings.row_cache is None:
-        return None
-    content_key = compute_content_key(settings.job, state)
-    keys = LayoutKeys(
-        content_key, settings.lists_as_numpy, settings.row_cache.transform_fingerprint
-    )
-    return CachedRows(settings.row_cache, keys, MEMORY_SHARE * settings.prefetch.max_bytes)
-
-
 class Prefetcher:
     """Public methods are for other threads. Each counter has only one thread that writes it."""
 
@@ -83,11 +66,10 @@ class Prefetcher:
         self,
         settings: PipelineSettings,
         state: JobState,
-        send_event: Callable[[SequencerEvent | CacheEvent], None],
+        send_event: Callable[[SequencerEvent], None],
     ) -> None:
         job, indexes, pool = settings.job, settings.indexes, settings.transform_pool
         self._settings = settings
-        self._cached_rows = _load_cached_rows(settings, state)
         scheduler_settings = SchedulerSettings(
             job,
             settings.rank,
@@ -96,26 +78,11 @@ class Prefetcher:
             settings.prefetch_rows,
             settings.prefetch,
             has_transform=pool is not None,
-            cached_rows=self._cached_rows,
         )
         # The thread deletes these two when it stops, which releases all blocks and rows.
         self._scheduler = Scheduler(scheduler_settings, state, send_event)
         self._recorder = BadRowRecorder(job, send_event, settings.lists_as_numpy)
-        self._row_cache: WorkerRowCache | None = None
-        if self._cached_rows:
-            self._row_cache = WorkerRowCache(
-                self._cached_rows,
-                self._scheduler.sequencer,
-                indexes,
-                send_event,
-                rank=settings.rank,
-                is_packed=job.packing is not None,
-                has_transform=pool is not None,
-            )
-        self._cache_writer = self._row_cache.writer if self._row_cache else None
-        self._processor = RowProcessor(
-            self._scheduler, pool, job, state, indexes, self._recorder, self._row_cache
-        )
+        self._processor = RowProcessor(self._scheduler, pool, job, state, indexes, self._recorder)
         self._probes = ProbeQueue(
             indexes,
             self._processor.resolvers,
@@ -137,7 +104,7 @@ class Prefetcher:
         self._queued_item_count = self._taken_item_count = self._taken_global_item_count = 0
         self._queued_byte_count = self._taken_byte_count = 0
         self._buffered_item_count = self._buffered_byte_count = 0
-        self._counter_time = self._pause_end_time = 0.0
+        self._counter_time = 0.0
         self._thread = threading.Thread(target=self._run, name="exactstream-prefetch", daemon=True)
         self._thread.start()
 
@@ -187,22 +154,14 @@ class Prefetcher:
         """Return an example of this rank's most frequent kind of bad row, if it has seen one."""
         return self._recorder.describe_main_cause()
 
-    def handle_event(self, event: PlannerEvent | CacheCommand) -> None:
-        if not isinstance(event, CacheCommand):
-            self._inbox.put(event)
-        elif self._cache_writer:
-            pause_seconds = _COMMIT_PAUSE_SECONDS if isinstance(event, CacheRequest) else 0.0
-            self._pause_end_time = time.monotonic() + pause_seconds
-            self._cache_writer.handle_command(event)
-            self._inbox.put(None)
+    def handle_event(self, event: PlannerEvent) -> None:
+        self._inbox.put(event)
 
     def close(self) -> None:
         """Stop the thread and release its memory. A running transform call finishes first."""
         self._is_closed = True
         self._inbox.put(None)
         self._read_threads.close()
-        if self._cache_writer:
-            self._cache_writer.close()
         if threading.current_thread() is not self._thread:
             self._thread.join(_CLOSE_SECONDS)
 
@@ -222,8 +181,6 @@ class Prefetcher:
     def _produce_steps(self) -> None:
         try:
             wait_seconds = 0.0
-            if self._row_cache:
-                self._row_cache.check_transform(self._processor.resolvers)
             while not self._scheduler.sequencer.is_finished:
                 self._handle_events(wait_seconds)
                 if self._is_closed:
@@ -243,9 +200,7 @@ class Prefetcher:
                 self._outbox.put(RuntimeError(f"prefetch raised {error!r}") if is_stop else error)
         finally:
             self.reread_byte_count = self._scheduler.cache.reread_byte_count
-            if self._row_cache:
-                self._row_cache.close()
-            del self._scheduler, self._processor, self._row_cache
+            del self._scheduler, self._processor
 
     def _handle_events(self, wait_seconds: float) -> None:
         with suppress(Empty):
@@ -266,9 +221,6 @@ class Prefetcher:
         """Queue the final steps, and start reads and one task. Return how long to wait next."""
         scheduler, processor = self._scheduler, self._processor
         processor.finish_tasks(should_wait=False)
-        if self._row_cache:
-            self._row_cache.release_rows(self.boundary)
-            scheduler.row_cache_byte_count = self._row_cache.byte_count
         self._seen_step_count, now = self._taken_step_count, time.monotonic()
         scheduler.advance_rounds(self._seen_step_count, self._taken_global_item_count, now)
         self._queue_steps()
@@ -297,11 +249,8 @@ class Prefetcher:
     def _start_reads(self, now: float) -> bool:
         """Submit reads with high latency, and perform others. Return whether one has finished."""
         scheduler, has_finished = self._scheduler, False
-        scheduler.pause_end_time = self._pause_end_time
         for request in scheduler.take_reads(now):
             read = self._processor.reader.prepare_read(request)
-            if self._cached_rows and request.page_id and request.page_id >= FIRST_PAGE_ID:
-                read = partial(self._cached_rows.read_page, request.page_id)
             name = scheduler.sequencer.source_names[request.source_index]
             if self._settings.indexes[name].has_high_latency:
                 future = self._read_threads.submit_task(read)

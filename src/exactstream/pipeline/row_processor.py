@@ -6,7 +6,6 @@ from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import compress
 from typing import Any
 
 import numpy as np
@@ -17,7 +16,6 @@ from exactstream.order.events import PhaseChange, PlannerEvent
 from exactstream.order.ragged import EMPTY_INTEGERS, encode_runs
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import DROPPED_STAGE, BadRow, JobSettings, JobState
-from exactstream.pipeline.row_cache.worker import RowCopies, WorkerRowCache
 from exactstream.pipeline.scheduler import RowTask, Scheduler, TaskResult
 from exactstream.pipeline.token_reader import LocatedTokens, TokenReader
 from exactstream.reading.block_cache import OPEN
@@ -49,8 +47,6 @@ class _StartedTask:
     decode_errors: dict[int, Exception]
     excluded_offsets: IntArray
     seconds: float = 0.0
-    cached_tokens: dict[int, Any] = field(default_factory=dict)  # By offset, not in `offsets`.
-    copies: RowCopies | None = None
     located: LocatedTokens | None = None  # Rows of token files, not in `offsets`.
     # For consecutive parts of `offsets`.
     results: list[TransformResult | Future[TransformResult]] = field(default_factory=list)
@@ -70,7 +66,6 @@ class RowProcessor:
         state: JobState,
         indexes: Mapping[str, Index],
         recorder: BadRowRecorder,
-        row_cache: WorkerRowCache | None = None,
     ) -> None:
         self._source_names = names = scheduler.sequencer.source_names
         self._source_epochs = scheduler.sequencer.source_epochs
@@ -91,7 +86,6 @@ class RowProcessor:
         self._pool = pool
         self._settings = settings
         self._recorder = recorder
-        self._row_cache = row_cache
         self._token_reader: TokenReader | None = None
         if settings.packing and any(index.has_token_rows for index in self._indexes.values()):
             separator = settings.packing.separator_token_id
@@ -112,9 +106,7 @@ class RowProcessor:
         if isinstance(event, PhaseChange):
             self.finish_tasks(should_wait=True)
             self._divided_rows.clear()
-        replaced_ids = self._scheduler.handle_event(event)
-        if self._row_cache:
-            self._row_cache.replace_queues(replaced_ids)
+        self._scheduler.handle_event(event)
 
     def start_task(self, task: RowTask, notify: Callable[[Any], None] | None = None) -> None:
         """Decode the rows, and transform them or submit them to the pool, which calls `notify`."""
@@ -122,9 +114,6 @@ class RowProcessor:
         if len(task.unopened_ids):
             self.reader.open_blocks(task.unopened_ids)
         started, rows = self._decode_rows(task)
-        if self._row_cache:
-            rows = self._remove_cached_tokens(started, rows)
-            started.copies = self._row_cache.copy_rows(rows, started.offsets, started.row_sources)
         if pool is None or not rows:
             started.results.append((rows, {}))
         elif not pool.size:
@@ -146,8 +135,6 @@ class RowProcessor:
         while tasks and (should_wait or not tasks[0].count_running_calls()):
             started = tasks.popleft()
             result = self._collect_results(started)
-            if self._row_cache and started.copies is not None:
-                self._row_cache.record_task(started.task, started.offsets, started.copies, result)
             self._scheduler.finish_task(started.task, result)
             for entry_id, row_indices in self._scheduler.iterate_evictions(started.task):
                 self.reader.extract_block(entry_id, row_indices)
@@ -185,24 +172,8 @@ class RowProcessor:
             task, sources, offsets, decode_errors, excluded_offsets, located=located
         ), rows
 
-    def _remove_cached_tokens(self, started: _StartedTask, rows: list[Any]) -> list[Any]:
-        """Return the `rows` to transform. When packing, the row cache holds results instead."""
-        if self._settings.packing is None or self._row_cache is None:
-            return rows
-        is_cached = self._scheduler.cache.is_from_row_cache(started.task.entry_ids[started.offsets])
-        is_cached &= ~self._row_cache.has_filter[started.row_sources[started.offsets]]
-        if not is_cached.any():
-            return rows
-        offsets, started.offsets = started.offsets[is_cached].tolist(), started.offsets[~is_cached]
-        started.cached_tokens = dict(zip(offsets, compress(rows, is_cached), strict=True))
-        return list(compress(rows, ~is_cached))
-
-    def _find_block(self, task: RowTask, offset: int) -> Block:
-        """Return the block of a task's row. For a row from the row cache, this reads the index."""
-        if not self._scheduler.cache.is_from_row_cache(entry_id := task.entry_ids.item(offset)):
-            return self.reader.get_block(entry_id)
-        source = task.source_indices.repeat(task.counts).item(offset)
-        return self._indexes[source].find_block(task.row_ids.item(offset))
+    def _get_block(self, task: RowTask, offset: int) -> Block:
+        return self.reader.get_block(task.entry_ids.item(offset))
 
     def _create_call(
         self, started: _StartedTask, rows: list[Any], offsets: IntArray
@@ -221,7 +192,7 @@ class RowProcessor:
         return TransformTask(rows, contexts, describe_row, row_keys=row_keys, source_runs=runs)
 
     def _describe_row(self, task: RowTask, offsets: IntArray, index: int) -> str:
-        block = self._find_block(task, offsets.item(index))
+        block = self._get_block(task, offsets.item(index))
         return describe_row(block, task.row_ids.item(offsets[index]))
 
     def _collect_results(self, started: _StartedTask) -> TaskResult:
@@ -241,8 +212,6 @@ class RowProcessor:
         if len(values) < len(task.row_ids):
             values, decoded_values = np.empty(len(task.row_ids), object), values
             values[started.offsets] = decoded_values
-        for offset, tokens in started.cached_tokens.items():
-            values[offset] = tokens
         if self._has_filters:
             self._suggest_controls(started, failures)
         bad_rows = {}
@@ -326,7 +295,7 @@ class RowProcessor:
         self, started: _StartedTask, stage: str, failure: Failure, offset: int
     ) -> BadRow:
         source, row_id = started.row_sources.item(offset), started.task.row_ids.item(offset)
-        block = self._find_block(started.task, offset)
+        block = self._get_block(started.task, offset)
         return BadRow(
             block.path,
             block.first_row_index + row_id - block.first_row_id,

@@ -18,7 +18,6 @@ from exactstream.order.sequencer import Sequencer
 from exactstream.order.shuffle import IntArray, group_indices
 from exactstream.order.state import BadRow, JobSettings, JobState
 from exactstream.pipeline.progress import ProgressFilter
-from exactstream.pipeline.row_cache.reader import CachedRows
 from exactstream.reading.block_cache import OPEN, REQUESTED, STORED
 from exactstream.reading.block_table import SourceShape
 from exactstream.reading.depth import DepthController, ReadPacer
@@ -37,7 +36,7 @@ _MAX_TASK_SECONDS = 0.25
 _PLANNED_ROW_COUNT = 16_384  # Beyond the demands, for the same reason.
 _MIN_PLANNED_QUEUE_ROWS = 16
 _READ_SECONDS = 0.25  # Reads that no step awaits are as concurrent as the rows of this duration.
-_DEMANDED_RATE_FACTOR = 2  # Until the transformed rows, which a row cache holds, reach their depth.
+_DEMANDED_RATE_FACTOR = 2  # Until the transformed rows reach their depth.
 # In a large job, reads for the second step would queue in the store ahead of others' for the first.
 _MAX_UNDELAYED_WORLD_SIZE = 64
 _FIRST_STEP_TIMEOUT_SECONDS = 10.0  # A rank that needs no confirmation then goes on alone.
@@ -53,7 +52,6 @@ class SchedulerSettings:
     prefetch_rows: int | None
     prefetch: PrefetchOptions
     has_transform: bool
-    cached_rows: CachedRows | None = None
 
 
 class RowTask(NamedTuple):
@@ -100,16 +98,8 @@ class Scheduler:
             i: settings.indexes[n] for i, n in enumerate(names) if n in settings.indexes
         }
         self._reserve_bytes = RESERVE_SHARE * settings.prefetch.max_bytes
-        self._plan = RowPlan(
-            settings.job,
-            self.sequencer,
-            self._sources,
-            self._reserve_bytes / 2,
-            settings.cached_rows,
-        )
+        self._plan = RowPlan(settings.job, self.sequencer, self._sources, self._reserve_bytes / 2)
         self.cache = self._plan.cache
-        self.row_cache_byte_count = 0  # The caller updates it, and it counts against the budget.
-        self.pause_end_time = -math.inf  # Until then, only the reads of near steps start.
         self.next_read_time = math.inf  # When `take_reads` has more, unless an event comes first.
         # By source: the decoded and stored bytes per row, the decoded bytes per block and in all.
         self._source_sizes = np.zeros((4, len(names)))
@@ -145,14 +135,13 @@ class Scheduler:
         byte_count = item_count * self.item_bytes + job_item_count * self._stored_bytes
         return item_count + round(job_item_count * self._rank_share), byte_count
 
-    def handle_event(self, event: PlannerEvent) -> IntArray:
+    def handle_event(self, event: PlannerEvent) -> None:
         """See `Sequencer.handle_event`. All tasks must be finished before a `PhaseChange`."""
         replaced_ids = self.sequencer.handle_event(event)
         self._is_idle = False
         if isinstance(event, PhaseChange):
             self._plan.change_phase(replaced_ids)
             self._start_phase()
-        return replaced_ids
 
     def advance_rounds(self, step_count: int, item_count: int, now: float) -> None:
         """Build the steps that are final, and choose how far to work ahead.
@@ -253,8 +242,6 @@ class Scheduler:
         while (deadline := reads.get_next_deadline()) < math.inf and self._can_read(deadline, now):
             request = reads.take_request()
             self._read_times[request] = now
-            if cached_rows := self._settings.cached_rows:
-                request.byte_count += cached_rows.count_page_bytes(request.page_id)
             if self.has_high_latency:
                 byte_count = request.byte_count or self._source_sizes.item(1, request.source_index)
                 factor = _DEMANDED_RATE_FACTOR if self._has_untaken_demands else 1
@@ -483,9 +470,7 @@ class Scheduler:
         is_demanded = self._has_untaken_demands and deadline <= self._plan.demand_deadline
         free_bytes: float = options.max_bytes - cache.byte_count - self._plan.page_byte_count
         result_count = (self._result_item - self._consumed_item_count) * self._rank_share
-        free_bytes -= (
-            result_count * self.item_bytes + self._reserve_bytes + self.row_cache_byte_count
-        )
+        free_bytes -= result_count * self.item_bytes + self._reserve_bytes
         if is_demanded:
             if free_bytes <= 0 and cache.byte_counts.item(REQUESTED) > self._reserve_bytes:
                 return False
@@ -502,7 +487,7 @@ class Scheduler:
             return False
         if deadline < self._near_item:
             return True
-        next_time = max(self._pacer.next_time, self.pause_end_time)
+        next_time = self._pacer.next_time
         if (is_demanded or self._is_filling) and now < next_time:
             self.next_read_time = next_time
             return False

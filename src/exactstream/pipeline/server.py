@@ -33,7 +33,6 @@ from exactstream.order.steps import Step
 from exactstream.pipeline.fallback import MovablePool, TaskReply
 from exactstream.pipeline.prefetcher import PipelineSettings, Prefetcher
 from exactstream.pipeline.records import describe_unpicklable_row, encode_end, encode_step
-from exactstream.pipeline.row_cache.writer import CacheCommand, CacheEvent
 from exactstream.reading.statistics import sum_statistics
 from exactstream.storage import StorageOptions
 from exactstream.transform.call_monitor import CallTable
@@ -53,18 +52,14 @@ class _Trainer:
         self.reader_index = reader_index
         self.awaited_record: int | None = None
         self.probe_ids: set[int] = set()
-        self.saves_row_cache = False
         self.load_transform = server.load_transform
         self.start_prefetch = server.start_prefetch
         self._server = server
         self._event_count = 0
 
-    def handle_event(self, event: PlannerEvent | CacheCommand) -> None:
+    def handle_event(self, event: PlannerEvent) -> None:
         if isinstance(event, ProbeRequest):
             self.probe_ids.add(event.request_id)
-            self._server.handle_event(event, None)
-        elif isinstance(event, CacheCommand):
-            self.saves_row_cache = True
             self._server.handle_event(event, None)
         else:
             self._server.handle_event(event, self._event_count)
@@ -100,7 +95,7 @@ class PipelineServer:
         self._accepts_replicas = True
         self._sent_events: list[SequencerEvent] = []  # For the replicas that may still connect.
         # From replicas, before the prefetch starts.
-        self._early_events: list[PlannerEvent | CacheCommand] = []
+        self._early_events: list[PlannerEvent] = []
         self._settings: PipelineSettings | None = None
         self._prefetcher: Prefetcher | None = None
         self._item_counts: deque[int] = deque()  # Of the written steps that are not taken.
@@ -156,7 +151,7 @@ class PipelineServer:
             for event in self._early_events:
                 self._prefetcher.handle_event(event)
 
-    def handle_event(self, event: PlannerEvent | CacheCommand, event_number: int | None) -> None:
+    def handle_event(self, event: PlannerEvent, event_number: int | None) -> None:
         """Every replica receives the events with an `event_number`. The first copy counts."""
         with self._lock:
             if event_number in (None, self._event_count):
@@ -206,7 +201,7 @@ class PipelineServer:
         for trainer in self._trainers[:1]:
             trainer.link.send_message("handle_log_record", record)
 
-    def _send_event(self, event: SequencerEvent | CacheEvent) -> None:
+    def _send_event(self, event: SequencerEvent) -> None:
         with self._lock:
             self._send_main_cause()
             if isinstance(event, ProbeFailure):  # An earlier prefetch error must arrive first.
@@ -216,8 +211,6 @@ class PipelineServer:
                 recipients = tuple(t for t in recipients if event.request_id in t.probe_ids)
             elif isinstance(event, CauseReport):
                 recipients = recipients[:1]
-            elif isinstance(event, CacheEvent):
-                recipients = tuple(t for t in recipients if t.saves_row_cache)
             elif self._accepts_replicas:
                 self._sent_events.append(event)
             for trainer in recipients:

@@ -13,7 +13,6 @@ from exactstream.reading.row_batch import create_object_array
 # The states of an entry. An extracted block is closed, and only its planned rows are kept.
 FREE, ABSENT, REQUESTED, STORED, OPEN, EXTRACTED = range(6)
 _SOURCE_SHIFT = 44
-_ROW_CACHE_KEY = -1
 _INTEGER_FIELDS = (
     "states",
     "keys",
@@ -99,18 +98,14 @@ class BlockCache:
         self._expected_flags[entry_ids] = 1
         return entry_ids
 
-    def plan_cached_rows(self, rows: list[Any]) -> int:
-        """Return a new extracted entry for planned `rows` from the row cache. It has no block."""
+    def plan_excluded_rows(self, row_count: int) -> int:
+        """Return a new entry without a block, for planned rows that need no read."""
         if not self._free_ids:
             self._grow_arrays(1 + len(self.states) // 4)
         entry_id = self._free_ids.pop()
-        self.states[entry_id], self.keys[entry_id] = EXTRACTED, _ROW_CACHE_KEY
-        self.planned_counts[entry_id], self._unread_counts[entry_id] = len(rows), 0
-        self.contents[entry_id] = rows
+        self.states[entry_id], self.keys[entry_id] = EXTRACTED, -1
+        self.planned_counts[entry_id], self._unread_counts[entry_id] = row_count, 0
         return entry_id
-
-    def is_from_row_cache(self, entry_ids: IntArray | int) -> Any:
-        return self.keys[entry_ids] == _ROW_CACHE_KEY
 
     def cancel_rows(self, entry_ids: IntArray) -> None:
         """Undo `plan_rows` for rows that have left the plan unread."""

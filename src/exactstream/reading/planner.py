@@ -18,7 +18,6 @@ from exactstream.order.ragged import (
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.shuffle import IntArray, group_indices
 from exactstream.order.state import JobSettings
-from exactstream.pipeline.row_cache.reader import FIRST_PAGE_ID, NOT_CACHED, CachedRows
 from exactstream.reading.block_cache import BlockCache
 from exactstream.reading.block_table import BlockTable, SourceShape
 from exactstream.reading.read_queue import ReadQueue
@@ -46,7 +45,6 @@ class RowPlan:
         sequencer: Sequencer,
         sources: Mapping[int, SourceShape],
         max_idle_bytes: float,
-        cached_rows: CachedRows | None = None,
     ) -> None:
         """Blocks without planned rows that no lane is in may take `max_idle_bytes`."""
         self.table = RaggedQueues(3)
@@ -58,7 +56,6 @@ class RowPlan:
         self._sequencer = sequencer
         self._sources = sources
         self._max_idle_bytes = max_idle_bytes
-        self._cached_rows = cached_rows
         self._layouts = LayoutCache(settings)
         self._block_tables = {index: BlockTable(source) for index, source in sources.items()}
         self._awaited_pages = EMPTY_INTEGERS  # By queue, 1 + the page that it lacks, or 0.
@@ -118,14 +115,11 @@ class RowPlan:
             self._queue_pages(((self._awaited_pages > 0) & (table.counts < demands)).nonzero()[0])
 
     def add_page(self, source_index: int, page_id: int, page: Any) -> None:
-        """Store a page of the source's index or of the row cache."""
-        if self._cached_rows and page_id >= FIRST_PAGE_ID:
-            self._cached_rows.add_page(page_id, page)
-        else:
-            block_table = self._block_tables[source_index]
-            self.page_byte_count -= block_table.byte_count
-            block_table.add_page(page_id, page)
-            self.page_byte_count += block_table.byte_count
+        """Store a page of the source's index."""
+        block_table = self._block_tables[source_index]
+        self.page_byte_count -= block_table.byte_count
+        block_table.add_page(page_id, page)
+        self.page_byte_count += block_table.byte_count
         self.reads.finish_page(source_index, page_id)
         self._awaited_pages[self._waiting_queues.pop((source_index, page_id))] = 0
 
@@ -153,11 +147,6 @@ class RowPlan:
         positions = queues.list_positions(queue_ids, indices, counts)
         segment_ids, offsets = layout.locate_positions(positions)
         missing, page_ids = block_table.find_missing_pages(segment_ids)
-        references = None
-        if self._cached_rows:
-            references = self._cached_rows.find_rows(phase.sources[source_index], positions)
-        if references is not None:
-            missing, page_ids = _merge_missing_pages(missing, page_ids, references)
         waiting_ids = EMPTY_INTEGERS
         if len(missing):
             starts = counts.cumsum() - counts
@@ -169,11 +158,9 @@ class RowPlan:
                 self._waiting_queues[source_index, pair[0]].append(pair[1])
             kept, groups = expand_ranges(starts, counts), counts.nonzero()[0]
             segment_ids, offsets = segment_ids[kept], offsets[kept]
-            references = None if references is None else references[kept]
             queue_ids, indices, counts = queue_ids[groups], indices[groups], counts[groups]
         records = np.empty((len(offsets), 3), np.int64)
-        rows = slice(None) if references is None else self._plan_cached_rows(references, records)
-        segment_ids, offsets = segment_ids[rows], offsets[rows]
+        rows: slice | IntArray = slice(None)
         if len(offsets):
             block_ids, row_indices, row_ids = block_table.locate_rows(layout, segment_ids, offsets)
             excluded = source.selection.excluded
@@ -232,26 +219,5 @@ class RowPlan:
         self.cache.expiry_indices[entry_ids] = indices[0] + 2 * count
 
     def _plan_excluded_rows(self, records: IntArray, offsets: IntArray, row_ids: IntArray) -> None:
-        records[offsets, ENTRY_ID] = self.cache.plan_cached_rows([None] * len(offsets))
+        records[offsets, ENTRY_ID] = self.cache.plan_excluded_rows(len(offsets))
         records[offsets, ROW_INDEX], records[offsets, ROW_ID] = EXCLUDED_ROW_INDEX, row_ids
-
-    def _plan_cached_rows(self, references: IntArray, records: IntArray) -> IntArray:
-        """Fill in the records of the cached rows, and return the offsets of the others."""
-        offsets = (references != NOT_CACHED).nonzero()[0]
-        if self._cached_rows and len(offsets):
-            records[offsets, ROW_ID], rows = self._cached_rows.get_rows(references[offsets])
-            records[offsets, ENTRY_ID] = self.cache.plan_cached_rows(rows)
-            records[offsets, ROW_INDEX] = np.arange(len(offsets))
-        return np.flatnonzero(references == NOT_CACHED)
-
-
-def _merge_missing_pages(
-    offsets: IntArray, page_ids: IntArray, references: IntArray
-) -> tuple[IntArray, IntArray]:
-    """Combine the results of `find_missing_pages` and `find_rows`, in the form of the former."""
-    awaited_ids = np.full(len(references), -1)
-    awaited_ids[offsets] = page_ids
-    awaited_ids[references != NOT_CACHED] = -1
-    awaited_ids = np.where(references >= FIRST_PAGE_ID, references, awaited_ids)
-    offsets = (awaited_ids >= 0).nonzero()[0]
-    return offsets, awaited_ids[offsets]

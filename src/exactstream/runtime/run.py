@@ -11,7 +11,6 @@ from functools import partial
 from queue import Empty
 
 from exactstream.checkpoint.records import Checkpoint, CheckpointEntry
-from exactstream.checkpoint.row_cache import CacheReport
 from exactstream.coordination.messages import CheckpointKey, CursorReport, Heartbeat, RunSettings
 from exactstream.coordination.transport.network import NetworkThread
 from exactstream.errors import ConfigurationError, TooManyBadRowsError
@@ -21,8 +20,6 @@ from exactstream.order.state import JobState
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.client import PipelineClient
 from exactstream.pipeline.prefetcher import PrefetchedStep, Prefetcher
-from exactstream.pipeline.row_cache.writer import CacheCommand, CacheEvent, CacheResult
-from exactstream.runtime.cache_requests import CacheRequests
 from exactstream.runtime.configuration import warn_about_balance
 from exactstream.runtime.exit_status import find_exit_error, watch_exit_calls
 from exactstream.runtime.launch import LoaderResources, create_rendezvous, create_run_log
@@ -81,10 +78,7 @@ class Run:
         self.dropped_row_ids: dict[int, list[int]] = {}
         self.call_monitors: list[CallMonitor] = []
         self.thread_timer = ThreadTimer()
-        self._cache_requests = CacheRequests(resources, self.handle_event)
-        self.saver = CheckpointSaver(
-            self._send_report, self._request_cache, timeouts.commit_after_seconds
-        )
+        self.saver = CheckpointSaver(self._send_report, timeouts.commit_after_seconds)
         self._resources = resources
         self._skip_filter = SkipFilter()
         self._process_id = os.getpid()
@@ -200,8 +194,6 @@ class Run:
             try:
                 timeout_seconds = self._choose_checkpoint_timeout(active_error)
                 checkpoint_error = self.saver.wait_for_outcomes(timeout_seconds)
-                if timeout_seconds is None and not self._error:
-                    self._cache_requests.wait_for_cache()
             except BaseException as interruption:
                 error = interruption
                 raise
@@ -264,19 +256,11 @@ class Run:
                 "drop_last dropped row IDs %s of epoch %d", step.dropped_row_ids, step.epoch
             )
 
-    def _request_cache(self, boundary: StepBoundary) -> None:
-        self._cache_requests.request_cache(self.run_number, boundary)
-
     def _send_report(self, report: CursorReport) -> None:
         self._network.call_soon(self._network.session.report_cursors, report)
 
-    def _send_event(self, generation: int, event: SequencerEvent | CacheEvent) -> None:
-        if isinstance(event, CacheResult):
-            self._cache_requests.finish_request(event.step)
-        elif isinstance(event, CacheReport):
-            self._network.call_soon(self._network.session.report_cache, event)
-        else:
-            self._network.call_soon(self._network.session.send_event, generation, event)
+    def _send_event(self, generation: int, event: SequencerEvent) -> None:
+        self._network.call_soon(self._network.session.send_event, generation, event)
 
     # The methods of `WorkerListener`.
 
@@ -285,11 +269,9 @@ class Run:
             self.prefetcher.close()
         send_event = partial(self._send_event, generation)
         pipeline = select_indexes(self._resources.pipeline, state)
-        pipeline = self._cache_requests.add_settings(pipeline, self._network.session.row_cache)
         self.prefetcher, self.call_monitors = self._resources.launcher.start_pipeline(
             pipeline, state, self._network.session.token, send_event, self._fail_run
         )
-        self._network.session.row_cache.clear()
         self.split_count = state.split_count
 
     def start_run(self, checkpoint: CheckpointEntry | None, run_number: int) -> None:
@@ -305,11 +287,10 @@ class Run:
             )
         self._enter_state(RunState.RUNNING)
 
-    def handle_event(self, event: PlannerEvent | CacheCommand) -> None:
+    def handle_event(self, event: PlannerEvent) -> None:
         self.prefetcher.handle_event(event)
 
     def finish_checkpoint(self, key: CheckpointKey, result: CheckpointEntry | Exception) -> None:
-        self._cache_requests.finish_checkpoint(key[0], isinstance(result, CheckpointEntry))
         self.saver.finish_checkpoint(key, result)
 
     def finish_session(self, error: Exception | None) -> None:

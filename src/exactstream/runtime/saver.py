@@ -64,14 +64,12 @@ class CheckpointSaver:
     def __init__(
         self,
         send_report: Callable[[CursorReport], None],
-        request_cache: Callable[[StepBoundary], None],
         commit_after_seconds: float,
     ) -> None:
         self.saved_count = 0
         self.failed_count = 0
         self.last_latency_seconds: float | None = None
         self._send_report = send_report
-        self._request_cache = request_cache
         self._commit_after_seconds = commit_after_seconds
         self._bad_rows: deque[tuple[int, list[BadRow]]] = deque()
         self._requests: dict[CheckpointKey, _SaveRequest] = {}
@@ -173,7 +171,6 @@ class CheckpointSaver:
         try:
             if self._report_error:
                 raise self._report_error
-            self._request_cache(request.boundary)
             self._send_report(self._create_report(request))
         except BaseException as error:
             # A later checkpoint would lack this one's bad rows, so none may be reported.

@@ -1,1 +1,0 @@
-"""A worker's side of the row cache. `checkpoint.row_cache` describes the stored objects."""
