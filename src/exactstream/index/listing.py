@@ -50,10 +50,11 @@ def _add_companions(
     store: Store, files: list[DataFile], companions: dict[str, ObjectVersion]
 ) -> list[DataFile]:
     """Set each file's companion. Links share a scan only if their companions are links too."""
+    companion_files = {f.path: f for f in _create_data_files(store, list(companions.values()))}
     source_paths: dict[tuple[str, str], str] = {}
     for index, file in enumerate(files):
         if entry := companions.get(file.path):
-            (companion,) = _create_data_files(store, [entry])
+            companion = companion_files[entry.name]
             key = (file.source_path, companion.source_path)
             files[index] = file._replace(
                 source_path=source_paths.setdefault(key, file.path),

@@ -6,15 +6,15 @@ Names are evidence and no proof, so a conflict is refused and never resolved sil
 import json
 import re
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from exactstream.formats.registry import remove_extension
+from exactstream.formats.registry import get_companion_path, remove_extension
 from exactstream.index.selection.dataset_card import read_configurations
 from exactstream.index.selection.globs import iterate_directories
-from exactstream.storage import Store
+from exactstream.storage import ObjectVersion, Store
 
 _MAX_LISTED_NAMES = 8
 _TRAINING_NAMES = ("train", "training")
@@ -40,6 +40,9 @@ _VERSIONED_PATHS = (
     ),
     (r"(?P<series>.*-)\d{5}-(?P<version>of-\d{5})(-[0-9a-f]{16})?\.[^/]+\Z", "shard series"),
 )
+_PART_NUMBER = re.compile(r"[-_.]\d+(-of-\d+)?(?=[-_.])")
+_MEGATRON_OUTPUT_SUFFIXES = ("_document.bin", "_sentence.bin")
+_COMPARED_PREFIX_BYTES = 4096
 
 
 class Conflict(NamedTuple):
@@ -51,20 +54,22 @@ class Conflict(NamedTuple):
 
 
 def find_conflicts(
-    store: Store, paths: Sequence[str], all_paths: Collection[str]
+    store: Store, paths: Sequence[str], entries: Mapping[str, ObjectVersion]
 ) -> list[Conflict]:
     """Return the conflicts among the selected `paths`. The remaining paths have no conflict.
 
-    `all_paths` includes the files that are not selected, such as dataset cards.
+    `entries` includes the files that are not selected, such as dataset cards.
     """
     detectors: list[Callable[[Sequence[str]], Iterator[Conflict]]] = [
         partial(_find_linked_directories, store),
-        partial(_find_other_versions, store, all_paths),
-        partial(_find_other_configurations, store, all_paths),
-        partial(_find_other_saved_splits, store, all_paths),
+        partial(_find_other_versions, store, entries),
+        partial(_find_other_configurations, store, entries),
+        partial(_find_other_saved_splits, store, entries),
         _find_derived_directories,
         _find_held_out_splits,
         _find_converted_copies,
+        partial(_find_partitions, entries),
+        partial(_find_merged_datasets, store, entries),
     ]
     conflicts: list[Conflict] = []
     # Leaving files out changes what the detectors see, so all of them run again after each step.
@@ -214,3 +219,43 @@ def _find_converted_copies(paths: Sequence[str]) -> Iterator[Conflict]:
             f"copies in another format or compression, as of {groups[0][0]!r}",
             [path for group in groups for path in group[1:]],
         )
+
+
+def _find_partitions(
+    entries: Mapping[str, ObjectVersion], paths: Sequence[str]
+) -> Iterator[Conflict]:
+    """Find numbered files beside the whole file, as `preprocess_data.py --partitions` leaves them.
+
+    The sizes must add up, except for its token files, of which an earlier run may have left more.
+    """
+    partitions = defaultdict(list)
+    for path in paths:
+        for match in _PART_NUMBER.finditer(path):
+            partitions[path[: match.start()] + path[match.end() :]].append(path)
+    for path in filter(partitions.get, paths):
+        size = sum(entries[partition].size for partition in partitions[path])
+        is_split = len(partitions[path]) > 1 and size == entries[path].size > 0
+        if is_split or path.endswith(_MEGATRON_OUTPUT_SUFFIXES):
+            yield Conflict(f"partitions of {path!r}", partitions[path])
+
+
+def _find_merged_datasets(
+    store: Store, entries: Mapping[str, ObjectVersion], paths: Sequence[str]
+) -> Iterator[Conflict]:
+    """Find the output of `merge_datasets.py`: a directory's Megatron files, under any name."""
+
+    def read_prefix(path: str) -> bytes:
+        return store.read_range(path, 0, min(entries[path].size, _COMPARED_PREFIX_BYTES))
+
+    paths = [path for path in paths if entries[path].size and get_companion_path(path) in entries]
+    paths_by_size = {entries[path].size: path for path in paths}
+    for group in _group_paths(paths, lambda path: path.rpartition("/")[0]).values():
+        size = sum(entries[path].size for path in group)
+        for merged_path in filter(None, map(paths_by_size.get, (size, size // 2))):
+            parts = [path for path in group if path != merged_path]
+            has_equal_size = entries[merged_path].size == sum(entries[p].size for p in parts)
+            if has_equal_size and read_prefix(merged_path).startswith(
+                tuple(map(read_prefix, parts))
+            ):
+                yield Conflict(f"datasets that were merged into {merged_path!r}", parts)
+                return
