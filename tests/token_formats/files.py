@@ -30,15 +30,17 @@ def write_flat_array(path, documents):
     path.write_bytes(b"".join(document.tobytes() for document in documents))
 
 
-def write_megatron(path, documents):
+def write_megatron(path, documents, boundaries=None):
+    """Write one sequence for each of `documents`. `boundaries` replaces the document indices."""
+    boundaries = range(len(documents) + 1) if boundaries is None else boundaries
     write_flat_array(path, documents)
     dtype, lengths = documents[0].dtype, np.array([len(tokens) for tokens in documents])
     code = {"uint16": 8, "int32": 4, "int64": 5, "float32": 7}[dtype.name]
     path.with_suffix(".idx").write_bytes(
-        struct.pack("<9sQBQQ", b"MMIDIDX", 1, code, len(lengths), len(lengths) + 1)
+        struct.pack("<9sQBQQ", b"MMIDIDX", 1, code, len(lengths), len(boundaries))
         + lengths.astype("<i4").tobytes()
         + ((lengths.cumsum() - lengths) * dtype.itemsize).tobytes()
-        + np.arange(len(lengths) + 1).tobytes()
+        + np.array(boundaries, "<i8").tobytes()
     )
 
 

@@ -6,8 +6,8 @@ from exactstream.formats.token_options import TokenFileOptions
 
 
 def add_token_options(parser: argparse.ArgumentParser) -> None:
-    add = parser.add_argument_group("flat token arrays (.npy, .bin)").add_argument
-    add("--token-dtype", metavar="DTYPE", help="such as uint16; required without a .npy header")
+    add = parser.add_argument_group("flat token arrays (.npy, .bin, .ds)").add_argument
+    add("--token-dtype", metavar="DTYPE", help="such as uint16; required without a header")
     add("--eos-token-id", type=int, metavar="ID", help="the token that ends each row")
     add("--row-length", type=int, metavar="COUNT", help="tokens per row, without --eos-token-id")
     add(

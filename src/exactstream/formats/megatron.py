@@ -1,6 +1,7 @@
 """Megatron's indexed datasets: tokens in a `.bin` file, described by an `.idx` file.
 
-A row is a document: the concatenation of its sequences. Only indexing reads the `.idx` file.
+A row is a document: the concatenation of its sequences. Each sequence after the last document is a
+row too: Pythia's Pile has no documents. Only indexing reads the `.idx` file.
 """
 
 from __future__ import annotations
@@ -27,7 +28,7 @@ create_decoder = TokenDecoder
 
 # Magic, version, dtype code, sequence count, and the number of document boundaries.
 _HEADER = struct.Struct("<9sQBQQ")
-_DTYPES = {1: "u1", 2: "i1", 3: "<i2", 4: "<i4", 5: "<i8", 6: "<f8", 7: "<f4", 8: "<u2"}
+DTYPES_BY_CODE = {1: "u1", 2: "i1", 3: "<i2", 4: "<i4", 5: "<i8", 6: "<f8", 7: "<f4", 8: "<u2"}
 _CHUNK_ENTRY_COUNT = 1 << 18
 
 
@@ -61,12 +62,12 @@ class _SequenceTable:
         if not header.startswith(MEGATRON_MAGIC):
             raise self._create_error(f"it does not start with a header and {MEGATRON_MAGIC!r}")
         _, version, code, self._sequence_count, self._boundary_count = _HEADER.unpack(header)
-        if version != 1 or code not in _DTYPES:
+        if version != 1 or code not in DTYPES_BY_CODE:
             raise DataError(
                 f"{file.path} has version {version} and dtype code {code}, expected version 1 and "
-                f"a code from 1 to {len(_DTYPES)}"
+                f"a code from 1 to {len(DTYPES_BY_CODE)}"
             )
-        self.dtype = np.dtype(_DTYPES[code])
+        self.dtype = np.dtype(DTYPES_BY_CODE[code])
         self._pointers_offset = _HEADER.size + 4 * self._sequence_count
         self._boundaries_offset = self._pointers_offset + 8 * self._sequence_count
         if file.size < (size := self._boundaries_offset + 8 * self._boundary_count):
@@ -89,9 +90,15 @@ class _SequenceTable:
             yield offsets
 
     def _iterate_boundaries(self) -> Iterator[IntArray]:
+        """Yield the sequence indices at which rows start and end, in chunks that overlap by one."""
+        last_boundary = 0
         for start in range(0, self._boundary_count - 1, _CHUNK_ENTRY_COUNT):
             stop = min(start + _CHUNK_ENTRY_COUNT + 1, self._boundary_count)
-            yield self._read_integers(self._boundaries_offset, 8, start, stop)
+            boundaries = self._read_integers(self._boundaries_offset, 8, start, stop)
+            last_boundary = boundaries.item(-1)
+            yield boundaries
+        for start in range(last_boundary, self._sequence_count, _CHUNK_ENTRY_COUNT):
+            yield np.arange(start, min(start + _CHUNK_ENTRY_COUNT, self._sequence_count) + 1)
 
     def _read_sequence_stops(self, start: int, stop: int, byte_offset: int) -> IntArray:
         sizes = self._read_integers(_HEADER.size, 4, start, stop) * self.dtype.itemsize

@@ -15,7 +15,7 @@ _FORMATS = {
     "arrow": (rb"ARROW1|\xff\xff\xff\xff", r"arrows?|feather|ipc"),
     "jsonl": (rb'\xef\xbb\xbf|\s*\{\s*"|[\s -~]*\Z', r"jsonl|ndjson"),
     # These files can start with any bytes. `(?!)` matches nothing.
-    "token_array": (rb"(?!)", r"bin|npy"),
+    "token_array": (rb"(?!)", r"bin|npy|ds"),
     "megatron": (rb"(?!)", r"(?!)"),  # A `.bin` file that has an `.idx` file.
     "mds": (rb"(?!)", r"mds(\.(zstd|gz|bz2|br|snappy))?"),
     "webdataset": (rb"(?!)", r"(?<!json\.)(?<!jsonl\.)(tar|tar\.gz|tgz)"),

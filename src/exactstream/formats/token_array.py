@@ -1,14 +1,12 @@
-"""Flat token arrays: `.npy` files, and files of token IDs without a header."""
+"""Flat token arrays: files of NumPy, llm.c and lit-gpt, and token IDs without a header."""
 
 from __future__ import annotations
 
 import math
 from collections.abc import Iterator
-from tokenize import TokenError
 from typing import Any
 
 import numpy as np
-from numpy.lib import format as npy_format
 from numpy.typing import NDArray
 
 from exactstream.errors import DataError
@@ -17,11 +15,11 @@ from exactstream.formats.json_scan import MAX_ROW_BYTES
 from exactstream.formats.registry import describe_missing_token_options
 from exactstream.formats.sized_rows import group_rows
 from exactstream.formats.token_blocks import TokenDecoder, set_token_layout
+from exactstream.formats.token_headers import ArrayHeader, read_array_header
 from exactstream.formats.token_options import TokenFileOptions
 
 create_decoder = TokenDecoder
 
-_HEADER_MARKERS = (npy_format.MAGIC_PREFIX, b"'descr'", b"'fortran_order'")
 _CHUNK_BYTES = 1 << 20
 _MIN_SAMPLE_TOKEN_COUNT = 64
 _MAX_VOCABULARY_SIZE = 1 << 21  # Published tokenizers have at most about half as many tokens.
@@ -50,34 +48,17 @@ def scan_file(scan: FileScan) -> Iterator[BlockRecord]:
         )
 
 
-def _read_header(
-    scan: FileScan, options: TokenFileOptions
-) -> tuple[np.dtype[Any], tuple[int, ...]]:
+def _read_header(scan: FileScan, options: TokenFileOptions) -> ArrayHeader:
     """Return the array's dtype and shape, and leave the stream at its first token."""
     head = scan.stream.read(64 << 10)
     scan.stream.seek(0)
-    # Three tokens can equal the magic number, and a damaged header must not be read as tokens.
-    if sum(marker in head[:128] for marker in _HEADER_MARKERS) < 2:
-        if head.startswith((b"version https://git-lfs", b"<?xml ", b"<!DOCTYPE ", b"<html")):
-            raise DamagedFileError(f"it is text that starts with {head[:24]!r}; download it again")
-        if options.dtype is None:
-            raise DataError(describe_missing_token_options(scan.path))
-        dtype = np.dtype(options.dtype)
-        _check_token_width(np.frombuffer(head, dtype, len(head) // dtype.itemsize), options)
-        return dtype, (-(-scan.size // dtype.itemsize),)
-    try:
-        is_version_1 = npy_format.read_magic(scan.stream) == (1, 0)
-        shape, is_fortran_order, dtype = (
-            npy_format.read_array_header_1_0 if is_version_1 else npy_format.read_array_header_2_0
-        )(scan.stream)
-    except (ValueError, TypeError, SyntaxError, TokenError) as error:
-        raise DamagedFileError(f"not a valid .npy header: {error}") from error
-    if len(shape) not in (1, 2) or (is_fortran_order and len(shape) == 2):
-        raise DataError(
-            f"expected a C-ordered array with one or two dimensions, got shape {shape} and "
-            f"fortran_order={is_fortran_order}"
-        )
-    return dtype, shape
+    if header := read_array_header(scan, head):
+        return header
+    if options.dtype is None:
+        raise DataError(describe_missing_token_options(scan.path))
+    dtype = np.dtype(options.dtype)
+    _check_token_width(np.frombuffer(head, dtype, len(head) // dtype.itemsize), options)
+    return dtype, (-(-scan.size // dtype.itemsize),)
 
 
 def _check_token_width(tokens: NDArray[Any], options: TokenFileOptions) -> None:

@@ -13,7 +13,9 @@ MAX_TOKEN_ID = 2**31 - 1
 
 @dataclass(frozen=True)
 class TokenFileOptions:
-    """How `build_index` reads flat token arrays: `.npy` with or without a header, and `.bin`.
+    """How `build_index` reads flat token arrays: `.npy`, `.bin` and datatrove's `.ds` files.
+
+    A file may have the header of NumPy, llm.c or lit-gpt, or none.
 
     Example: `TokenFileOptions(dtype="uint16", eos_token_id=50256)`.
 

@@ -46,7 +46,8 @@ def check_unpaired_indexes(store: Store, paths: Collection[str], entries: Entrie
         if entries[path].size >= size and store.read_range(path, 0, size) == MEGATRON_MAGIC:
             raise DataError(
                 f"{store.location}/{path} is a Megatron index, but {path[:-3] + 'bin'!r} does not "
-                "exist. Complete the copy, or leave it out with exclude (--exclude)"
+                "exist. Complete the copy and concatenate its parts if it was split, or leave the "
+                "index out with exclude (--exclude)"
             )
 
     paths = [path for path in paths if path.lower().endswith(".idx") and path not in paired_paths]
@@ -56,7 +57,7 @@ def check_unpaired_indexes(store: Store, paths: Collection[str], entries: Entrie
 def find_unused_arrays(
     location: str, selected: Entries, entries: Entries, has_token_options: bool
 ) -> list[str]:
-    """Return the `.bin` and `.npy` files that only accompany a corpus in another format.
+    """Return the flat arrays that only accompany a corpus in another format.
 
     Raises:
         ConfigurationError: A `.bin` file lacks the `.idx` file that others have, or there are

@@ -18,6 +18,7 @@ from exactstream.formats.token_options import TokenFileOptions
 Rows = Iterator[dict[str, Any] | None]
 
 _MEGATRON_DTYPES = {1: "uint8", 2: "int8", 3: "int16", 4: "int32", 5: "int64", 8: "uint16"}
+_LLM_C_DTYPES = {struct.pack("<I", 20240520): "uint16", struct.pack("<I", 20240801): "uint32"}
 _MEMBER_NAME = re.compile(r"(?!__[^/]*__(?:/|\Z))((?:.*/)?[^.]+)\.([^/]*)", re.DOTALL)
 _CHUNK_BYTES = 1 << 20
 
@@ -34,7 +35,8 @@ def iterate_megatron_rows(stream: IO[bytes], table: bytes, options: TokenFileOpt
     dtype = np.dtype(_MEGATRON_DTYPES[code])
     lengths = np.frombuffer(table, "<i4", sequence_count, 34)
     boundaries = np.frombuffer(table, "<i8", boundary_count, 34 + 12 * sequence_count)
-    for start, stop in pairwise(boundaries):
+    last_boundary = boundaries[-1] if boundary_count > 1 else 0
+    for start, stop in pairwise([*boundaries[:-1], *range(last_boundary, sequence_count + 1)]):
         data = stream.read(int(lengths[start:stop].sum()) * dtype.itemsize)
         yield _create_token_row(np.frombuffer(data, dtype), options)
 
@@ -47,6 +49,10 @@ def iterate_array_rows(stream: IO[bytes], options: TokenFileOptions) -> Rows:
         version = min(np.lib.format.read_magic(stream)[0], 2)
         shape, _, dtype = getattr(np.lib.format, f"read_array_header_{version}_0")(stream)
         row_length = row_length or shape[-1]
+    elif head.startswith(b"LITPKDS"):
+        dtype = _MEGATRON_DTYPES[stream.read(24)[15]]
+    elif head[:4] in _LLM_C_DTYPES and not any(head[64:1024]):
+        dtype = _LLM_C_DTYPES[stream.read(1024)[:4]]
     tokens = np.empty(0, dtype)
     while data := stream.read(_CHUNK_BYTES):
         count = len(data) // tokens.itemsize

@@ -1,0 +1,111 @@
+"""The headers that writers put before a flat token array.
+
+A few tokens can equal any short magic number, so each header is recognized by more than that.
+"""
+
+from __future__ import annotations
+
+import re
+import struct
+from tokenize import TokenError
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.lib import format as npy_format
+
+from exactstream.errors import DataError
+from exactstream.formats.base import DamagedFileError, FileScan
+from exactstream.formats.megatron import DTYPES_BY_CODE
+
+ArrayHeader: TypeAlias = "tuple[np.dtype[Any], tuple[int, ...]]"
+"""An array's dtype and shape."""
+
+_NUMPY_MARKERS = (npy_format.MAGIC_PREFIX, b"'descr'", b"'fortran_order'")
+# 256 int32 values: a date as the magic number, a version, the token count, and zeros.
+_LLM_C_HEADER = struct.Struct("<3I1012x")
+_LLM_C_DTYPES = {(20240520, 1): "<u2", (20240801, 7): "<u4"}
+# Magic, version, Megatron's dtype code, and the token count.
+_LIT_GPT_HEADER = struct.Struct("<7sQBQ")
+_LITDATA_CHUNK_NAME = re.compile(r"(?:^|/)chunk-\d+-\d+(?P<compression>\.zstd[:\d]*)?\.bin\Z")
+_UNSUPPORTED_CONTAINERS = {
+    "a LitData chunk": rb"LDFZ01\0\0",
+    "an archive of torch.save or numpy.savez": rb"PK\x03\x04.{26}[^\0]*(data\.pkl|\.npy)",
+    "a safetensors file": rb'.{4}\0{4}\{".*"data_offsets"',
+    "an HDF5 file": rb"\x89HDF\r\n\x1a\n",
+}
+
+
+def read_array_header(scan: FileScan, head: bytes) -> ArrayHeader | None:
+    """Parse the header of a file that starts with `head`, and leave the stream at the first token.
+
+    Returns None if the file has no header. Raises `DataError` if it is not a flat token array.
+    """
+    if head.startswith((b"version https://git-lfs", b"<?xml ", b"<!DOCTYPE ", b"<html")):
+        raise DamagedFileError(f"it is text that starts with {head[:24]!r}; download it again")
+    if container := _find_unsupported_container(scan, head):
+        raise DataError(
+            f"it is {container}, not a flat token array. Load the tokens with that library and "
+            "write them with numpy.save, or leave the file out with exclude (--exclude)"
+        )
+    if sum(marker in head[:128] for marker in _NUMPY_MARKERS) >= 2:  # One may be damaged.
+        return _read_numpy_header(scan)
+    if head.startswith(b"LITPKDS"):
+        return _read_lit_gpt_header(scan)
+    if int.from_bytes(head[:4], "little") // 10_000 == 2024 and head[64:1024] == bytes(960):
+        return _read_llm_c_header(scan)
+    return None
+
+
+def _find_unsupported_container(scan: FileScan, head: bytes) -> str | None:
+    for container, pattern in _UNSUPPORTED_CONTAINERS.items():
+        if re.match(pattern, head, re.DOTALL):
+            return container
+    return "a LitData chunk" if _is_litdata_chunk(scan, head) else None
+
+
+def _is_litdata_chunk(scan: FileScan, head: bytes) -> bool:
+    """A chunk starts with uint32 values: its item count, each item's offset, and the end offset."""
+    name_match = _LITDATA_CHUNK_NAME.search(scan.path)
+    item_count, table_stop = struct.unpack_from("<2I", head.ljust(8, b"\0"))
+    if table_stop != 4 * item_count + 8 or table_stop > scan.size:
+        return bool(name_match and name_match["compression"])
+    end_offset = int.from_bytes(scan.read_range(table_stop - 4, table_stop), "little")
+    return end_offset == scan.size or bool(name_match)  # An Arrow footer can follow the items.
+
+
+def _read_numpy_header(scan: FileScan) -> ArrayHeader:
+    try:
+        is_version_1 = npy_format.read_magic(scan.stream) == (1, 0)
+        shape, is_fortran_order, dtype = (
+            npy_format.read_array_header_1_0 if is_version_1 else npy_format.read_array_header_2_0
+        )(scan.stream)
+    except (ValueError, TypeError, SyntaxError, TokenError) as error:
+        raise DamagedFileError(f"not a valid .npy header: {error}") from error
+    if len(shape) not in (1, 2) or (is_fortran_order and len(shape) == 2):
+        raise DataError(
+            f"expected a C-ordered array with one or two dimensions, got shape {shape} and "
+            f"fortran_order={is_fortran_order}"
+        )
+    return dtype, shape
+
+
+def _read_lit_gpt_header(scan: FileScan) -> ArrayHeader:
+    if scan.size < _LIT_GPT_HEADER.size:
+        raise DamagedFileError("truncated: it ends inside its lit-gpt header")
+    _, version, code, token_count = _LIT_GPT_HEADER.unpack(scan.stream.read(_LIT_GPT_HEADER.size))
+    if version != 1 or code not in DTYPES_BY_CODE:
+        raise DataError(
+            f"its lit-gpt header has version {version} and dtype code {code}, expected version 1 "
+            f"and a code from 1 to {len(DTYPES_BY_CODE)}"
+        )
+    return np.dtype(DTYPES_BY_CODE[code]), (token_count,)
+
+
+def _read_llm_c_header(scan: FileScan) -> ArrayHeader:
+    magic, version, token_count = _LLM_C_HEADER.unpack(scan.stream.read(_LLM_C_HEADER.size))
+    if (magic, version) not in _LLM_C_DTYPES:
+        raise DataError(
+            f"its llm.c header has the magic number and version {(magic, version)}, but a token "
+            f"file has one of {list(_LLM_C_DTYPES)}. Leave it out with exclude (--exclude)"
+        )
+    return np.dtype(_LLM_C_DTYPES[magic, version]), (token_count,)

@@ -1,0 +1,180 @@
+"""The files and directories that tokenization tools write give each token exactly once."""
+
+import shlex
+import struct
+
+import numpy as np
+import pytest
+import zstandard
+
+from exactstream import TokenFileOptions, build_index
+from exactstream.cli import main
+from exactstream.errors import ConfigurationError, DataError
+from exactstream.formats import megatron
+from exactstream.index import open_index
+from tests.token_formats.files import (
+    EOS_TOKEN_ID,
+    generate_documents,
+    read_rows,
+    write_flat_array,
+    write_megatron,
+)
+from tests.token_formats.test_files import DOCUMENTS, UINT16_OPTIONS, check_token_rows
+
+
+def encode_llm_c_header(magic, version, token_count):
+    return struct.pack("<3i", magic, version, token_count).ljust(1024, b"\0")
+
+
+HEADERS = {
+    "llm.c GPT-2": ("uint16", lambda count: encode_llm_c_header(20240520, 1, count)),
+    "llm.c Llama 3": ("uint32", lambda count: encode_llm_c_header(20240801, 7, count)),
+    "lit-gpt uint16": ("uint16", lambda count: struct.pack("<7sQBQ", b"LITPKDS", 1, 8, count)),
+    "lit-gpt int32": ("int32", lambda count: struct.pack("<7sQBQ", b"LITPKDS", 1, 4, count)),
+}
+
+
+@pytest.mark.parametrize("writer", HEADERS)
+def test_header_gives_the_dtype_and_token_count(tmp_path, writer):
+    dtype, encode_header = HEADERS[writer]
+    tokens = np.concatenate(documents := generate_documents(100, dtype))
+    (path := tmp_path / "a.bin").write_bytes(data := encode_header(len(tokens)) + tokens.tobytes())
+    options = TokenFileOptions(eos_token_id=EOS_TOKEN_ID)
+    check_token_rows(tmp_path, documents, options)
+    rows = np.split(tokens, range(513, len(tokens), 513))
+    check_token_rows(tmp_path, rows, TokenFileOptions(dtype, row_length=513))
+    with pytest.raises(DataError, match=f"header says dtype {dtype}"):
+        read_rows(tmp_path, token_files=TokenFileOptions("int64", EOS_TOKEN_ID))
+    for damaged_data in (data[: -documents[-1].nbytes], 2 * data):
+        path.write_bytes(damaged_data)
+        with pytest.raises(DataError, match=f"ends at byte {len(data)}"):
+            read_rows(tmp_path, token_files=options)
+
+
+def encode_litdata_chunk(documents):
+    offsets = np.cumsum([4 * len(documents) + 8, *(tokens.nbytes for tokens in documents)])
+    return b"".join(map(bytes, [np.array([len(documents), *offsets], "<u4"), *documents]))
+
+
+@pytest.mark.parametrize(
+    ("name", "data", "cause"),
+    [
+        ("renamed.bin", encode_litdata_chunk(DOCUMENTS), "LitData"),
+        ("one-item.bin", encode_litdata_chunk(DOCUMENTS[:1]), "LitData"),
+        ("long-table.bin", encode_litdata_chunk([DOCUMENTS[0][-2:]] * 20_000), "LitData"),
+        ("chunk-0-1.bin", encode_litdata_chunk(DOCUMENTS) + b"LDARW01\0", "LitData"),
+        ("chunk-3-0.zstd.bin", zstandard.compress(encode_litdata_chunk(DOCUMENTS)), "LitData"),
+        ("framed.bin", b"LDFZ01\0\0" + bytes(100), "LitData"),
+        ("hellaswag.bin", encode_llm_c_header(20240522, 1, 4) + bytes(8), r"llm\.c.*20240522"),
+        ("version-2.bin", struct.pack("<7sQBQ", b"LITPKDS", 2, 8, 0), "lit-gpt.*version 2"),
+        ("truncated.bin", b"LITPKDS\1", "lit-gpt header"),
+        ("hdf5.bin", b"\x89HDF\r\n\x1a\n" + bytes(100), "HDF5"),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_unsupported_header_is_refused_by_name(tmp_path, name, data, cause):
+    (tmp_path / name).write_bytes(data)
+    with pytest.raises(DataError, match=f"{name}.*{cause}"):
+        read_rows(tmp_path, token_files=TokenFileOptions("uint16", row_length=8))
+
+
+@pytest.mark.parametrize("writer", ["torch.save", "numpy.savez", "safetensors"])
+def test_tensor_container_is_refused_by_name(tmp_path, writer):
+    tokens = np.concatenate(DOCUMENTS).astype(np.int32)
+    with (tmp_path / "tokens.bin").open("wb") as file:
+        if writer == "torch.save":
+            torch = pytest.importorskip("torch")
+            torch.save(torch.from_numpy(tokens), file)
+        elif writer == "numpy.savez":
+            np.savez_compressed(file, tokens)
+        else:
+            file.write(pytest.importorskip("safetensors.numpy").save({"tokens": tokens}))
+    with pytest.raises(DataError, match=rf"tokens\.bin: it is .*{writer}"):
+        read_rows(tmp_path, token_files=TokenFileOptions("int32", EOS_TOKEN_ID))
+
+
+@pytest.mark.parametrize("first_values", [[20240520, 1], [1, 12, 300], [0x04034B50, 0]])
+def test_tokens_that_start_like_a_header_are_read(tmp_path, first_values):
+    first_tokens = np.array(first_values, "<u4").view("<u2")
+    documents = [np.append(first_tokens, DOCUMENTS[0]), *DOCUMENTS]
+    write_flat_array(tmp_path / "a.bin", documents)
+    write_flat_array(tmp_path / "chunk-0-0.bin", DOCUMENTS)
+    check_token_rows(tmp_path, documents + DOCUMENTS, UINT16_OPTIONS)
+
+
+def test_datatrove_files_are_flat_arrays(tmp_path):
+    documents = generate_documents(100, "uint32")
+    write_flat_array(path := tmp_path / "00000_00000_doc_shuffled.ds", documents)
+    np.cumsum(list(map(len, documents)), dtype="<u8").tofile(f"{path}.index")
+    path.with_suffix(".ds.metadata").write_text("tokenizer|4\n6000\n6.00 kT")
+    check_token_rows(tmp_path, documents, TokenFileOptions("uint32", EOS_TOKEN_ID))
+    for pattern in (None, "*.ds"):
+        with pytest.raises((ConfigurationError, DataError), match=r"\.ds: .*--token-dtype"):
+            read_rows(tmp_path, pattern=pattern)
+
+
+@pytest.mark.parametrize("boundaries", [[], [0], [0, 3], list(range(100))])
+def test_each_megatron_sequence_outside_documents_is_a_row(tmp_path, boundaries, monkeypatch):
+    monkeypatch.setattr(megatron, "_CHUNK_ENTRY_COUNT", 10)
+    write_megatron(tmp_path / "document.bin", DOCUMENTS, boundaries)
+    has_joined_row = boundaries == [0, 3]
+    expected = [np.concatenate(DOCUMENTS[:3]), *DOCUMENTS[3:]] if has_joined_row else DOCUMENTS
+    check_token_rows(tmp_path, expected)
+
+
+def write_documents(path, documents):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    if path.suffix == ".bin":
+        write_megatron(path, documents)
+    else:
+        path.write_text("".join(f'{{"text": "{tokens.tolist()}"}}\n' for tokens in documents))
+
+
+@pytest.mark.parametrize(
+    ("merged_path", "part_path", "part_indices"),
+    [
+        ("web_text_document.bin", "web_{}_text_document.bin", range(12)),
+        ("web_text_document.bin", "web_{}_text_document.bin", [11]),
+        ("v_1/cc_2024_raw_text_sentence.bin", "v_1/cc_2024_{}_raw_text_sentence.bin", range(12)),
+        ("web.jsonl", "web_{}.jsonl", range(12)),
+        ("merged.bin", "source{}.bin", range(12)),
+        ("output/merged.bin", "input/source{}.bin", range(12)),
+    ],
+)
+def test_parts_beside_their_merged_file_are_refused_with_a_command(
+    tmp_path, merged_path, part_path, part_indices
+):
+    parts = [DOCUMENTS[index::12] for index in range(12)]
+    write_documents(tmp_path / "data" / merged_path, [row for part in parts[::-1] for row in part])
+    write_documents(tmp_path / "data/other" / part_path.format(0), generate_documents(7))
+    for index in part_indices:
+        write_documents(tmp_path / "data" / part_path.format(index), parts[index])
+    with pytest.raises(ConfigurationError, match=f"(of|into) '{merged_path}'") as refusal:
+        build_index(tmp_path / "data", tmp_path / "index")
+    assert main(shlex.split(str(refusal.value).splitlines()[-1])[1:]) == 0
+    with open_index(tmp_path / "index") as index:
+        row_counts = {file.path: file.row_count for file in index.list_files()}
+    assert row_counts == {merged_path: 100, f"other/{part_path.format(0)}": 7}
+
+
+@pytest.mark.parametrize("names", ["a.bin b.bin c.bin", "a.jsonl a_1.jsonl a_2.jsonl"])
+def test_distinct_files_with_matching_sizes_or_names_are_read(tmp_path, names):
+    rows = np.arange(1000, 1400, dtype=np.uint16).reshape(40, 10)
+    for name, part in zip(names.split(), np.split(rows, [10, 20]), strict=True):
+        write_documents(tmp_path / name, part)
+    assert len(read_rows(tmp_path)) == 40
+
+
+def test_links_share_a_scan_only_if_their_megatron_indexes_are_links(tmp_path):
+    write_documents((directory := tmp_path / "data") / "a.bin", DOCUMENTS)
+    write_megatron(directory / "d.bin", DOCUMENTS, [0, 50, 100])
+    (directory / "d.bin").unlink()
+    for name in ("b.bin", "b.idx", "d.bin"):
+        (directory / name).hardlink_to(directory / f"a{name[1:]}")
+    for name in ("c.bin", "c.idx"):
+        (directory / name).symlink_to(f"a{name[1:]}")
+    totals = set()
+    build_index(directory, tmp_path / "index", report_progress=lambda _, total: totals.add(total))
+    assert totals == {2 * (directory / "a.bin").stat().st_size}
+    with open_index(tmp_path / "index") as index:
+        assert [file.row_count for file in index.list_files()] == [100, 100, 100, 2]
