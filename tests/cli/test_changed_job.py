@@ -155,7 +155,7 @@ def test_status_and_bad_rows_describe_the_changes(job, cli):
 def test_compile_exclusions_reads_arrays_and_names_bad_input(tmp_path, cli):
     index_location = ConsumeJob(tmp_path).generate_source().index_locations["default"]
     np.save(tmp_path / "ids.npy", np.array([9, 3, 9], np.uint32))
-    (tmp_path / "ids.csv").write_text("row_id\n3\n")
+    (tmp_path / "ids.csv").write_text("row_id\n3\nthree\n")
     command = ["compile-exclusions", index_location]
     assert cli.get_json(*command, tmp_path / "ids.npy", tmp_path / "list") == {"row_count": 2}
     assert "ids.csv is not a list" in cli.get_error(*command, tmp_path / "ids.csv", tmp_path / "x")

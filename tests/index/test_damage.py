@@ -11,6 +11,7 @@ from exactstream.errors import ConfigurationError, DataError
 from exactstream.formats import json_scan
 from exactstream.index import open_index, publish
 from exactstream.index.layout import ROOT_NAME
+from exactstream.index.originals import check_original_files
 from tests.support.jsonl_files import (
     BASIC_FILE_NAMES,
     ENCODERS,
@@ -153,7 +154,7 @@ def test_truncated_original_of_a_seekable_copy_is_named(tmp_path):
     index_files(tmp_path, {"a.jsonl.zst": content}, always_copy=True)
     (tmp_path / "data/a.jsonl.zst").write_bytes(content[:-1])
     with pytest.raises(DataError, match=r"a\.jsonl\.zst has changed"):
-        read_all_rows(tmp_path / "index")
+        check_original_files(open_index(tmp_path / "index"))
 
 
 def test_every_damaged_index_object_is_named(tmp_path, monkeypatch):

@@ -1,6 +1,7 @@
 """Index a corpus. An interrupted run continues where it stopped."""
 
 import argparse
+import os
 import sys
 import time
 from collections.abc import Iterator
@@ -37,7 +38,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--paths-from",
         type=Path,
         metavar="FILE",
-        help="file with one relative path per line, instead of a listing (required for HTTP)",
+        help="file with one path per line, instead of a listing (required for HTTP)",
     )
     parser.add_argument(
         "--exclude",
@@ -47,6 +48,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument(
         "--allow-damaged", action="store_true", help="keep the complete rows of damaged files"
+    )
+    parser.add_argument(
+        "--previous-index",
+        metavar="LOCATION",
+        help="index whose file IDs and subset values to keep (default: the one in index_location)",
     )
     parser.add_argument(
         "--prefer-in-place",
@@ -91,8 +97,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     rank, world_size = detect_rank() if arguments.distributed else (0, 1)
     paths = None
     if arguments.paths_from:
-        text = arguments.paths_from.read_text("utf-8-sig", "surrogateescape")
-        paths = [line.removeprefix("./") for line in text.split("\n") if line.strip()]
+        paths = _read_paths(arguments.paths_from, arguments.data_location)
     with _show_progress() as report_progress:
         summary = build_index(
             arguments.data_location,
@@ -102,6 +107,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             paths=paths,
             token_files=create_token_options(arguments),
             allow_damaged=arguments.allow_damaged,
+            previous_index=arguments.previous_index,
             block_bytes=arguments.block_bytes,
             prefer_in_place=arguments.prefer_in_place,
             always_copy=arguments.always_copy,
@@ -115,6 +121,15 @@ def run_command(arguments: argparse.Namespace) -> int:
     if rank == 0:
         (print_json if arguments.json else _print_summary)(summary)
     return 0
+
+
+def _read_paths(list_path: Path, data_location: str) -> list[str]:
+    """Return the paths relative to `data_location`. A line may be an absolute path or URL."""
+    if "://" not in data_location:
+        data_location = os.path.abspath(data_location)  # noqa: PTH100 (it keeps symbolic links)
+    lines = map(str.strip, list_path.read_text("utf-8-sig", "surrogateescape").split("\n"))
+    prefix = f"{data_location.rstrip('/')}/"
+    return [line.removeprefix(prefix).removeprefix("./") for line in lines if line]
 
 
 @contextmanager

@@ -12,13 +12,17 @@ from exactstream.errors import ConfigurationError
 from exactstream.formats.registry import find_format_by_extension
 from exactstream.formats.token_options import TokenFileOptions
 from exactstream.index import distributed
-from exactstream.index.file_table import IndexedFile, ScanOptions, decode_file_table
-from exactstream.index.layout import get_file_table_name
+from exactstream.index.file_table import IndexedFile, ScanOptions, read_file_table
 from exactstream.index.listing import DataFile, list_data_files
+from exactstream.index.previous_build import (
+    find_previous_build,
+    plan_digest_tasks,
+    read_previous_files,
+)
 from exactstream.index.publish import BuildPlan, publish_index
 from exactstream.index.reader import read_root
-from exactstream.index.scan import ScanTask, compute_key, plan_tasks, run_task
-from exactstream.index.scan_pool import ScanLocations, run_tasks_in_processes
+from exactstream.index.scan import Task, TaskContext, TaskInputs, compute_key, plan_tasks, run_task
+from exactstream.index.scan_pool import run_tasks_in_processes
 from exactstream.index.selection import IgnoredFile, SelectionRequest
 from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.validation import (
@@ -83,6 +87,7 @@ def build_index(
     paths: Sequence[str] | None = None,
     token_files: TokenFileOptions | None = None,
     allow_damaged: bool = False,
+    previous_index: Location | None = None,
     block_bytes: int | None = None,
     # Saves the storage of a copy. Off because large blocks allow fewer lanes, which worsens the
     # shuffle, and a resume reads each open block again. Turn it on if a second copy of the corpus
@@ -102,6 +107,8 @@ def build_index(
 
     The data location is only read. After an interruption, the next call skips the finished files.
     A job whose checkpoint names the replaced index continues on it; a new job gets the new index.
+    A file that begins with all rows of a file of the previous build keeps that file's ID and subset
+    values, under any path.
 
     Args:
         data_location: The directory or URL of the data files.
@@ -113,6 +120,7 @@ def build_index(
         token_files: How to read flat token arrays: `.npy` files, `.bin` files without `.idx`, and
             files with an unknown extension that `pattern` or `paths` selects.
         allow_damaged: Whether to keep the complete rows of damaged files instead of raising.
+        previous_index: The location of the previous build, if that is not `index_location`.
         block_bytes: The target decoded size of a block. The default is 64 KiB, or 256 KiB with
             `prefer_in_place`, and less for a corpus of under 2,048 such blocks.
         prefer_in_place: Whether to accept blocks of several megabytes instead of a seekable copy.
@@ -143,7 +151,7 @@ def build_index(
         raise ConfigurationError("set only one of prefer_in_place=True and always_copy=True")
     if token_files is not None:
         check_type("token_files", token_files, TokenFileOptions)
-    locations = ScanLocations(data_location, index_location, storage_options)
+    inputs = TaskInputs(data_location, index_location, storage_options, {})
     with (
         closing(open_store(data_location, storage_options)) as data_store,
         closing(open_store(index_location, storage_options)) as index_store,
@@ -161,15 +169,17 @@ def build_index(
         options = _choose_scan_options(
             files, block_bytes, always_copy, prefer_in_place, token_files
         )
-        key = compute_key(data_store.location, files, options, allow_damaged)
-        tasks = plan_tasks(files, options)
-        plan = BuildPlan(key, data_store.location, files, tasks, options, allow_damaged)
-        scanner = _Scanner(locations, data_store, index_store, process_count, report_progress)
-        if world_size == 1:
-            scanner.run_tasks(tasks, distributed.list_scan_results(index_store))
-            _publish_and_clean_up(plan, index_store)
-        else:
-            _run_rank(plan, scanner, rank, world_size, timeout_seconds)
+        previous = find_previous_build(index_store, previous_index, storage_options)
+        # Unlike `previous`, this is the same before and after rank 0 publishes.
+        imported_fingerprint = previous.imported_fingerprint if previous else ""
+        key = compute_key(data_store.location, files, options, allow_damaged, imported_fingerprint)
+        digest_tasks = plan_digest_tasks(previous, data_store.location, files)
+        tasks = plan_tasks(files, options, previous.root.fingerprint if previous else "")
+        plan = BuildPlan(
+            key, data_store.location, files, tasks, options, allow_damaged, previous, digest_tasks
+        )
+        scanner = _Scanner(inputs, data_store, index_store, process_count, report_progress)
+        _run_rank(plan, scanner, rank, world_size, timeout_seconds)
         summary = _read_summary(index_store, ignored_files)
     if rank == 0:
         for file in summary.damaged_files:
@@ -208,13 +218,13 @@ def _choose_scan_options(
 
 @dataclass
 class _Scanner:
-    locations: ScanLocations
+    inputs: TaskInputs
     data_store: Store
     index_store: Store
     process_count: int | None
     report_progress: ReportProgress | None
 
-    def run_tasks(self, tasks: Sequence[ScanTask], finished_names: set[str]) -> None:
+    def run_tasks(self, tasks: Sequence[Task], finished_names: set[str]) -> None:
         pending_tasks = [task for task in tasks if task.name not in finished_names]
         total_byte_count = sum(task.byte_count for task in tasks)
         scanned_byte_count = 0
@@ -229,10 +239,12 @@ class _Scanner:
         is_small = len(pending_tasks) < _MIN_TASK_COUNT_FOR_PROCESSES
         process_count = self.process_count or (1 if is_small else _count_available_cores())
         if (process_count := min(process_count, len(pending_tasks))) > 1:
-            run_tasks_in_processes(pending_tasks, self.locations, process_count, report_bytes)
+            run_tasks_in_processes(pending_tasks, self.inputs, process_count, report_bytes)
             return
         for task in pending_tasks:
-            run_task(task, self.data_store, self.index_store, report_bytes)
+            run_task(
+                task, TaskContext(self.inputs, self.data_store, self.index_store, report_bytes)
+            )
 
 
 def _count_available_cores() -> int:
@@ -245,33 +257,43 @@ def _run_rank(
     plan: BuildPlan, scanner: _Scanner, rank: int, world_size: int, timeout_seconds: float
 ) -> None:
     store = scanner.index_store
-
-    def is_ready() -> bool:
-        if rank > 0:
-            return distributed.is_published(plan, store)
-        return distributed.list_scan_results(store).issuperset(task.name for task in plan.tasks)
-
     # Rank 0 deletes the results after publishing, so a late rank must list them before this check.
     finished_names = distributed.list_scan_results(store)
-    if distributed.is_published(plan, store):
+    if world_size > 1 and distributed.is_published(plan, store):
         return
-    with distributed.share_data_errors(plan, store):
-        scanner.run_tasks(distributed.assign_tasks(plan.tasks, world_size)[rank], finished_names)
-    distributed.wait_for_ranks(is_ready, plan, store, world_size, timeout_seconds)
+
+    def run_own_tasks(tasks: Sequence[Task], needs_results: bool) -> None:
+        """Return once all ranks have finished `tasks` if `needs_results`, else once published."""
+
+        def is_done() -> bool:
+            if needs_results:
+                return distributed.list_scan_results(store).issuperset(t.name for t in tasks)
+            return distributed.is_published(plan, store)
+
+        with distributed.share_data_errors(plan, store, world_size):
+            scanner.run_tasks(distributed.assign_tasks(tasks, world_size)[rank], finished_names)
+        if world_size > 1:
+            distributed.wait_for_ranks(is_done, plan, tasks, store, world_size, timeout_seconds)
+
+    # Rank 0 cannot publish, and so cannot delete a result, while this rank has a file to scan.
+    own_tasks = distributed.assign_tasks(plan.tasks, world_size)[rank]
+    needs_digests = rank == 0 or any(task.name not in finished_names for task in own_tasks)
+    if plan.digest_tasks:
+        run_own_tasks(plan.digest_tasks, needs_digests)
+    if needs_digests:
+        previous_files = read_previous_files(plan.previous_build, plan.digest_tasks, store)
+        row_counts = previous_files.map_digests_to_row_counts()
+        scanner.inputs = scanner.inputs._replace(previous_row_counts=row_counts)
+    run_own_tasks(plan.tasks, rank == 0)
     if rank == 0:
-        with distributed.share_data_errors(plan, store):
-            _publish_and_clean_up(plan, store)
-
-
-def _publish_and_clean_up(plan: BuildPlan, store: Store) -> None:
-    publish_index(plan, store)
-    store.delete_objects(distributed.list_scan_results(store))
+        with distributed.share_data_errors(plan, store, world_size):
+            publish_index(plan, previous_files, store)
+        store.delete_objects(distributed.list_scan_results(store))
 
 
 def _read_summary(store: Store, ignored_files: list[IgnoredFile]) -> IndexSummary:
     root = read_root(store)
-    name = get_file_table_name(root.fingerprint)
-    files = decode_file_table(store.read_object(name), f"{store.location}/{name}").files
+    files = read_file_table(store, root.fingerprint).files
     return IndexSummary(
         index_location=store.location,
         data_location=root.data_location,

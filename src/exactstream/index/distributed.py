@@ -12,16 +12,16 @@ from exactstream.errors import ConfigurationError, CoordinationError, DataError,
 from exactstream.index.layout import decode_object, encode_object
 from exactstream.index.publish import BuildPlan
 from exactstream.index.reader import read_root
-from exactstream.index.scan import SCAN_DIRECTORY, ScanTask
+from exactstream.index.scan import SCAN_DIRECTORY, Task
 from exactstream.storage import Store
 
 _FIRST_POLL_SECONDS = 0.05
 _MAX_POLL_SECONDS = 10.0
 
 
-def assign_tasks(tasks: Sequence[ScanTask], world_size: int) -> list[list[ScanTask]]:
+def assign_tasks(tasks: Sequence[Task], world_size: int) -> list[list[Task]]:
     """Return each rank's tasks, with similar byte counts."""
-    assignments: list[list[ScanTask]] = [[] for _ in range(world_size)]
+    assignments: list[list[Task]] = [[] for _ in range(world_size)]
     loads = [(0, rank) for rank in range(world_size)]
     for task in sorted(tasks, key=lambda task: -task.byte_count):
         byte_count, rank = loads[0]
@@ -45,18 +45,20 @@ def is_published(plan: BuildPlan, store: Store) -> bool:
 
 
 @contextmanager
-def share_data_errors(plan: BuildPlan, store: Store) -> Iterator[None]:
+def share_data_errors(plan: BuildPlan, store: Store, world_size: int) -> Iterator[None]:
     """Store a `DataError` for the waiting ranks. It stays valid: equal plans fail equally."""
     try:
         yield
     except DataError as error:
-        store.write_object(f"{SCAN_DIRECTORY}/{plan.key}", encode_object(format_message(error)))
+        if world_size > 1:
+            store.write_object(f"{SCAN_DIRECTORY}/{plan.key}", encode_object(format_message(error)))
         raise
 
 
 def wait_for_ranks(
     is_done: Callable[[], bool],
     plan: BuildPlan,
+    tasks: Sequence[Task],
     store: Store,
     world_size: int,
     timeout_seconds: float,
@@ -72,19 +74,19 @@ def wait_for_ranks(
         if time.monotonic() > deadline:
             previous_names, finished_names = finished_names, list_scan_results(store)
             if finished_names == previous_names:
-                raise _create_timeout_error(plan, finished_names, world_size, timeout_seconds)
+                raise _create_timeout_error(tasks, finished_names, world_size, timeout_seconds)
             deadline = time.monotonic() + timeout_seconds
         time.sleep(poll_seconds)
         poll_seconds = min(poll_seconds * 1.1, _MAX_POLL_SECONDS)
 
 
 def _create_timeout_error(
-    plan: BuildPlan, finished_names: set[str], world_size: int, timeout_seconds: float
+    tasks: Sequence[Task], finished_names: set[str], world_size: int, timeout_seconds: float
 ) -> CoordinationError:
     missing_ranks = [
         rank
-        for rank, tasks in enumerate(assign_tasks(plan.tasks, world_size))
-        if any(task.name not in finished_names for task in tasks)
+        for rank, assigned_tasks in enumerate(assign_tasks(tasks, world_size))
+        if any(task.name not in finished_names for task in assigned_tasks)
     ]
     return CoordinationError(
         f"indexing made no progress for timeout_seconds={timeout_seconds:g} while waiting for "

@@ -2,10 +2,8 @@
 
 from __future__ import annotations
 
-import threading
 from collections.abc import Sequence
-from functools import partial
-from operator import attrgetter, call
+from operator import attrgetter
 
 from xxhash import xxh3_64_intdigest
 
@@ -17,9 +15,6 @@ from exactstream.threads import map_requests
 
 _READ_ATTEMPT_COUNT = 2
 _MAX_CONCURRENT_READS = 16
-# On a store with high latency, the original of a copy is checked only by the worker that reads one
-# of these offsets of the copy. A check by every worker would double the requests of a resume.
-_ORIGINAL_CHECK_INTERVAL_BYTES = 8 << 20
 
 
 class ExtentFetcher:
@@ -28,8 +23,6 @@ class ExtentFetcher:
     def __init__(self, data_store: Store, index_store: Store) -> None:
         self._data_store = data_store
         self._index_store = index_store
-        self._checked_paths: set[str] = set()
-        self._check_locks: dict[str, threading.Lock] = {}
 
     @property
     def has_high_latency(self) -> bool:
@@ -37,12 +30,9 @@ class ExtentFetcher:
 
     def fetch_extents(self, file: FileRecord, extents: Sequence[Extent]) -> Payload:
         """Return the bytes of each extent. Requests with high latency run concurrently."""
-        is_checked = file.path in self._checked_paths or (
-            self._data_store.has_high_latency and not any(map(_includes_check_offset, extents))
-        )
-        if len(extents) == 1 and (is_checked or not extents[0].is_in_sidecar):
+        if len(extents) == 1:
             return self._fetch_adjacent_extents(file, extents)
-        if not self.has_high_latency and extents and (is_checked or not extents[-1].is_in_sidecar):
+        if not self.has_high_latency:
             payload: Payload = []  # A local read costs less than sorting the extents to save one.
             for group in _group_adjacent_extents(extents):
                 payload += self._fetch_adjacent_extents(file, group)
@@ -53,24 +43,13 @@ class ExtentFetcher:
             buffers.update(zip(group, self._fetch_adjacent_extents(file, group), strict=True))
 
         ordered = sorted(extents, key=attrgetter("is_in_sidecar", "start", "stop"))
-        requests = [partial(fetch_group, group) for group in _group_adjacent_extents(ordered)]
-        if not is_checked and all(extent.is_in_sidecar for extent in extents):
-            requests.append(partial(self._check_copied_file, file))
         map_requests(
-            call,
-            requests,
+            fetch_group,
+            _group_adjacent_extents(ordered),
             is_concurrent=self.has_high_latency,
             max_thread_count=_MAX_CONCURRENT_READS,
         )
         return [buffers[extent] for extent in extents]
-
-    def _check_copied_file(self, file: FileRecord) -> None:
-        """Raise if the original of a seekable copy is missing or has another size."""
-        with self._check_locks.setdefault(file.path, threading.Lock()):
-            if file.path not in self._checked_paths:
-                self._read_range(file, 0, 1, is_in_sidecar=False)
-                self._checked_paths.add(file.path)
-        self._check_locks.pop(file.path, None)
 
     def _read_range(self, file: FileRecord, start: int, stop: int, is_in_sidecar: bool) -> bytes:
         try:
@@ -81,16 +60,11 @@ class ExtentFetcher:
             remedy = "build the index again" if is_in_sidecar else "pass data_location if it moved"
             raise DataError(
                 f"{self._describe_object(file, is_in_sidecar)} does not exist; {remedy}. "
-                f"{self._describe_exclusion(file)}"
+                f"{describe_exclusion(self._index_store, file.path)}"
             ) from error
         except ObjectChangedError as error:
-            raise ObjectChangedError(f"{error}. {self._describe_exclusion(file)}") from None
-
-    def _describe_exclusion(self, file: FileRecord) -> str:
-        return (
-            "To continue without this file, resume with "
-            f"Source({self._index_store.location!r}, excluded_paths=[{file.path!r}])"
-        )
+            remedy = describe_exclusion(self._index_store, file.path)
+            raise ObjectChangedError(f"{error}. {remedy}") from None
 
     def _describe_object(self, file: FileRecord, is_in_sidecar: bool) -> str:
         if is_in_sidecar:
@@ -113,17 +87,21 @@ class ExtentFetcher:
         raise DataError(
             f"{self._describe_object(file, first_extent.is_in_sidecar)} has changed since it was "
             f"indexed: the checksum of bytes {start} to {stop} does not match. "
-            f"{self._describe_exclusion(file)}"
+            f"{describe_exclusion(self._index_store, file.path)}"
         )
+
+
+def describe_exclusion(index_store: Store, path: str) -> str:
+    """Return the remedy for a data file that is missing or has changed."""
+    return (
+        "To continue without this file, resume with "
+        f"Source({index_store.location!r}, excluded_paths=[{path!r}])"
+    )
 
 
 def _matches_checksum(data: Buffer, extent: Extent) -> bool:
     checksum = xxh3_64_intdigest(data)
     return extent.checksum in (checksum, checksum & SHORT_CHECKSUM_MASK)
-
-
-def _includes_check_offset(extent: Extent) -> bool:
-    return -extent.start % _ORIGINAL_CHECK_INTERVAL_BYTES < extent.stop - extent.start
 
 
 def _group_adjacent_extents(extents: Sequence[Extent]) -> list[list[Extent]]:

@@ -6,22 +6,51 @@ from typing import Protocol
 
 import msgspec
 import zstandard
+from msgspec.structs import force_setattr
+from xxhash import xxh3_64_intdigest
 
 from exactstream.formats.base import CopyMode
 from exactstream.formats.token_options import TokenFileOptions
-from exactstream.index.layout import decode_object, encode_object
+from exactstream.index.layout import (
+    create_damage_error,
+    decode_object,
+    encode_object,
+    get_file_table_name,
+)
+from exactstream.storage import Store
 
 _MAX_LISTED_DIFFERENCES = 5
 
+SubsetParts = tuple[tuple[int, int], ...]
+"""The key and the row count of each part of a file. See `index/subsets.py`."""
+
 
 class IndexedFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """A data file. `checksum` covers the checksums and boundaries of its blocks."""
+    """A data file.
+
+    Attributes:
+        checksum: Covers the checksums and boundaries of its blocks.
+        file_id: Unique in an index, and kept by later builds through renames and appends. With a
+            row's index in the file, it identifies the row.
+        digest: Of all rows, as in `index/row_digests.py`. 0 in index versions 1 and 2.
+        head_digests: See `RowHasher`.
+        subset_parts: Empty unless an earlier build's subset values differ from the path's.
+    """
 
     path: str
     size: int
     row_count: int
     checksum: int
     damage: str | None = None
+    file_id: int = 0
+    digest: int = 0
+    head_digests: tuple[int, ...] = ()
+    subset_parts: SubsetParts = ()
+
+
+def compute_file_id(path: str, content_hash: int) -> int:
+    """Return the ID of a file that inherits none."""
+    return xxh3_64_intdigest(path.encode(), content_hash)
 
 
 class ScanOptions(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -43,6 +72,7 @@ class FileTable(msgspec.Struct):
 
     options: ScanOptions
     files: list[IndexedFile]
+    imported_fingerprint: str = ""  # Of the last `previous_index` of this build or its ancestors.
 
 
 class _HasFileTable(Protocol):
@@ -55,7 +85,28 @@ def encode_file_table(table: FileTable) -> bytes:
 
 def decode_file_table(data: bytes, path: str) -> FileTable:
     body = zstandard.decompress(decode_object(data, bytes, path))
-    return msgspec.msgpack.decode(body, type=FileTable)
+    table = msgspec.msgpack.decode(body, type=FileTable)
+    for file in table.files:
+        if not file.file_id:  # Index versions 1 and 2 store none.
+            force_setattr(file, "file_id", compute_file_id(file.path, file.checksum))
+    return table
+
+
+def read_encoded_file_table(index_store: Store, fingerprint: str) -> bytes:
+    """Return a build's stored file table. Raises `DataError` if it is missing or damaged."""
+    name = get_file_table_name(fingerprint)
+    try:
+        data = index_store.read_object(name)
+    except FileNotFoundError as error:
+        raise create_damage_error(f"{index_store.location}/{name}", "it is missing") from error
+    decode_object(data, bytes, f"{index_store.location}/{name}")
+    return data
+
+
+def read_file_table(index_store: Store, fingerprint: str) -> FileTable:
+    return decode_file_table(
+        read_encoded_file_table(index_store, fingerprint), index_store.location
+    )
 
 
 def describe_corpus_difference(stored_file_table: bytes, index: _HasFileTable) -> str:
@@ -73,7 +124,11 @@ def describe_corpus_difference(stored_file_table: bytes, index: _HasFileTable) -
                 f"{new.path} changed from {old.row_count} rows in {old.size} bytes "
                 f"to {new.row_count} rows in {new.size} bytes"
             )
-        elif has_same_options and old != new:
+        elif (
+            old.digest != new.digest
+            if old.digest and new.digest
+            else has_same_options and old.checksum != new.checksum
+        ):
             differences.append(f"{new.path} has different content")
     differences += [f"{path} was removed" for path in old_files]
     if not differences and not has_same_options:

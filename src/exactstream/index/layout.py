@@ -15,7 +15,7 @@ from xxhash import xxh3_64_intdigest
 from exactstream.errors import DataError
 from exactstream.formats.base import Buffer, FileRecord, IntArray
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 ROOT_NAME = "exactstream-index"
 INDEX_OBJECT_PATH = re.compile(
     rf"(^|/)({ROOT_NAME}|(tables|sidecars|scans)/[0-9a-f]{{32}}(/files|/root|/blocks-\d+)?)\Z"
@@ -88,7 +88,13 @@ def get_page_seed(fingerprint: str, page_number: int) -> int:
 def encode_object(value: object, seed: int = 0) -> bytes:
     """Return `value` as MessagePack behind a versioned header with a checksum."""
     body = msgspec.msgpack.encode(value)
-    return _HEADER.pack(_MAGIC, FORMAT_VERSION, len(body), xxh3_64_intdigest(body, seed)) + body
+    checksum = _compute_checksum(body, FORMAT_VERSION, seed)
+    return _HEADER.pack(_MAGIC, FORMAT_VERSION, len(body), checksum) + body
+
+
+def _compute_checksum(body: Buffer, version: int, seed: int) -> int:
+    """From version 3 on, the checksum also covers the version."""
+    return xxh3_64_intdigest(body, seed + version if version >= 3 else seed)
 
 
 def decode_object(data: Buffer, value_type: type[Value], path: str, seed: int = 0) -> Value:
@@ -102,7 +108,7 @@ def decode_object(data: Buffer, value_type: type[Value], path: str, seed: int = 
             f"{FORMAT_VERSION}; upgrade exactstream or build the index again"
         )
     body = memoryview(data)[_HEADER.size : _HEADER.size + body_size]
-    if len(body) != body_size or xxh3_64_intdigest(body, seed) != checksum:
+    if len(body) != body_size or _compute_checksum(body, version, seed) != checksum:
         raise create_damage_error(path, "its checksum does not match")
     try:
         return msgspec.msgpack.decode(body, type=value_type)

@@ -56,12 +56,12 @@ def _scan_checksum(store: Store, file: IndexedFile, options: ScanOptions) -> int
     """Return None for a file that has been taken down, or that `options` cannot index."""
     # An ordinary start does not need the indexer's modules.
     from exactstream.index.listing import DataFile
-    from exactstream.index.scan import compute_file_checksum
+    from exactstream.index.scan import scan_file
     from exactstream.index.selection.companions import look_up_companions
 
     companions = look_up_companions(store, [file.path])
     data_file = DataFile(file.path, file.size, "", file.path, companions.get(file.path))
     try:
-        return compute_file_checksum(data_file, options, store)
+        return scan_file(data_file, options, {}, store).checksum
     except (DataError, FileNotFoundError):
         return None

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from collections.abc import Iterable, Iterator, Sequence
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -13,12 +12,13 @@ from exactstream.errors import DataError
 from exactstream.formats.base import FileRecord, IntArray
 from exactstream.formats.registry import TOKEN_FORMATS
 from exactstream.index import layout
+from exactstream.index.file_identity import PreviousFiles, identify_files
 from exactstream.index.file_table import FileTable, IndexedFile, ScanOptions, encode_file_table
 from exactstream.index.listing import DataFile
 from exactstream.index.pages import RECORD_SIZE, ROW_COUNT, pack_columns
-from exactstream.index.scan import ScannedFile, ScanTask, compute_key, read_task_result
+from exactstream.index.previous_build import DigestTask, PreviousBuild
+from exactstream.index.scan import ScannedFile, ScanTask, compute_key, iterate_task_results
 from exactstream.storage import Store
-from exactstream.threads import map_requests
 
 MAX_SEGMENT_COUNT = 1 << 18
 # A lane reads a page per segment, and merges only one segment's blocks into a request. Segments
@@ -28,7 +28,6 @@ _MIN_SEGMENT_COUNT = 1 << 15
 _MIN_BLOCKS_PER_PAGE = 256
 _MAX_INLINE_TABLE_BYTES = 512 << 10
 _TABLE_OBJECT_BYTES = 32 << 20
-_CONCURRENT_RESULT_COUNT = 32
 _MAX_LISTED_DAMAGED_FILES = 20
 
 
@@ -41,16 +40,29 @@ class BuildPlan(NamedTuple):
     tasks: Sequence[ScanTask]
     options: ScanOptions
     allow_damaged: bool
+    previous_build: PreviousBuild | None
+    digest_tasks: Sequence[DigestTask]  # They finish before any of `tasks` starts.
 
 
-def publish_index(plan: BuildPlan, store: Store) -> layout.Root:
+def publish_index(plan: BuildPlan, previous_files: PreviousFiles, store: Store) -> layout.Root:
     """Write the tables and then the root. Only a few files' block records are in memory at once."""
     root = layout.Root(plan.key, plan.data_location, store.location, plan.files[0].path)
-    files = []
+    files, prefix_digests = [], []
     for file, scanned in _iterate_scanned_files(plan, store):
         blocks = scanned.get_blocks()
         row_count = int(blocks[:, ROW_COUNT].sum())
-        files.append(IndexedFile(file.path, file.size, row_count, scanned.checksum, scanned.damage))
+        files.append(
+            IndexedFile(
+                file.path,
+                file.size,
+                row_count,
+                scanned.checksum,
+                scanned.damage,
+                digest=scanned.digest,
+                head_digests=scanned.head_digests,
+            )
+        )
+        prefix_digests.append(scanned.prefix_digests)
         root.row_count += row_count
         root.token_row_count += row_count * (scanned.format_name in TOKEN_FORMATS)
         root.block_count += len(blocks)
@@ -64,6 +76,7 @@ def publish_index(plan: BuildPlan, store: Store) -> layout.Root:
             f"the files under {plan.data_location} mix token files with other formats. Index each "
             "kind separately with pattern (--pattern), and mix the indexes as sources"
         )
+    files = identify_files(files, prefix_digests, plan.data_location, previous_files)
     root.file_count = len(files)
     root.blocks_per_segment = max(
         -(-root.block_count // MAX_SEGMENT_COUNT),
@@ -72,12 +85,13 @@ def publish_index(plan: BuildPlan, store: Store) -> layout.Root:
     root.segments_per_page = -(-_MIN_BLOCKS_PER_PAGE // root.blocks_per_segment)
     # Padding of about 5% leaves few distinct page sizes, which keeps the root small.
     root.page_alignment = root.blocks_per_segment
-    contents = [(file.path, file.size, file.row_count, file.checksum) for file in files]
+    contents = [(f.path, f.size, f.row_count, f.checksum, f.file_id, f.subset_parts) for f in files]
     root.fingerprint = compute_key(root.blocks_per_segment, contents)
 
     blocks_per_page = root.blocks_per_segment * root.segments_per_page
     _write_pages(_iterate_pages(_iterate_scanned_files(plan, store), blocks_per_page), root, store)
-    file_table = encode_file_table(FileTable(plan.options, files))
+    imported_fingerprint = plan.previous_build.imported_fingerprint if plan.previous_build else ""
+    file_table = encode_file_table(FileTable(plan.options, files, imported_fingerprint))
     store.write_object(layout.get_file_table_name(root.fingerprint), file_table)
     _keep_replaced_root(store, root.fingerprint)
     store.write_object(layout.ROOT_NAME, layout.encode_object(root))
@@ -116,20 +130,12 @@ def _check_files(files: Sequence[IndexedFile], plan: BuildPlan, store: Store) ->
 def _iterate_scanned_files(plan: BuildPlan, store: Store) -> Iterator[tuple[DataFile, ScannedFile]]:
     linked_paths = {file.source_path for file in plan.files if file.source_path != file.path}
     linked_results: dict[str, ScannedFile] = {}
-    results = _iterate_task_results(plan.tasks, store)
+    results = iterate_task_results(plan.tasks, store, list[ScannedFile])
     for file in plan.files:
         scanned = linked_results.get(file.source_path) or next(results)
         if file.path in linked_paths:
             linked_results[file.path] = scanned
         yield file, scanned
-
-
-def _iterate_task_results(tasks: Sequence[ScanTask], store: Store) -> Iterator[ScannedFile]:
-    read_result = partial(read_task_result, index_store=store)
-    for start in range(0, len(tasks), _CONCURRENT_RESULT_COUNT):
-        batch = tasks[start : start + _CONCURRENT_RESULT_COUNT]
-        for result in map_requests(read_result, batch, is_concurrent=store.has_high_latency):
-            yield from result
 
 
 def _iterate_pages(

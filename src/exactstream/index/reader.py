@@ -5,7 +5,6 @@ from __future__ import annotations
 import threading
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
-from contextlib import closing
 from copy import copy
 from functools import cached_property, partial
 from itertools import accumulate, chain, groupby
@@ -19,8 +18,14 @@ from exactstream.formats.base import Block, BlockDecoder, BlockRows, IntArray, P
 from exactstream.formats.registry import load_format
 from exactstream.formats.row_table import OpenTables
 from exactstream.index import layout
+from exactstream.index.data_location import locate_data, select_data_store
 from exactstream.index.fetch import ExtentFetcher
-from exactstream.index.file_table import IndexedFile, decode_file_table
+from exactstream.index.file_table import (
+    IndexedFile,
+    decode_file_table,
+    read_encoded_file_table,
+    read_file_table,
+)
 from exactstream.index.row_selection import ExcludedRows, RowSelection
 from exactstream.index.segment import LoadedPage, Segment
 from exactstream.index.subsets import select_subset
@@ -45,9 +50,7 @@ def open_index(
     `data_location` overrides the location that the index records.
     """
     index_store = open_store(index_location, storage_options)
-    open_data_store = partial(
-        _open_data_store, index_store.location, data_location, storage_options
-    )
+    open_data_store = partial(_open_data_store, index_store, data_location, storage_options)
     try:
         root = read_root(index_store, root_data)
         data_store = open_data_store(root)
@@ -65,13 +68,13 @@ def open_index(
 
 
 def _open_data_store(
-    index_location: str,
+    index_store: Store,
     data_location: Location | None,
     options: StorageOptions | None,
     root: layout.Root,
 ) -> Store:
     if data_location is None:
-        data_location = _locate_data(root, index_location, options)
+        data_location = locate_data(root, index_store, options)
     return open_store(data_location, options)
 
 
@@ -86,8 +89,9 @@ class IndexSnapshot(NamedTuple):
     exclusions: Exclusions | None
 
     def open_index(self, options: StorageOptions | None) -> Index:
-        open_data_store = partial(_open_data_store, self.location, self.data_location, options)
-        stores = open_store(self.location, options), open_data_store(self.root)
+        index_store = open_store(self.location, options)
+        open_data_store = partial(_open_data_store, index_store, self.data_location, options)
+        stores = index_store, open_data_store(self.root)
         index = Index(self.root, *stores, self.read_options, open_data_store, options)
         index.selection = RowSelection(index.row_count, self.subset)
         return index.exclude_rows(self.exclusions)
@@ -103,31 +107,6 @@ def read_root(store: Store, data: bytes | None = None) -> layout.Root:
             "create it with `exactstream index DATA_LOCATION INDEX_LOCATION`"
         ) from None
     return layout.decode_object(data, layout.Root, f"{store.location}/{layout.ROOT_NAME}")
-
-
-def _locate_data(root: layout.Root, index_location: str, options: StorageOptions | None) -> str:
-    """Return the data location, which follows a directory that held both data and index."""
-    if index_location == root.index_location:
-        return root.data_location
-    old_parent = root.index_location
-    while old_parent and not f"{root.data_location}/".startswith(f"{old_parent}/"):
-        old_parent = old_parent.rpartition("/")[0]
-    index_suffix = root.index_location.removeprefix(old_parent)
-    if not old_parent or old_parent.endswith(":/") or not index_location.endswith(index_suffix):
-        return root.data_location
-    new_parent = index_location.removesuffix(index_suffix)
-    moved_location = new_parent + root.data_location.removeprefix(old_parent) or "/"
-    with closing(open_store(moved_location, options)) as store:
-        # Without the data there, the index has moved alone.
-        return moved_location if _has_object(store, root.first_path) else root.data_location
-
-
-def _has_object(store: Store, name: str) -> bool:
-    try:
-        store.get_object_size(name)
-    except FileNotFoundError:
-        return False
-    return True
 
 
 class _Decoders(dict[str, BlockDecoder]):
@@ -170,6 +149,7 @@ class Index:
         self.fingerprint = root.fingerprint
         self.row_count = root.row_count
         self.has_token_rows = root.token_row_count > 0
+        self.has_copies = root.sidecar_byte_count > 0
         self.file_count = root.file_count
         self.block_count = root.block_count
         self.stored_byte_count = root.stored_byte_count
@@ -184,7 +164,7 @@ class Index:
         self._storage_options = storage_options
         self._root = root
         self._index_store = index_store
-        self._data_store = data_store
+        self.data_store = data_store
         self._read_options = read_options
         self._open_data_store = open_data_store
         self._replaced_indexes: dict[str, Index] = {}
@@ -262,12 +242,11 @@ class Index:
             return self._replaced_indexes[fingerprint]
 
     def _open_replaced_index(self, root: layout.Root) -> Index:
-        data_store = self._data_store
+        data_store = self.data_store
         if root.data_location != self._root.data_location:
             self.stores.append(recorded_store := self._open_data_store(root))
             # Otherwise the corpus has moved, and was indexed again in its new location.
-            if _has_object(recorded_store, root.first_path):
-                data_store = recorded_store
+            data_store = select_data_store([recorded_store, data_store], root, self._index_store)
         index = Index(
             root,
             self._index_store,
@@ -367,18 +346,11 @@ class Index:
 
     def list_files(self) -> list[IndexedFile]:
         """Read the list of all files, in row ID order."""
-        path = f"{self.location}/{layout.get_file_table_name(self.fingerprint)}"
-        return decode_file_table(self.encode_file_table(), path).files
+        return read_file_table(self._index_store, self.fingerprint).files
 
     def encode_file_table(self) -> bytes:
         """Return the file list in the form that `describe_corpus_difference` takes."""
-        name = layout.get_file_table_name(self.fingerprint)
-        try:
-            data = self._index_store.read_object(name)
-        except FileNotFoundError as error:
-            raise layout.create_damage_error(f"{self.location}/{name}", "it is missing") from error
-        layout.decode_object(data, bytes, f"{self.location}/{name}")
-        return data
+        return read_encoded_file_table(self._index_store, self.fingerprint)
 
     @cached_property
     def _file_paths_and_offsets(self) -> tuple[np.ndarray[Any, Any], IntArray]:

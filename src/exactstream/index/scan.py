@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import io
+import os
 import tempfile
-from collections.abc import Callable, Sequence
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack
 from functools import partial
-from typing import IO, NamedTuple
+from typing import IO, NamedTuple, Protocol, TypeVar, cast
 
 import msgspec
 import numpy as np
@@ -15,20 +17,24 @@ import xxhash
 
 from exactstream.errors import DataError
 from exactstream.formats.base import (
+    Block,
     Buffer,
     CompanionFile,
     DamagedFileError,
     Extent,
+    FileRecord,
     FileScan,
     IntArray,
 )
 from exactstream.formats.failed_downloads import MAX_ERROR_BODY_BYTES, describe_failed_download
 from exactstream.formats.registry import detect_format, find_format_by_name, load_format
-from exactstream.index.file_table import ScanOptions
+from exactstream.index.file_table import IndexedFile, ScanOptions
 from exactstream.index.layout import FORMAT_VERSION, decode_object, encode_object
 from exactstream.index.listing import DataFile
 from exactstream.index.pages import COLUMN_COUNT, describe_block
-from exactstream.storage import ObjectChangedError, Store, open_object
+from exactstream.index.row_digests import RowHasher
+from exactstream.storage import Location, ObjectChangedError, StorageOptions, Store, open_object
+from exactstream.threads import map_requests
 
 SCAN_DIRECTORY = "scans"
 
@@ -37,9 +43,53 @@ _MAX_TASK_BYTES = 16 << 20
 _MAX_TASK_FILE_COUNT = 256
 _MAX_PRELOADED_FILE_BYTES = 1 << 20
 _PROGRESS_STEP_BYTES = 16 << 20
+_MAX_RECENT_READ_BYTES = 32 << 20
+_MAX_RECENT_READ_COUNT = 32
+_EXTENT_READ_AHEAD_BYTES = 1 << 20
+_CONCURRENT_RESULT_COUNT = 32
+
+File = TypeVar("File", DataFile, IndexedFile)
+Result = TypeVar("Result")
 
 ReportBytes = Callable[[int], object]
 """Receives the number of bytes that were scanned since the last call."""
+
+
+class TaskInputs(NamedTuple):
+    """What all tasks share. A child process receives it once.
+
+    Attributes:
+        previous_row_counts: The argument of `RowHasher`.
+    """
+
+    data_location: Location
+    index_location: Location
+    storage_options: StorageOptions | None
+    previous_row_counts: Mapping[int, int]
+
+
+class TaskContext(NamedTuple):
+    """The inputs and the open stores of the process that runs a task."""
+
+    inputs: TaskInputs
+    data_store: Store
+    index_store: Store
+    report_bytes: ReportBytes
+
+
+class Task(Protocol):
+    """A picklable unit of a build's work. Its results are stored under `name`."""
+
+    @property
+    def name(self) -> str: ...
+
+    @property
+    def files(self) -> Sequence[DataFile | IndexedFile]: ...
+
+    @property
+    def byte_count(self) -> int: ...
+
+    def compute_results(self, context: TaskContext) -> Sequence[object]: ...
 
 
 class ScanTask(NamedTuple):
@@ -53,9 +103,18 @@ class ScanTask(NamedTuple):
     def byte_count(self) -> int:
         return sum(file.size for file in self.files)
 
+    def compute_results(self, context: TaskContext) -> list[ScannedFile]:
+        """Scan the files, and store their sidecars."""
+        inputs, data_store, index_store, report_bytes = context
+        row_counts = inputs.previous_row_counts
+        return [
+            scan_file(file, self.options, row_counts, data_store, index_store, report_bytes)
+            for file in self.files
+        ]
+
 
 class ScannedFile(msgspec.Struct, array_like=True, gc=False):
-    """The encoded block records of one file."""
+    """The encoded block records of one file, and the attributes of its `RowHasher`."""
 
     format_name: str = ""
     sidecar_name: str = ""
@@ -67,6 +126,9 @@ class ScannedFile(msgspec.Struct, array_like=True, gc=False):
     sidecar_byte_count: int = 0
     checksum: int = 0
     damage: str | None = None
+    digest: int = 0
+    head_digests: tuple[int, ...] = ()
+    prefix_digests: list[int] = []
 
     def get_blocks(self) -> IntArray:
         """Return a matrix with the values of `describe_block` for each block."""
@@ -78,47 +140,53 @@ def compute_key(*values: object) -> str:
     return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode((FORMAT_VERSION, values)))
 
 
-def plan_tasks(files: Sequence[DataFile], options: ScanOptions) -> list[ScanTask]:
-    """Group consecutive files into tasks. A file with several links is scanned once."""
-    groups: list[list[DataFile]] = []
+def group_by_size(files: Iterable[File]) -> list[list[File]]:
+    """Group consecutive files into the inputs of tasks."""
+    groups: list[list[File]] = []
     byte_count = 0
     for file in files:
-        if file.source_path != file.path:
-            continue
         byte_count += file.size
         if not groups or byte_count > _MAX_TASK_BYTES or len(groups[-1]) == _MAX_TASK_FILE_COUNT:
             groups.append([])
             byte_count = file.size
         groups[-1].append(file)
+    return groups
+
+
+def plan_tasks(
+    files: Sequence[DataFile], options: ScanOptions, previous_key: str
+) -> list[ScanTask]:
+    """Return the tasks that scan `files`. A file with several links is scanned once.
+
+    `previous_key` identifies `TaskInputs.previous_row_counts`, on which the results depend.
+    """
     return [
-        ScanTask(f"{SCAN_DIRECTORY}/{compute_key(options, group)}", group, options)
-        for group in groups
+        ScanTask(f"{SCAN_DIRECTORY}/{compute_key(options, group, previous_key)}", group, options)
+        for group in group_by_size(file for file in files if file.source_path == file.path)
     ]
 
 
-def run_task(
-    task: ScanTask, data_store: Store, index_store: Store, report_bytes: ReportBytes
-) -> None:
-    """Scan the task's files, and store their sidecars and then the result."""
-    results = [
-        _scan_file(file, task.options, data_store, index_store, report_bytes) for file in task.files
-    ]
-    index_store.write_object(task.name, encode_object(results))
+def run_task(task: Task, context: TaskContext) -> None:
+    context.index_store.write_object(task.name, encode_object(task.compute_results(context)))
 
 
-def compute_file_checksum(file: DataFile, options: ScanOptions, data_store: Store) -> int:
-    """Return the checksum that an index with `options` has for `file`. This stores nothing."""
-    return _scan_file(file, options, data_store, None, lambda _: None).checksum
+def iterate_task_results(
+    tasks: Sequence[Task], store: Store, result_type: type[list[Result]]
+) -> Iterator[Result]:
+    """Yield what `run_task` stored. A damaged result is deleted, so a restart redoes its task."""
 
+    def read_results(task: Task) -> list[Result]:
+        data = store.read_object(task.name)
+        try:
+            return decode_object(data, result_type, f"{store.location}/{task.name}")
+        except DataError:
+            store.delete_objects([task.name])
+            raise
 
-def read_task_result(task: ScanTask, index_store: Store) -> list[ScannedFile]:
-    """Return what `run_task` stored. A damaged result is deleted, so a restart redoes the task."""
-    data = index_store.read_object(task.name)
-    try:
-        return decode_object(data, list[ScannedFile], f"{index_store.location}/{task.name}")
-    except DataError:
-        index_store.delete_objects([task.name])
-        raise
+    for start in range(0, len(tasks), _CONCURRENT_RESULT_COUNT):
+        batch = tasks[start : start + _CONCURRENT_RESULT_COUNT]
+        for results in map_requests(read_results, batch, is_concurrent=store.has_high_latency):
+            yield from results
 
 
 class _Sidecar:
@@ -141,6 +209,11 @@ class _Sidecar:
         self._hash.update(data)
         return Extent(start, self.size, xxhash.xxh3_64_intdigest(data), is_in_sidecar=True)
 
+    def read_extent(self, extent: Extent) -> bytes:
+        assert self._file
+        self._file.flush()
+        return os.pread(self._file.fileno(), extent.stop - extent.start, extent.start)
+
     def upload_content(self, store: Store) -> str:
         """Store the sidecar under the hash of its path and content, and return that name."""
         if self._file is None:
@@ -151,13 +224,15 @@ class _Sidecar:
         return name
 
 
-def _scan_file(
+def scan_file(
     file: DataFile,
     options: ScanOptions,
+    previous_row_counts: Mapping[int, int],
     data_store: Store,
-    index_store: Store | None,
-    report_bytes: ReportBytes,
+    index_store: Store | None = None,
+    report_bytes: ReportBytes = lambda _: None,
 ) -> ScannedFile:
+    """Cut `file` into blocks and hash its rows. Without `index_store`, nothing is stored."""
     if file.size == 0 and not file.companion:
         return ScannedFile(damage=describe_failed_download(file.path, 0, b""))
     full_path = f"{data_store.location}/{file.path}"
@@ -179,8 +254,12 @@ def _scan_file(
             name, size, _ = file.companion
             read_range = partial(data_store.read_range, name, object_size=size)
             scan.companion = CompanionFile(name, size, read_range)
+
+        def read_extent(extent: Extent) -> bytes:
+            return (sidecar if extent.is_in_sidecar else stream.recent_reads).read_extent(extent)
+
         try:
-            result = _collect_blocks(file.path, scan)
+            result = _collect_blocks(scan, RowHasher(previous_row_counts), read_extent)
         except ObjectChangedError:
             raise
         except DataError as error:
@@ -191,11 +270,40 @@ def _scan_file(
     return result
 
 
+class _RecentReads:
+    """Reads one file and keeps the latest ranges, so that hashing a block rarely needs a read."""
+
+    def __init__(self, store: Store, file: DataFile) -> None:
+        self._store = store
+        self._file = file
+        self._ranges: deque[tuple[int, bytes]] = deque()
+        self._byte_count = 0
+        self.is_remote = store.is_remote
+
+    def read_range(self, name: str, start: int, stop: int, *, object_size: int) -> bytes:
+        self._byte_count += stop - start
+        while self._ranges and (
+            self._byte_count > _MAX_RECENT_READ_BYTES or len(self._ranges) == _MAX_RECENT_READ_COUNT
+        ):
+            self._byte_count -= len(self._ranges.pop()[1])
+        data = self._store.read_range(name, start, stop, object_size=object_size)
+        self._ranges.appendleft((start, data))
+        return data
+
+    def read_extent(self, extent: Extent) -> bytes:
+        path, size, start, stop = self._file.path, self._file.size, extent.start, extent.stop
+        for offset, data in self._ranges:
+            if offset <= start and stop <= offset + len(data):
+                return data[start - offset : stop - offset]
+        read_stop = min(size, stop + _EXTENT_READ_AHEAD_BYTES * self.is_remote)
+        return self.read_range(path, start, read_stop, object_size=size)[: stop - start]
+
+
 class _ProgressReader(io.BufferedReader):
     """Reports the bytes that are read, in large steps that add up to the file's size."""
 
     def __init__(self, store: Store, file: DataFile, report_bytes: ReportBytes) -> None:
-        self._store = store
+        self.recent_reads = _RecentReads(store, file)
         self._file = file
         self._report_bytes = report_bytes
         self._read_byte_count = 0
@@ -203,14 +311,14 @@ class _ProgressReader(io.BufferedReader):
         if file.size <= _MAX_PRELOADED_FILE_BYTES:
             super().__init__(io.BytesIO(self.read_range(0, file.size)))
         else:
-            super().__init__(open_object(store, file.path, file.size))
+            super().__init__(open_object(cast(Store, self.recent_reads), file.path, file.size))
 
     def read(self, size: int | None = -1, /) -> bytes:
         return self._count_bytes(super().read(size))
 
     def read_range(self, start: int, stop: int) -> bytes:
         path, size = self._file.path, self._file.size
-        return self._count_bytes(self._store.read_range(path, start, stop, object_size=size))
+        return self._count_bytes(self.recent_reads.read_range(path, start, stop, object_size=size))
 
     def _count_bytes(self, data: bytes) -> bytes:
         self._read_byte_count += len(data)
@@ -221,8 +329,10 @@ class _ProgressReader(io.BufferedReader):
         return data
 
 
-def _collect_blocks(path: str, scan: FileScan) -> ScannedFile:
-    head = scan.stream.read(MAX_ERROR_BODY_BYTES)
+def _collect_blocks(
+    scan: FileScan, hasher: RowHasher, read_extent: Callable[[Extent], bytes]
+) -> ScannedFile:
+    path, head = scan.path, scan.stream.read(MAX_ERROR_BODY_BYTES)
     if not scan.companion and (damage := describe_failed_download(path, scan.size, head)):
         return ScannedFile(damage=damage)
     format_name = find_format_by_name(path, bool(scan.companion), bool(scan.token_files))
@@ -238,9 +348,14 @@ def _collect_blocks(path: str, scan: FileScan) -> ScannedFile:
             hashed += encoded_record or msgspec.msgpack.encode(record)
             result.stored_byte_count += sum(extent.stop - extent.start for extent in record.extents)
             result.decoded_byte_count += record.decoded_byte_count
+            file = FileRecord(path, scan.size, result.format_name, "", scan.file_context)
+            block = Block(file, 0, 0, *msgspec.structs.astuple(record))
+            hasher.add_block(block, list(map(read_extent, record.extents)))
     except DamagedFileError as error:
         result.damage = str(error)
     result.context, result.records = scan.file_context, bytes(records)
+    result.digest, result.head_digests = hasher.digest, hasher.head_digests
+    result.prefix_digests = hasher.prefix_digests
     result.block_values = np.array(values, "<i8").tobytes()
     result.checksum = xxhash.xxh3_64_intdigest(hashed, xxhash.xxh3_64_intdigest(result.context))
     return result

@@ -1,4 +1,4 @@
-"""Runs scan tasks in child processes."""
+"""Runs a build's tasks in child processes."""
 
 from __future__ import annotations
 
@@ -6,42 +6,37 @@ import traceback
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from multiprocessing.connection import Connection, wait
-from typing import NamedTuple, cast
+from typing import cast
 
 from exactstream.errors import ExactStreamError
-from exactstream.index.scan import ReportBytes, ScanTask, run_task
+from exactstream.index.scan import ReportBytes, Task, TaskContext, TaskInputs, run_task
 from exactstream.ipc.child_process import start_process
-from exactstream.storage import Location, StorageOptions, open_store
+from exactstream.storage import open_store
 
 _MIN_PROGRESS_MESSAGE_BYTES = 1 << 20
 _CHILD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "TOKIO_WORKER_THREADS": "1"}
 
 
-class ScanLocations(NamedTuple):
-    """What a child process needs to open the stores."""
-
-    data_location: Location
-    index_location: Location
-    storage_options: StorageOptions | None
-
-
 def run_tasks_in_processes(
-    tasks: Sequence[ScanTask],
-    locations: ScanLocations,
+    tasks: Sequence[Task],
+    inputs: TaskInputs,
     process_count: int,
     report_bytes: ReportBytes,
 ) -> None:
     """Run all tasks, largest first. The first failure ends the other processes and is raised."""
     pending_tasks = sorted(tasks, key=lambda task: task.byte_count)
-    running_tasks: dict[Connection, ScanTask] = {}
+    running_tasks: dict[Connection, Task] = {}
     with ExitStack() as resources:
         idle_connections = [_start_process(resources) for _ in range(process_count)]
+        for connection in idle_connections:
+            with suppress(ConnectionError):
+                connection.send(inputs)
         while pending_tasks or running_tasks:
             while pending_tasks and idle_connections:
                 connection = idle_connections.pop()
                 running_tasks[connection] = pending_tasks.pop()
                 with suppress(ConnectionError):  # _receive_message reports the process's exit.
-                    connection.send((locations, running_tasks[connection]))
+                    connection.send(running_tasks[connection])
             for connection in cast(list[Connection], wait(list(running_tasks))):
                 byte_count = _receive_message(connection, running_tasks[connection])
                 if byte_count is None:
@@ -59,7 +54,7 @@ def _start_process(resources: ExitStack) -> Connection:
     return connection
 
 
-def _receive_message(connection: Connection, task: ScanTask) -> int | None:
+def _receive_message(connection: Connection, task: Task) -> int | None:
     """Return a count of scanned bytes, or None once the task is finished."""
     try:
         message: int | Exception | None = connection.recv()
@@ -87,11 +82,13 @@ def serve_tasks(connection: Connection) -> None:
             unsent_byte_count = 0
 
     with suppress(EOFError, ConnectionError):
+        inputs: TaskInputs = connection.recv()
+        locations, storage_options = inputs[:2], inputs.storage_options
         while True:
-            (*locations, storage_options), task = connection.recv()
+            task = connection.recv()
             try:
                 stores = stores or [open_store(location, storage_options) for location in locations]
-                run_task(task, stores[0], stores[1], report_bytes)
+                run_task(task, TaskContext(inputs, stores[0], stores[1], report_bytes))
             except Exception as error:
                 if not isinstance(error, ExactStreamError):
                     error.add_note(f"In an indexing process:\n{traceback.format_exc()}")

@@ -1,39 +1,69 @@
 """Selects the rows of `Source(subset=)`. Changing a result here requires a new order version.
 
-A file's rows are cut into *chunks*, of which only the last is short. The rows of a chunk get evenly
-spaced values from 0 to 1, rotated by a hash of the path and the chunk. A subset therefore has its
-share of each chunk, in one or two ranges. See journal/changing-a-job.md.
+A file's rows form *parts*: those of its first build, and those that each later build found
+appended. A part is cut into *chunks*, of which only the last is short. The rows of a chunk get
+evenly spaced values from 0 to 1, rotated by a hash of the part's key and the chunk. A subset
+therefore has its share of each chunk, in one or two ranges. See journal/changing-a-job.md.
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from exactstream.index.file_table import IndexedFile
+from exactstream.index.file_table import IndexedFile, SubsetParts
 from exactstream.order.ragged import expand_ranges
 from exactstream.order.row_ranges import RowRanges
-from exactstream.order.shuffle import compute_offsets, derive_keys
+from exactstream.order.shuffle import IntArray, compute_offsets, derive_keys
 
 # Shorter chunks would waste more of the blocks at the ends of each range.
 _CHUNK_LENGTH = 131_072
-_VALUE_BITS = 40
+VALUE_BITS = 40
+
+
+class SubsetChunks(NamedTuple):
+    """Chunks in row ID order. Each has at least one row, and a rotation of `VALUE_BITS` bits."""
+
+    first_row_ids: IntArray
+    lengths: IntArray
+    rotations: IntArray
+
+
+def get_subset_parts(file: IndexedFile) -> SubsetParts:
+    """Return the file's parts. One that inherited none has a single part, keyed by its path."""
+    return file.subset_parts or ((xxh3_64_intdigest(file.path.encode()) >> 2, file.row_count),)
+
+
+def extend_subset_parts(origin: IndexedFile, file: IndexedFile) -> SubsetParts:
+    """Return the `subset_parts` with which the first rows of `file` have the values of `origin`."""
+    if not 0 < origin.row_count <= file.row_count:
+        return ()
+    parts = get_subset_parts(origin)
+    if appended_row_count := file.row_count - origin.row_count:
+        parts += ((xxh3_64_intdigest(b"", parts[-1][0]) >> 2, appended_row_count),)
+    return () if parts == get_subset_parts(file) else parts
+
+
+def compute_subset_chunks(files: Sequence[IndexedFile]) -> SubsetChunks:
+    """Return the chunks of all of `files`, whose rows are numbered from 0."""
+    parts = [part for file in files for part in get_subset_parts(file)]
+    part_keys, row_counts = np.array(parts, np.int64).reshape(-1, 2).T
+    part_offsets, chunk_counts = compute_offsets(row_counts), -(-row_counts // _CHUNK_LENGTH)
+    chunks = expand_ranges(np.zeros_like(chunk_counts), chunk_counts)
+    first_row_ids = part_offsets[:-1].repeat(chunk_counts) + chunks * _CHUNK_LENGTH
+    lengths = np.minimum(_CHUNK_LENGTH, part_offsets[1:].repeat(chunk_counts) - first_row_ids)
+    keys = derive_keys(0, part_keys.repeat(chunk_counts) + chunks)
+    return SubsetChunks(first_row_ids, lengths, (keys >> 64 - VALUE_BITS).view(np.int64))
 
 
 def select_subset(files: Sequence[IndexedFile], subset: tuple[float, float]) -> RowRanges:
     """Return the row IDs whose value is at least `subset[0]` and below `subset[1]`."""
-    row_counts = np.array([file.row_count for file in files], np.int64)
-    path_keys = np.array([xxh3_64_intdigest(file.path.encode()) >> 2 for file in files], np.int64)
-    file_offsets, chunk_counts = compute_offsets(row_counts), -(-row_counts // _CHUNK_LENGTH)
-    chunks = expand_ranges(np.zeros_like(chunk_counts), chunk_counts)
-    first_row_ids = file_offsets[:-1].repeat(chunk_counts) + chunks * _CHUNK_LENGTH
-    lengths = np.minimum(_CHUNK_LENGTH, file_offsets[1:].repeat(chunk_counts) - first_row_ids)
-    keys = derive_keys(0, path_keys.repeat(chunk_counts) + chunks)
-    rotations = (keys >> 64 - _VALUE_BITS).view(np.int64)
+    first_row_ids, lengths, rotations = compute_subset_chunks(files)
     # The second row describes the part of a range that wraps around to the chunk's start.
-    rotations = np.stack([rotations, rotations - (1 << _VALUE_BITS)])
+    rotations = np.stack([rotations, rotations - (1 << VALUE_BITS)])
     starts, stops = (
-        ((rotations + round(bound * 2**_VALUE_BITS)) * lengths >> _VALUE_BITS).clip(0, lengths)
+        ((rotations + round(bound * 2**VALUE_BITS)) * lengths >> VALUE_BITS).clip(0, lengths)
         + first_row_ids
         for bound in subset
     )

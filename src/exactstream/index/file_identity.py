@@ -1,0 +1,90 @@
+"""Gives the files of a build the IDs and subset values of the previous build's files."""
+
+from collections import defaultdict, deque
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from exactstream.index.file_table import IndexedFile, compute_file_id
+from exactstream.index.subsets import extend_subset_parts
+
+
+class PreviousFiles(NamedTuple):
+    """The files of the previous build, with their digests wherever those could be computed."""
+
+    data_location: str = ""
+    files: Sequence[IndexedFile] = ()
+
+    def map_digests_to_row_counts(self) -> dict[int, int]:
+        """Return the argument of `RowHasher`."""
+        return {file.digest: file.row_count for file in self.files if file.digest}
+
+
+def identify_files(
+    files: Sequence[IndexedFile],
+    prefix_digests: Sequence[Sequence[int]],
+    data_location: str,
+    previous: PreviousFiles,
+) -> list[IndexedFile]:
+    """Return `files` with `file_id` and `subset_parts`.
+
+    `prefix_digests` has each file's `RowHasher.prefix_digests`.
+    """
+    replaced_files = _find_replaced_files(files, data_location, previous)
+    predecessors = _match_files(files, prefix_digests, replaced_files, previous.files)
+    used_ids = {file.file_id for file in previous.files}
+    identified_files = []
+    for index, file in enumerate(files):
+        if predecessor := predecessors.get(index):
+            file_id = predecessor.file_id
+        else:
+            file_id = compute_file_id(file.path, file.digest)
+            while file_id in used_ids:  # An equal file had this path before it was renamed.
+                file_id = compute_file_id(file.path, file_id)
+            used_ids.add(file_id)
+        # An edited file is another file, but the rows at unchanged indices keep their values.
+        origin = predecessor or replaced_files[index]
+        parts = extend_subset_parts(origin, file) if origin else ()
+        identified_files.append(replace(file, file_id=file_id, subset_parts=parts))
+    return identified_files
+
+
+def _find_replaced_files(
+    files: Sequence[IndexedFile], data_location: str, previous: PreviousFiles
+) -> list[IndexedFile | None]:
+    """Return the previous file with each file's absolute path, or else with its relative path."""
+    by_url = {f"{previous.data_location}/{file.path}": file for file in previous.files}
+    matches = [by_url.pop(f"{data_location}/{file.path}", None) for file in files]
+    by_path = {file.path: file for file in by_url.values()}
+    return [match or by_path.get(file.path) for match, file in zip(matches, files, strict=True)]
+
+
+def _match_files(
+    files: Sequence[IndexedFile],
+    prefix_digests: Sequence[Sequence[int]],
+    replaced_files: Sequence[IndexedFile | None],
+    previous_files: Sequence[IndexedFile],
+) -> dict[int, IndexedFile]:
+    """Map indices of `files` to the distinct previous files whose rows they begin with.
+
+    A match at the same path takes precedence, then a longer one, then one without further rows.
+    """
+    matches: dict[int, IndexedFile] = {}
+    unmatched = {file.path: file for file in previous_files}
+    for index, replaced in enumerate(replaced_files):
+        if replaced and replaced.digest in prefix_digests[index]:
+            matches[index] = unmatched.pop(replaced.path)
+    queues: defaultdict[int, deque[IndexedFile]] = defaultdict(deque)
+    for file in unmatched.values():
+        queues[file.digest].append(file)
+    candidates = sorted(
+        (-queues[digest][0].row_count, files[index].row_count, index, digest)
+        for index, digests in enumerate(prefix_digests)
+        for digest in digests
+        if digest in queues
+    )
+    for _, _, index, digest in candidates:
+        if index not in matches and queues[digest]:
+            matches[index] = queues[digest].popleft()
+    return matches

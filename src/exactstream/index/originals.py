@@ -1,0 +1,54 @@
+"""Checks that the data files of an index still exist. Reading their copies would not show it."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+
+import numpy as np
+
+from exactstream.errors import ConfigurationError, DataError, StorageError
+from exactstream.index.fetch import describe_exclusion
+from exactstream.index.reader import Index
+from exactstream.order.shuffle import compute_offsets
+from exactstream.storage import Store
+from exactstream.threads import map_requests
+
+
+def check_original_files(index: Index) -> None:
+    """Raise `DataError` if a file with rows in `index.selection` is missing or has another size.
+
+    An object store is listed once. An index without copies needs no check, and causes no request.
+    """
+    if not index.has_copies:
+        return
+    files = index.list_files()
+    offsets = compute_offsets(np.array([file.row_count for file in files]))
+    file_indices = np.diff(index.selection.list_candidates().count_rows_before(offsets)).nonzero()[
+        0
+    ]
+    sizes = _read_sizes(index.data_store, [files[i].path for i in file_indices])
+    for file_index, size in zip(file_indices, sizes, strict=True):
+        file, row_bounds = files[file_index], offsets[file_index : file_index + 2]
+        if size == file.size or not index.selection.filter_row_ids(np.arange(*row_bounds)):
+            continue
+        problem = f"has changed: its size is {size} bytes, expected {file.size}"
+        if size is None:
+            problem = "does not exist; pass data_location if it moved"
+        remedy = describe_exclusion(index.stores[0], file.path)
+        raise DataError(f"{index.data_location}/{file.path} {problem}. {remedy}")
+
+
+def _read_sizes(store: Store, paths: Sequence[str]) -> list[int | None]:
+    """Return the size of each file, or None if it does not exist."""
+    listed_sizes: dict[str, int] = {}
+    if store.is_remote:
+        # HTTP has no listing, and a reader of a bucket may lack the permission.
+        with suppress(ConfigurationError, StorageError):
+            listed_sizes = dict(store.list_objects())
+
+    def read_size(path: str) -> int | None:
+        try:
+            return listed_sizes.get(path) or store.get_object_size(path)
+        except FileNotFoundError:
+            return None
+
+    return map_requests(read_size, paths, is_concurrent=store.has_high_latency and not listed_sizes)

@@ -1,0 +1,190 @@
+"""Finds the build whose file IDs a new build inherits, and computes the digests that it lacks.
+
+Index versions 1 and 2 store no digests, so their rows are read once through their own blocks.
+"""
+
+import logging
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator, Sequence
+from contextlib import closing, suppress
+from itertools import chain, islice
+from operator import attrgetter
+from posixpath import basename
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from exactstream.errors import ConfigurationError, DataError
+from exactstream.formats.base import Block
+from exactstream.index import layout
+from exactstream.index.file_identity import PreviousFiles
+from exactstream.index.file_table import FileTable, IndexedFile, read_file_table
+from exactstream.index.listing import DataFile
+from exactstream.index.reader import Index, open_index, read_root
+from exactstream.index.row_digests import RowHasher
+from exactstream.index.scan import (
+    SCAN_DIRECTORY,
+    TaskContext,
+    compute_key,
+    group_by_size,
+    iterate_task_results,
+)
+from exactstream.storage import Location, StorageOptions, Store, open_store
+
+logger = logging.getLogger(__name__)
+
+_BLOCKS_PER_REQUEST = 16
+# Bounds the search for a file that was read in place, and has both another name and more rows.
+_MAX_LARGER_CANDIDATE_COUNT = 64
+
+
+class PreviousBuild(NamedTuple):
+    """A published index. `imported_fingerprint` is the value for the next `FileTable`."""
+
+    location: str
+    root: layout.Root
+    table: FileTable
+    imported_fingerprint: str
+
+
+def find_previous_build(
+    index_store: Store, previous_index: Location | None, options: StorageOptions | None
+) -> PreviousBuild | None:
+    """Return the build at `previous_index`, or the one in `index_store` if that is its successor.
+
+    Raises:
+        ConfigurationError: No index is at `previous_index`.
+        DataError: That index is damaged.
+    """
+    own_build = None
+    try:
+        own_build = _read_build(index_store)
+    except ConfigurationError:
+        pass  # This is the first build in the location.
+    except DataError as error:
+        logger.warning("files cannot inherit the IDs and subset values of this index: %s", error)
+    if previous_index is None:
+        return own_build
+    with closing(open_store(previous_index, options)) as store:
+        build = _read_build(store)
+    if own_build and build.root.fingerprint in (
+        own_build.root.fingerprint,
+        own_build.imported_fingerprint,
+    ):
+        return own_build
+    return build._replace(imported_fingerprint=build.root.fingerprint)
+
+
+def _read_build(store: Store) -> PreviousBuild:
+    root = read_root(store)
+    table = read_file_table(store, root.fingerprint)
+    return PreviousBuild(store.location, root, table, table.imported_fingerprint)
+
+
+class DigestTask(NamedTuple):
+    """Computes the digests of consecutive files of an index that lacks them.
+
+    Attributes:
+        root_data: The encoded root of that index.
+        added_files: The files of the new build that are new or resized, sorted by size.
+    """
+
+    name: str
+    index_location: str
+    root_data: bytes
+    first_row_id: int
+    files: Sequence[IndexedFile]
+    added_files: Sequence[DataFile]
+
+    @property
+    def byte_count(self) -> int:
+        return sum(file.size for file in self.files)
+
+    def compute_results(self, context: TaskContext) -> list[IndexedFile]:
+        results, row_id = [], self.first_row_id
+        with (
+            self._open_index(context, None) as old_index,
+            self._open_index(context, context.inputs.data_location) as moved_index,
+        ):
+            for file in self.files:
+                paths = self._iterate_candidate_paths(file)
+                candidates = chain([(old_index, file.path)], ((moved_index, p) for p in paths))
+                hashed = (_try_hashing_file(*pair, file, row_id) for pair in candidates)
+                results.append(next(filter(None, hashed), file))
+                row_id += file.row_count
+                context.report_bytes(file.size)
+        return results
+
+    def _open_index(self, context: TaskContext, data_location: Location | None) -> Index:
+        return open_index(
+            self.index_location,
+            data_location=data_location,
+            storage_options=context.inputs.storage_options,
+            root_data=self.root_data,
+        )
+
+    def _iterate_candidate_paths(self, file: IndexedFile) -> Iterator[str]:
+        """Yield the paths that may hold the file's bytes now. Block checksums verify each."""
+        yield file.path
+        start = bisect_left(self.added_files, file.size, key=attrgetter("size"))
+        stop = bisect_right(self.added_files, file.size, key=attrgetter("size"))
+        paths, name = [added.path for added in self.added_files[start:]], basename(file.path)
+        yield from (path for path in paths if path.endswith(name))
+        yield from paths[: stop - start + _MAX_LARGER_CANDIDATE_COUNT]
+
+
+def _try_hashing_file(
+    index: Index, path: str, file: IndexedFile, first_row_id: int
+) -> IndexedFile | None:
+    """Return `file` with its digests, or None unless its copy and `path` hold all of its blocks."""
+    size, hasher = 0, RowHasher({})
+    with suppress(FileNotFoundError):  # A file that was copied whole needs no original.
+        size = index.stores[1].get_object_size(path)
+    blocks = _iterate_blocks(index, first_row_id, first_row_id + file.row_count)
+    blocks = (replace(block, file=replace(block.file, path=path, size=size)) for block in blocks)
+    batch_size = 1  # The first block rejects most wrong paths.
+    try:
+        while batch := list(islice(blocks, batch_size)):
+            for block, payload in zip(batch, index.fetch_blocks(batch), strict=True):
+                hasher.add_block(block, payload)
+            batch_size = _BLOCKS_PER_REQUEST
+    except DataError:
+        return None
+    return replace(file, digest=hasher.digest, head_digests=hasher.head_digests)
+
+
+def _iterate_blocks(index: Index, start_row_id: int, stop_row_id: int) -> Iterator[Block]:
+    """Yield a file's blocks. In versions 1 and 2, each holds consecutive rows of one file."""
+    start, stop = index.segment_row_offsets.searchsorted([start_row_id + 1, stop_row_id]).tolist()
+    for segment in map(index.read_segment, range(start - 1, stop)):
+        for block in map(segment.get_block, range(len(segment.block_row_counts))):
+            if start_row_id <= block.first_row_id < stop_row_id:
+                yield block
+
+
+def plan_digest_tasks(
+    build: PreviousBuild | None, data_location: str, files: Sequence[DataFile]
+) -> list[DigestTask]:
+    """Return the tasks that compute the digests of `build`, or none if it has them."""
+    if build is None or any(file.digest for file in build.table.files):
+        return []
+    old_sizes = {file.path: file.size for file in build.table.files}
+    added_files = [file for file in files if old_sizes.get(file.path) != file.size]
+    added_files.sort(key=attrgetter("size"))
+    key = compute_key(build.root.fingerprint, data_location, files)
+    root_data, tasks, row_id = layout.encode_object(build.root), [], 0
+    for group in group_by_size(build.table.files):
+        name = f"{SCAN_DIRECTORY}/{compute_key(key, group)}"
+        tasks.append(DigestTask(name, build.location, root_data, row_id, group, added_files))
+        row_id += sum(file.row_count for file in group)
+    return tasks
+
+
+def read_previous_files(
+    build: PreviousBuild | None, digest_tasks: Sequence[DigestTask], index_store: Store
+) -> PreviousFiles:
+    """Return the files of `build`. All of `digest_tasks` must have finished."""
+    if build is None:
+        return PreviousFiles()
+    files = list(iterate_task_results(digest_tasks, index_store, list[IndexedFile]))
+    return PreviousFiles(build.root.data_location, files or build.table.files)
