@@ -1,7 +1,6 @@
 """The loader."""
 
 import inspect
-import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -255,8 +254,12 @@ class Loader:
         super().__setattr__(name, value)
 
     def __iter__(self) -> Iterator[Batch]:
-        """Continue after the last batch. Raises `ConfigurationError` if the data has ended."""
-        self._pass_tracker.start_pass(sys._getframe(1).f_code)
+        """Continue after the last batch. To read in chunks, call this once and keep the iterator.
+
+        Raises:
+            ConfigurationError: An earlier loop has reached the end of the data.
+        """
+        self._pass_tracker.start_pass()
         return misuse.PassIterator(self, self._pass_tracker)
 
     def __next__(self) -> Batch:
@@ -387,7 +390,8 @@ class Loader:
     def close(self) -> None:
         """Wait for pending checkpoints and stop. During an exception, wait only a few seconds.
 
-        Raises the last checkpoint's error unless the caller has already seen it.
+        Raises the last checkpoint's error unless the caller has already seen it. A loader that is
+        still open at interpreter exit waits at most 10 s, except after `request_stop`.
         """
         self._close_run(None)
 

@@ -87,9 +87,10 @@ def take_step(model, batch_size):
 
 
 def consume_and_save(step_count, loader):
-    batches = list(islice(loader, step_count))
+    iterator = iter(loader)
+    batches = list(islice(iterator, step_count))
     loader.save_checkpoint().result()
-    list(islice(loader, 2))  # The next run must deliver these again.
+    list(islice(iterator, 2))  # The next run must deliver these again.
     return batches
 
 

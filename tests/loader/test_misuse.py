@@ -8,7 +8,7 @@ from exactstream import Loader
 from exactstream.errors import ConfigurationError
 
 
-@pytest.mark.parametrize("wrap", [iter, enumerate])
+@pytest.mark.parametrize("wrap", [iter, enumerate, lambda loader: islice(loader, 1000)])
 @pytest.mark.parametrize("inspects_first_batch", [False, True])
 def test_a_second_epoch_loop_is_refused(arguments, wrap, inspects_first_batch):
     with Loader(**arguments) as loader:
@@ -27,6 +27,14 @@ def test_reading_chunks_until_one_is_empty_is_accepted(arguments, chunk_size):
     with Loader(**arguments) as loader:
         while chunk := list(islice(loader, chunk_size)):
             steps += [batch.step for batch in chunk]
+    assert steps == list(range(37))
+
+
+@pytest.mark.parametrize("chunk_size", [10, 1000])
+def test_one_iterator_yields_any_number_of_empty_chunks(arguments, chunk_size):
+    with Loader(**arguments) as loader:
+        batches = iter(loader)
+        steps = [batch.step for _ in range(8) for batch in islice(batches, chunk_size)]
     assert steps == list(range(37))
 
 

@@ -3,7 +3,6 @@
 import sys
 import traceback
 from collections.abc import Iterator
-from types import CodeType
 from typing import Self
 
 from exactstream.batch import Batch
@@ -74,7 +73,7 @@ class PassTracker:
 
     A pass is one result of `iter(loader)`. Two correct patterns also start a pass after the end.
     A loop may make one pass for each of `epoch_count` epochs. A reader of chunks may get one empty
-    chunk; it is recognized by a short last chunk, or by its use of `itertools.islice`.
+    chunk after a chunk that is shorter than its predecessor.
     """
 
     def __init__(self, epoch_count: float | None) -> None:
@@ -85,13 +84,12 @@ class PassTracker:
         self._empty_pass_count = 0
         self._epoch_count = epoch_count
 
-    def start_pass(self, caller: CodeType) -> None:
+    def start_pass(self) -> None:
         self._pass_count += 1
         self._empty_pass_count += self.is_exhausted
         follows_short_chunk = 0 < self.batch_count < self._previous_batch_count
-        reads_chunks = follows_short_chunk or "islice" in caller.co_names
         is_within_epochs = self._pass_count - 1 < (self._epoch_count or 1)
-        if self._empty_pass_count > int(reads_chunks) and not is_within_epochs:
+        if self._empty_pass_count > int(follows_short_chunk) and not is_within_epochs:
             raise ConfigurationError(
                 "the Loader has delivered its last batch, and iterating again does not restart "
                 "it. For several epochs, set epoch_count (on each Source of a mixture) and use one "

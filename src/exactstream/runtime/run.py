@@ -21,7 +21,6 @@ from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.client import PipelineClient
 from exactstream.pipeline.prefetcher import PrefetchedStep, Prefetcher
 from exactstream.runtime.configuration import warn_about_balance
-from exactstream.runtime.exit_status import find_exit_error, watch_exit_calls
 from exactstream.runtime.launch import LoaderResources, create_rendezvous, create_run_log
 from exactstream.runtime.replaced_indexes import select_indexes
 from exactstream.runtime.saver import CheckpointSaver
@@ -36,8 +35,8 @@ OTHER_PROCESS_MESSAGE = (
 _POLL_SECONDS = 0.1
 # How long pending checkpoints may delay an exception of the consumer.
 _ERROR_CHECKPOINT_SECONDS = 5.0
-# How long a process that may be failing waits for the other ranks to confirm its steps.
-_EXIT_RELEASE_SECONDS = 10.0
+# The timeout of each wait for other ranks in a process that may be failing.
+_EXIT_SECONDS = 10.0
 
 logger = logging.getLogger(__name__)
 
@@ -103,7 +102,6 @@ class Run:
         )
         self._network.start()
         self.saver.start_threads()
-        watch_exit_calls()
         atexit.register(self._close_at_exit)
 
     @property
@@ -186,13 +184,13 @@ class Run:
         if not self.is_in_own_process:
             return
         active_error = error or sys.exception()  # As in `finally: loader.close()`.
-        release_seconds = _EXIT_RELEASE_SECONDS if is_exiting or is_failure(active_error) else None
+        release_seconds = _EXIT_SECONDS if is_exiting or is_failure(active_error) else None
         with self._close_lock:
             if not self._enter_state(RunState.CLOSED):
                 return
             self._network.announce_closing()
             try:
-                timeout_seconds = self._choose_checkpoint_timeout(active_error)
+                timeout_seconds = self._choose_checkpoint_timeout(active_error, is_exiting)
                 checkpoint_error = self.saver.wait_for_outcomes(timeout_seconds)
             except BaseException as interruption:
                 error = interruption
@@ -202,10 +200,15 @@ class Run:
         if checkpoint_error and not error:
             raise checkpoint_error
 
-    def _choose_checkpoint_timeout(self, error: BaseException | None) -> float | None:
-        if isinstance(error, SystemExit) and self._network.session.stop_participant.is_stopping:
+    def _choose_checkpoint_timeout(
+        self, error: BaseException | None, is_exiting: bool
+    ) -> float | None:
+        is_stopping = self._network.session.stop_participant.is_stopping
+        if is_stopping and isinstance(error, SystemExit | None):
             return None  # A preempted job exits with a nonzero code so that it is restarted.
-        return _ERROR_CHECKPOINT_SECONDS if is_failure(error) else None
+        if is_failure(error):
+            return _ERROR_CHECKPOINT_SECONDS
+        return _EXIT_SECONDS if is_exiting else None
 
     def _stop_threads(self, error: BaseException | None, release_seconds: float | None) -> None:
         required_round = self.prefetcher.get_required_round() if self.is_started else 0
@@ -216,8 +219,12 @@ class Run:
         atexit.unregister(self._close_at_exit)
 
     def _close_at_exit(self) -> None:
-        error = find_exit_error()
-        self.close(error if self._choose_checkpoint_timeout(error) else None, is_exiting=True)
+        uncaught_error = getattr(sys, "last_value", None)
+        # The thread that closes a garbage-collected loader may hold the lock, without a timeout.
+        timeout_seconds = self._choose_checkpoint_timeout(uncaught_error, is_exiting=True)
+        if self._close_lock.acquire(timeout=timeout_seconds or -1):
+            self._close_lock.release()
+            self.close(uncaught_error, is_exiting=True)
 
     def _enter_state(self, state: RunState) -> bool:
         """Return False, and change nothing, if the run has reached or passed `state`."""
