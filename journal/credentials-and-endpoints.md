@@ -40,3 +40,13 @@ requests, another 11 and 27. Both verified, and no checkpoint was refused.
   client, the error counted as transient and was retried until the timeout.
 
 Importing `botocore.session` took 0.27 s with the interpreter's start, so literal keys are still read without it.
+
+## The order of the sources
+
+The order was first written from the documentation. botocore's resolver differs in two places, and in both a job
+had another identity than the AWS CLI beside it. A profile that assumes a role comes before the environment's web
+identity. And `AWS_CONTAINER_CREDENTIALS_FULL_URI` needs no token file; without one, obstore goes on to the instance
+role, so botocore now fetches those credentials. A test compares five sources and each pair of them with botocore.
+
+`AWS_PROFILE` still overrides `AWS_DEFAULT_PROFILE`, although botocore 1.45 prefers the latter: reversing that would
+change the identity of running jobs. A web identity must be wholly in the environment or wholly in the profile.

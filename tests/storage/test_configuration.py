@@ -121,7 +121,7 @@ def test_configured_credentials_exclude_those_of_the_environment(
     assert open_store(bucket.url, options).create_object("a", b"x")
 
 
-@pytest.mark.parametrize("name", ["CONTAINER_CREDENTIALS_FULL_URI", "WEB_IDENTITY_TOKEN_FILE"])
+@pytest.mark.parametrize("name", ["CONTAINER_AUTHORIZATION_TOKEN_FILE", "WEB_IDENTITY_TOKEN_FILE"])
 def test_incomplete_credential_source_does_not_enable_the_metadata_service(
     bucket_without_credentials, monkeypatch, name
 ):

@@ -138,3 +138,13 @@ def test_gcs_federated_credentials_are_named(tmp_path, key):
     with pytest.raises(ConfigurationError, match=r"federated .* use a service account") as raised:
         open_store("gs://bucket", StorageOptions(config=config))
     assert "hidden" not in str(raised.value)
+
+
+@pytest.mark.parametrize("key", ["logs//run.txt", "logs/../run.txt"])
+def test_key_that_cannot_be_listed_is_named_with_the_remedy(key):
+    entry = f"<Key>{key}</Key><Size>1</Size><LastModified>2026-01-01T00:00:00Z</LastModified>"
+    body = f"<ListBucketResult><Contents>{entry}</Contents></ListBucketResult>".encode()
+    with run_scripted_server((200, {}, body)) as endpoint:
+        store = open_store("s3://bucket", create_options("s3", endpoint))
+        with pytest.raises(StorageError, match=f"{key}.*rename that object.*--paths-from"):
+            store.list_objects()

@@ -47,8 +47,12 @@ class AwsProfile:
     def __init__(self, name: str) -> None:
         self.name = name
         settings: dict[str, Any] = _read_literal_settings(name)
-        self.needs_botocore = not _BOTOCORE_CREDENTIAL_KEYS.isdisjoint(settings)
-        self.has_credentials = self.needs_botocore or "aws_access_key_id" in settings
+        self.exists = bool(settings)
+        needs_botocore = not _BOTOCORE_CREDENTIAL_KEYS.isdisjoint(settings)
+        self.has_literal_keys = "aws_access_key_id" in settings and not needs_botocore
+        self.has_credentials = needs_botocore or self.has_literal_keys
+        self.assumes_role = "role_arn" in settings and "web_identity_token_file" not in settings
+        self.ca_bundle: str = settings.get("ca_bundle", "")
         services: dict[str, Any] = {}
         if "s3" in settings or "services" in settings:
             session = _create_botocore_session(name)
@@ -63,7 +67,8 @@ class AwsProfile:
 class ProfileCredentialProvider:
     """The callback from which obstore gets a profile's credentials before it signs a request.
 
-    If a refresh fails, the previous credentials stay in use until the store rejects them.
+    If the profile has none, botocore continues with the container's credentials. If a refresh
+    fails, the previous credentials stay in use until the store rejects them.
     """
 
     def __init__(self, profile: AwsProfile, region: str, timeout_seconds: float) -> None:
@@ -96,12 +101,11 @@ class ProfileCredentialProvider:
     def _refresh_credential(self) -> tuple["S3Credential", float]:
         """Return credentials and the number of seconds for which to cache them."""
         name = self._profile.name
-        if self._fetch_credential is None:
-            self._fetch_credential = (
-                partial(_fetch_botocore_credential, _create_botocore_session(name, self._region))
-                if self._profile.needs_botocore
-                else partial(_read_literal_credential, name)
-            )
+        if self._profile.has_literal_keys:
+            self._fetch_credential = partial(_read_literal_credential, name)
+        elif self._fetch_credential is None:
+            session = _create_botocore_session(name if self._profile.exists else None, self._region)
+            self._fetch_credential = partial(_fetch_botocore_credential, session)
         try:
             # botocore sets no timeout for credential_process.
             future = self._thread_pool.submit_task(self._fetch_credential)
@@ -118,7 +122,7 @@ class ProfileCredentialProvider:
             ) from None
 
 
-def _create_botocore_session(profile_name: str, region: str = "") -> Any:
+def _create_botocore_session(profile_name: str | None, region: str = "") -> Any:
     from botocore.session import Session
 
     session = Session(profile=profile_name)

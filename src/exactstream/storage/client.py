@@ -4,11 +4,11 @@ import os
 import re
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from datetime import timedelta
 from functools import lru_cache, partial
-from typing import TYPE_CHECKING, Any, TypeAlias, cast
+from typing import TYPE_CHECKING, TypeAlias
 
 from obstore.store import AzureStore, GCSStore, HTTPStore, MemoryStore, S3Store
 
@@ -16,11 +16,12 @@ from exactstream.errors import ConfigurationError, StorageError
 from exactstream.storage import client_errors
 from exactstream.storage.aws_profile import ProfileCredentialProvider
 from exactstream.storage.azure_config import resolve_azure_config
-from exactstream.storage.base import Config, StorageOptions
+from exactstream.storage.base import StorageOptions
 from exactstream.storage.hedging import HedgePolicy
 from exactstream.storage.retry import MAX_BACKOFF_SECONDS
 from exactstream.storage.s3_config import S3Settings
 from exactstream.storage.urls import StoreUrl
+from exactstream.storage.write_limiter import WriteLimiter
 from exactstream.threads import DaemonThreadPool
 
 if TYPE_CHECKING:
@@ -65,9 +66,10 @@ class Client:
         self._next_renewal_time = 0.0
         self.has_succeeded = False
         self.hedge_policy = HedgePolicy()
+        self.write_limiter = WriteLimiter() if url.service == "gcs" else None
         self.thread_pool = DaemonThreadPool(None, "request")
         try:
-            self._create_backend = self._resolve_settings()
+            self._constructor, self._config = self._resolve_settings()
             self._create_backends()
         except ConfigurationError:
             raise
@@ -116,48 +118,52 @@ class Client:
             with suppress(Exception):  # A key file is being replaced. The next retry reads it.
                 self._create_backends()
 
-    def _create_backends(self) -> None:
-        timeout_seconds = min(self._options.retry_timeout_seconds, _MAX_PART_RETRY_SECONDS)
+    def create_backend(self, *, is_multi_request: bool, timeout_multiplier: int = 1) -> Backend:
+        """Return a new backend that waits `timeout_multiplier` times longer for a response."""
         retry_config: RetryConfig = {
-            "max_retries": 10,
-            "retry_timeout": timedelta(seconds=timeout_seconds),
+            "max_retries": 10 if is_multi_request else 0,
+            "retry_timeout": timedelta(
+                seconds=min(self._options.retry_timeout_seconds, _MAX_PART_RETRY_SECONDS)
+            ),
             "backoff": {"max_backoff": timedelta(seconds=MAX_BACKOFF_SECONDS)},
         }
-        self.backend = self._create_backend(retry_config={"max_retries": 0})
-        self.multi_request_backend = self._create_backend(retry_config=retry_config)
-
-    def _resolve_settings(self) -> Callable[..., Backend]:
-        """Return obstore's constructor, with every argument bound except `retry_config`."""
-        url, timeout_seconds = self._url, self._options.request_timeout_seconds
-        timeout_milliseconds = max(1, round(1000 * timeout_seconds))
-        config: Config = {
+        timeout_milliseconds = max(1, round(1000 * self._options.request_timeout_seconds))
+        config = {
             "allow_http": True,
-            "read_timeout": f"{timeout_milliseconds}ms",
+            "read_timeout": f"{timeout_multiplier * timeout_milliseconds}ms",
             "timeout": f"{_TOTAL_TIMEOUT_MULTIPLIER * timeout_milliseconds}ms",
-            **self._options.config,
+            **self._config,
         }
-        # obstore declares its settings as TypedDicts, and validates the keys at run time.
-        # Its from_url constructors panic on HTTP client settings in `config`.
+        parameter = "client_options" if self._url.service == "http" else "config"
+        return self._constructor(**{parameter: config}, retry_config=retry_config)
+
+    def _create_backends(self) -> None:
+        self.backend = self.create_backend(is_multi_request=False)
+        self.multi_request_backend = self.create_backend(is_multi_request=True)
+
+    def _resolve_settings(self) -> tuple[Callable[..., Backend], Mapping[str, object]]:
+        """Return obstore's constructor with the bucket bound, and the settings to pass to it."""
+        url, config = self._url, dict(self._options.config)
+        # obstore's from_url constructors panic on HTTP client settings in `config`.
         if url.service == "s3":
-            self._s3_settings = settings = S3Settings(url.bucket, config, timeout_seconds)
-            return partial(
+            settings = S3Settings(url.bucket, config, self._options.request_timeout_seconds)
+            self._s3_settings = settings
+            constructor = partial(
                 S3Store,
                 url.bucket,
-                config=cast(Any, settings.config),
+                client_options=settings.client_options,
                 credential_provider=settings.credential_provider,
             )
+            return constructor, settings.config
         if url.service == "http":
             token = str(config.pop("bearer_token", ""))
             headers = _build_authorization_header(url.user_info, token)
-            return partial(
-                HTTPStore,
-                f"{url.root}?{url.query}" if url.query else url.root,
-                client_options=cast(Any, {**config, "default_headers": headers}),
-            )
+            root = f"{url.root}?{url.query}" if url.query else url.root
+            return partial(HTTPStore, root), {**config, "default_headers": headers}
         if url.service == "gcs":
-            return partial(GCSStore, url.bucket, config=cast(Any, config))
+            return partial(GCSStore, url.bucket), config
         container, _, host = url.bucket.partition("@")
-        return partial(AzureStore, container, config=cast(Any, resolve_azure_config(host, config)))
+        return partial(AzureStore, container), resolve_azure_config(host, config)
 
 
 def get_client(url: StoreUrl, options: StorageOptions) -> Client:

@@ -7,7 +7,7 @@ tests/storage/test_error_text.py provokes these errors, and fails if their text 
 import re
 from collections.abc import Iterable
 
-from obstore.exceptions import GenericError
+from obstore.exceptions import GenericError, InvalidPathError
 
 _ABSENT_OBJECT_CODES = ("NoSuchKey", "BlobNotFound", "PathNotFound")
 _TRANSIENT_CODE_PATTERN = (
@@ -62,6 +62,10 @@ def is_absent_object_error(error: Exception) -> bool:
 def is_range_error(error: Exception) -> bool:
     """Return whether a requested range starts at or after the end of the object."""
     return get_http_status(error) == 416 or "StartTooLarge" in str(error)
+
+
+def is_timeout_error(error: Exception) -> bool:
+    return "TimedOut" in str(error)
 
 
 def is_expired_credential_error(error: Exception) -> bool:
@@ -144,6 +148,13 @@ def describe_error(error: Exception, secrets: Iterable[str]) -> str:
         return (
             "no credentials are configured (set skip_signature for a public bucket), "
             f"and the instance metadata service failed: {description}"
+        )
+    if "UnknownIssuer" in text:
+        description += "; name the CA certificates in SSL_CERT_FILE, or in AWS_CA_BUNDLE for S3"
+    if isinstance(error, InvalidPathError):
+        description += (
+            "; obstore cannot list a prefix with such a key: rename that object, or list the "
+            "files to index with paths (--paths-from)"
         )
     if "PROPFIND" in text or "InvalidPropFind" in text:
         description += "; listing an HTTP location requires a WebDAV server"

@@ -1,6 +1,7 @@
 """A store on S3, GCS, Azure or an HTTP server."""
 
 import os
+import time
 from collections.abc import Callable, Iterable
 from functools import partial
 from itertools import pairwise
@@ -32,6 +33,9 @@ _MAX_READ_PART_COUNT = 8
 _MIN_UPLOAD_PART_BYTES = 8 << 20
 _MAX_UPLOAD_PART_COUNT = 10_000  # The limit of S3 and GCS.
 _UPLOAD_CONCURRENCY = 4
+# An upload request may take one more request_timeout_seconds for each this many bytes.
+_UPLOAD_BYTES_PER_TIMEOUT = 256 << 10
+_UPLOAD_TIMEOUT_GROWTH_FACTOR = 4
 _DELETE_BATCH_SIZE = 256  # The limit of Azure. S3 allows 1,000.
 _LIST_PAGE_SIZE = 1000
 
@@ -47,6 +51,7 @@ class RemoteStore(RetryingStore):
         options = select_location_options(self._url, options)
         super().__init__(self._url.location, options)
         self._client = get_client(self._url, options)
+        self._multipart_timeout_multiplier = 1
         self._runner = RequestRunner(
             self._client.thread_pool,
             self._client.hedge_policy,
@@ -85,16 +90,15 @@ class RemoteStore(RetryingStore):
     def create_if_absent(self, name: str, data: bytes) -> bool:
         key = self._get_key(name)
 
-        def request_create() -> bool:
+        def request_create(backend: Backend) -> bool:
             try:
-                self._backend.put(key, data, mode="create")
+                backend.put(key, data, mode="create")
             except AlreadyExistsError:
                 return False
             return True
 
-        self._check_writable(name)
         hedge_bytes = len(data) if len(data) <= _SMALL_OBJECT_BYTES else None
-        return self._run_request("write", name, request_create, hedge_bytes=hedge_bytes)
+        return self._run_upload(name, request_create, len(data), hedge_bytes=hedge_bytes)
 
     def upload_file(self, name: str, source_path: str | os.PathLike[str]) -> None:
         from pathlib import Path
@@ -176,14 +180,57 @@ class RemoteStore(RetryingStore):
         key = self._get_key(name)
         part_size = max(_MIN_UPLOAD_PART_BYTES, size // _MAX_UPLOAD_PART_COUNT + 1)
 
-        def request_upload() -> None:
-            # Renewing the credentials replaces the backends between two attempts.
-            backend = self._client.multi_request_backend if size > part_size else self._backend
+        def request_upload(backend: Backend) -> None:
             backend.put(key, source, chunk_size=part_size, max_concurrency=_UPLOAD_CONCURRENCY)
 
-        self._check_writable(name)
         # Never hedged: the slower copy could overwrite a later write to the same name.
-        self._run_request("write", name, request_upload)
+        self._run_upload(name, request_upload, min(size, part_size), is_multipart=size > part_size)
+
+    def _run_upload(
+        self,
+        name: str,
+        request: Callable[[Backend], Result],
+        body_size: int,
+        *,
+        is_multipart: bool = False,
+        hedge_bytes: int | None = None,
+    ) -> Result:
+        """Write `name` with `request`, which sends bodies of up to `body_size` bytes.
+
+        obstore's read timeout also runs while a body is sent, and it reports no progress. An
+        attempt that follows a timeout therefore gets a longer one. A multipart upload takes
+        minutes to fail, so the next one starts with the timeout that this one needed.
+        """
+        self._check_writable(name)
+        client, key = self._client, self._get_key(name)
+        multiplier = self._multipart_timeout_multiplier if is_multipart else 1
+        max_multiplier = 1 + body_size // _UPLOAD_BYTES_PER_TIMEOUT
+
+        def run_attempt() -> Result:
+            nonlocal multiplier
+            # Renewing the credentials replaces the backends between two attempts.
+            backend = client.multi_request_backend if is_multipart else client.backend
+            if multiplier > 1:
+                backend = client.create_backend(
+                    is_multi_request=is_multipart, timeout_multiplier=multiplier
+                )
+            deadline = time.monotonic() + multiplier * self._options.request_timeout_seconds
+            try:
+                return self._send_request(partial(request, backend), hedge_bytes)
+            except GenericError as error:
+                # A connection attempt times out before the deadline.
+                if client_errors.is_timeout_error(error) and time.monotonic() >= deadline:
+                    multiplier = min(_UPLOAD_TIMEOUT_GROWTH_FACTOR * multiplier, max_multiplier)
+                raise
+
+        if client.write_limiter:
+            self._closed.wait(client.write_limiter.get_delay_seconds(key))
+        result = self._run_with_retries("write", name, run_attempt)
+        if client.write_limiter:
+            client.write_limiter.record_write(key)
+        if is_multipart:
+            self._multipart_timeout_multiplier = multiplier
+        return result
 
     def _request_delete(self, keys: list[str]) -> None:
         try:

@@ -14,7 +14,7 @@ from exactstream.storage.aws_profile import (
 from exactstream.storage.base import Config
 
 if TYPE_CHECKING:
-    from obstore.store import S3CredentialProvider
+    from obstore.store import ClientConfig, S3CredentialProvider
 
 _ENDPOINT_KEYS = ("endpoint_url_s3", "endpoint_url", "endpoint")
 _REGION_KEYS = ("region", "default_region")
@@ -32,11 +32,12 @@ class S3Settings:
 
     Attributes:
         config: obstore's settings.
+        client_options: The CA certificates to trust besides the system's, if any are configured.
         credential_provider: None if obstore finds the credentials itself.
         has_fixed_keys: Whether the credentials are literal values that nothing can renew.
 
     Raises:
-        ConfigurationError: The endpoint or profile is invalid, or no credential source is enabled.
+        ConfigurationError: A setting is invalid, or no credential source is enabled.
     """
 
     def __init__(self, bucket: str, explicit: Config, timeout_seconds: float) -> None:
@@ -52,6 +53,8 @@ class S3Settings:
         has_explicit_profile = bool(config.pop("profile", None)) and profile.has_credentials
         if has_explicit_profile or "access_key_id" in config:
             config.setdefault("skip_signature", False)  # The variable is meant for other buckets.
+        ca_bundle = config.pop("ca_bundle", environment.get("ca_bundle", profile.ca_bundle))
+        self.client_options = _read_ca_bundle(str(ca_bundle)) if ca_bundle else None
         settings: Config = {**environment, **config}
 
         self.config = {key: config[key] for key in config.keys() - {*_ENDPOINT_KEYS, *_REGION_KEYS}}
@@ -61,21 +64,37 @@ class S3Settings:
 
         self.credential_provider: S3CredentialProvider | None = None
         self.has_fixed_keys = "access_key_id" in settings
-        has_credentials = self.has_fixed_keys or settings.keys() >= _WEB_IDENTITY_KEYS
         if _is_true(settings.get("skip_signature")):
             return
+        # botocore's order of the sources. Each has whether it is set, and whether obstore reads it.
+        sources = [
+            (has_explicit_profile, False),
+            (self.has_fixed_keys, True),
+            (profile.assumes_role and "role_arn" not in config, False),
+            (settings.keys() >= _WEB_IDENTITY_KEYS, True),
+            (profile.has_credentials, False),
+            (any(settings.keys() >= keys for keys in _CONTAINER_KEY_SETS), True),
+            ("container_credentials_full_uri" in environment, False),
+        ]
+        is_native = next((is_native for is_set, is_native in sources if is_set), None)
         if "access_key_id" in config:
             self.credential_provider = _exclude_environment_token(config)
-        elif has_explicit_profile or (profile.has_credentials and not has_credentials):
+        elif is_native is False:
             self.credential_provider = ProfileCredentialProvider(profile, region, timeout_seconds)
             self.has_fixed_keys = False
-        elif _is_true(environment.get("ec2_metadata_disabled")) and not (
-            has_credentials or any(settings.keys() >= keys for keys in _CONTAINER_KEY_SETS)
-        ):
+        elif is_native is None and _is_true(environment.get("ec2_metadata_disabled")):
             raise ConfigurationError(
                 "no AWS credentials found: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or "
                 "AWS_PROFILE, or AWS_SKIP_SIGNATURE=true for a public bucket"
             )
+
+
+def _read_ca_bundle(path: str) -> "ClientConfig":
+    try:
+        with open(os.path.expanduser(path), "rb") as file:
+            return {"root_certificate": file.read()}
+    except OSError as error:
+        raise ConfigurationError(f"cannot read ca_bundle (AWS_CA_BUNDLE): {error}") from None
 
 
 def _resolve_endpoint(
