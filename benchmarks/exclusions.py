@@ -1,15 +1,8 @@
-"""What a compiled list that excludes one row in 24 adds to a resume.
+"""What a compiled list that excludes one row in 24 adds to a resume."""
 
-`python -m benchmarks exclusions` resumes 2.4 billion rows with 100 million excluded IDs.
-`python -m benchmarks.exclusions DIRECTORY NAME` gives such a list to the reference job of that
-name, which must be indexed and not yet launched. Its workers inherit it from the commit log.
-"""
-
-import sys
 import tempfile
 import time
 from pathlib import Path
-from unittest.mock import patch
 
 import numpy as np
 
@@ -18,24 +11,11 @@ from benchmarks.harness.processes import run_alternately
 from benchmarks.harness.report import print_table
 from benchmarks.harness.workspace import Workspace
 from benchmarks.readers.common import LINKED_SHARD_ROW_COUNT
-from benchmarks.reference_job.__main__ import connect_to_store
-from benchmarks.reference_job.job import BUCKET_NAME, MAIN_SOURCE_NAME, Job
+from benchmarks.reference_job.corpus import draw_excluded_row_ids
 from benchmarks.resume import _RANK, _WORLD_SIZE, ResumeCase, format_results
 from exactstream import Loader, Source, compile_excluded_row_ids
-from tests.support.minio import run_minio_server
 
-_ROWS_PER_EXCLUDED_ROW = 24
 _MAX_EXCLUDED_RUN_LENGTH = 12
-# With 2.4 billion rows, each index page that a worker reads needs another page of the list. This
-# page size gives the reference job's small corpus the same ratio.
-_SCALED_PAGE_ID_COUNT = 40
-
-
-def draw_row_ids(row_count: int) -> np.ndarray:
-    """Return ascending IDs. Each row is drawn independently, which compresses worst."""
-    count = row_count // _ROWS_PER_EXCLUDED_ROW
-    row_ids = np.random.default_rng(0).geometric(1 / _ROWS_PER_EXCLUDED_ROW, count).cumsum()
-    return row_ids[: row_ids.searchsorted(row_count)]
 
 
 def record_exclusions(list_location, index_location, **arguments) -> None:
@@ -61,7 +41,7 @@ class ExclusionCase(ResumeCase):
 
 def run_benchmark(workspace: Workspace) -> None:
     corpus = LinkedCorpus(workspace, int(60_000 * workspace.scale))
-    row_ids = draw_row_ids(corpus.row_count)
+    row_ids = draw_excluded_row_ids(corpus.row_count)
     with tempfile.TemporaryDirectory(dir=workspace.directory) as path:
         shuffled_ids, start_time = np.random.default_rng(1).permutation(row_ids), time.monotonic()
         compile_excluded_row_ids(corpus.index_directory, shuffled_ids, Path(path, "list"))
@@ -79,20 +59,3 @@ def run_benchmark(workspace: Workspace) -> None:
         ["Case", "Seconds", "Ratio", "Peak MB", "Ratio"],
         [[name, *format_results(results[name], results["No exclusions"])[:4]] for name in cases],
     )
-
-
-def exclude_reference_rows(directory: Path, name: str) -> None:
-    job = Job(32, "jsonl.zst", "index", "rows", name)
-    index_location = job.get_index_location(MAIN_SOURCE_NAME)
-    list_location = f"s3://{BUCKET_NAME}/exclusions"
-    with run_minio_server(directory / "minio") as server:
-        connect_to_store([f"127.0.0.1:{server.port}"])
-        with patch("exactstream.index.row_id_lists._MIN_PAGE_ID_COUNT", _SCALED_PAGE_ID_COUNT):
-            row_ids = draw_row_ids(job.get_row_count(MAIN_SOURCE_NAME))
-            compile_excluded_row_ids(index_location, row_ids, list_location)
-        arguments = {"checkpoint_location": job.checkpoint_location, "global_batch_size": 1}
-        record_exclusions(list_location, index_location, **arguments)
-
-
-if __name__ == "__main__":
-    exclude_reference_rows(Path(sys.argv[1]), sys.argv[2])

@@ -23,14 +23,17 @@ import zstandard
 from benchmarks.harness.checks import check_answer
 from benchmarks.harness.report import format_number, print_table
 from benchmarks.peer_resume import loaders
-from benchmarks.reference_job.__main__ import LOCAL_LIMITS, connect_to_store
 from benchmarks.reference_job.corpus import DocumentPool, get_document_index
-from benchmarks.reference_job.job import BUCKET_NAME, MAIN_SOURCE_NAME, Job
+from benchmarks.reference_job.job import BUCKET_NAME
+from benchmarks.reference_job.proxy import StoreLimits
+from benchmarks.reference_job.store import connect_to_store
 from exactstream.storage import open_store
 from exactstream.threads import map_requests
 from tests.support.minio import run_minio_server
 
-_JOB = Job(32, "jsonl.zst", "index", "rows", "peers")
+_GLOBAL_BATCH_SIZE = 64
+_ROW_COUNT = 1400 * _GLOBAL_BATCH_SIZE
+_STORE_LIMITS = StoreLimits(bytes_per_second=18e6, median_latency_seconds=0.03)
 _TIMEOUT_SECONDS = 150
 
 
@@ -41,7 +44,7 @@ def parse_arguments() -> argparse.Namespace:
     add("peer_python", help="an interpreter with litdata, mosaicml-streaming, zephon and zstandard")
     add("--peers", nargs="+", choices=loaders.PEERS, default=list(loaders.PEERS))
     add("--shard-mib", nargs="+", type=int, default=[1, 8, 64], help="decoded sizes to try")
-    add("--open-shard-count", type=int, default=_JOB.global_batch_size, help="for Mosaic")
+    add("--open-shard-count", type=int, default=_GLOBAL_BATCH_SIZE, help="for Mosaic")
     add("--workers", type=int, default=32)
     add("--repeat-count", type=int, default=3)
     add("--port", type=int, default=7000)
@@ -51,7 +54,7 @@ def parse_arguments() -> argparse.Namespace:
 def write_corpus(pool: DocumentPool, path: Path) -> None:
     pool.create_files()
     with zstandard.open(path, "wb", zstandard.ZstdCompressor(1, threads=4)) as file:
-        for row_id in range(_JOB.get_row_count(MAIN_SOURCE_NAME)):
+        for row_id in range(_ROW_COUNT):
             text = pool.texts[get_document_index(0, row_id)]
             file.write(msgspec.json.encode({"uid": row_id, "text": text}) + b"\n")
 
@@ -121,18 +124,19 @@ def measure_peers(arguments: argparse.Namespace, directory: Path, servers: list[
             "corpus_path": str(corpus_path),
             "url": f"s3://{BUCKET_NAME}/{peer}-{shard_mib}",
             "shard_bytes": shard_mib << 20,
-            "batch_size": _JOB.global_batch_size // arguments.workers,
+            "batch_size": _GLOBAL_BATCH_SIZE // arguments.workers,
             "open_shard_count": arguments.open_shard_count,
         }
         connect_to_store(servers)
         upload_corpus(command, settings, directory)
         *_, expected_ids = run_workers([*command, "save"], settings, arguments, directory)
         for _ in range(arguments.repeat_count):
-            proxy = connect_to_store(servers, *LOCAL_LIMITS)
+            proxy = connect_to_store(servers)
+            proxy.limits = _STORE_LIMITS
             start, imported, end, ids = run_workers(
                 [*command, "resume"], settings, arguments, directory
             )
-            byte_count = sum(transfer[2] for transfer in proxy.transfers if transfer[0] <= end)
+            byte_count = proxy.downloaded_bytes
             figures = map(format_number, (end - start, imported - start, byte_count / 1e6))
             rows.append([peer, str(shard_mib), *figures, "yes" if ids == expected_ids else "NO"])
     return rows
@@ -145,7 +149,6 @@ def main() -> None:
         tempfile.TemporaryDirectory(dir=arguments.directory) as directory,
         run_minio_server(Path(directory, "minio")) as server,
     ):
-        server.create_bucket(BUCKET_NAME)
         rows = measure_peers(arguments, Path(directory), [f"127.0.0.1:{server.port}"])
     header = ["Loader", "Shard MiB", "First step, s", "Imported, s", "MB before it", "Same step"]
     print_table(f"Resume of {arguments.workers} workers", header, rows)

@@ -1,117 +1,213 @@
 """Run the reference job through kills and resizes, verify it and print its figures.
 
-Without --servers, one machine runs the job at 1/32 scale, with its own MinIO server behind a limit
-of 18 MB/s and 30 ms. Otherwise run the same command on every machine of --hosts, with any launcher.
+Without --servers, the job runs on this machine, with its own MinIO server behind the limits of
+--store. Otherwise run the same command on every machine of --hosts, with any launcher.
+The corpus and the indexes stay in the store, and later commands reuse them.
 """
 
 import argparse
 import compileall
-import math
 import os
+import resource
+import signal
+import sys
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
+from itertools import chain
 from pathlib import Path
 
-import exactstream
-from benchmarks.reference_job.corpus import DocumentPool, upload_shards
-from benchmarks.reference_job.job import BUCKET_NAME, Job
-from benchmarks.reference_job.launcher import run_launches
-from benchmarks.reference_job.logs import download_logs, upload_logs
-from benchmarks.reference_job.proxy import StoreProxy
-from benchmarks.reference_job.report import print_report, print_traffic
+from benchmarks.harness.processes import REPOSITORY_DIRECTORY
+from benchmarks.harness.transforms import prepare_environment
+from benchmarks.reference_job.corpus import FORMAT_NAMES, DocumentPool, upload_shards
+from benchmarks.reference_job.job import Job
+from benchmarks.reference_job.launcher import run_launch
+from benchmarks.reference_job.logs import read_logs, upload_logs
+from benchmarks.reference_job.machine import Machine
+from benchmarks.reference_job.operations import build_source_index, list_bad_rows, run_operation
+from benchmarks.reference_job.proxy import STORE_LIMITS
+from benchmarks.reference_job.report import print_details, print_report
+from benchmarks.reference_job.schedule import EVENTS, SCHEDULES, parse_launches
+from benchmarks.reference_job.store import (
+    connect_to_store,
+    delete_prefix,
+    list_object_sizes,
+    open_prefix,
+)
+from benchmarks.reference_job.store_benchmark import measure_store
 from benchmarks.reference_job.verification import verify_job
-from tests.support.minio import Bucket, MinioServer, run_minio_server
+from exactstream.testing.barrier import Barrier
+from tests.support.minio import find_free_port, run_minio_server
 
-LOCAL_LIMITS = (18e6, 0.03)  # Bytes per second, and the latency in seconds.
-_STAGES = ["upload", "index", "launch", "collect", "report"]
-_LOCAL_LAUNCHES = ["32:70", "12:63", "32:61", "12:77", "32:70", "12:65", "32:73", "31:50"]
+_STAGES = ["corpus", "store", "index", "launch", "collect", "report"]
+_DEFAULT_STAGES = ["corpus", "index", "launch", "report"]
+_BARRIER_TIMEOUT_SECONDS = 900
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    lines = ["events:", *(f"  {name}: {text}" for name, text in EVENTS.items()), "schedules:"]
+    lines += [f"  {name}: {' '.join(launches)}" for name, launches in SCHEDULES.items()]
+    parser = argparse.ArgumentParser(
+        description=__doc__,
+        epilog="\n".join(lines),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
     add = parser.add_argument
     add("directory", type=Path, help="holds the documents, the logs and a local server's data")
     add("--variant", choices=["rows", "packed"], default="rows")
-    add("--format", choices=["jsonl.zst", "jsonl.gz", "parquet"], default="jsonl.zst")
-    add("--stages", nargs="*", choices=_STAGES, default=_STAGES)
-    add("--name", default=f"job-{time.time_ns()}", help="the same name continues a job")
-    add("--index-name", default="index", help="tells apart the indexes of several releases")
-    add("--block-bytes", type=int, default=64 << 10, help="as for 40 TB; 262144 in release 0.1")
+    add("--format", choices=FORMAT_NAMES, default="jsonl.zst", help="bin is a flat token array")
+    add("--gigabytes", type=float, default=45, help="the text of the main source (default: 45)")
+    add("--store", choices=STORE_LIMITS, help="default: slow, or unlimited with --servers")
+    add("--global-batch-size", type=int, default=2048)
+    add("--epoch-count", type=int, help="of the main source (default: the job never ends)")
     add(
         "--launches",
         nargs="+",
-        default=_LOCAL_LAUNCHES,
-        metavar="WORKERS[:STEPS[:STEP_SECONDS]]",
-        help="all workers get SIGKILL after STEPS steps; without STEPS they finish the job",
+        type=parse_launches,
+        default=[parse_launches("quick")],
+        metavar="WORKERS:SECONDS[:EVENT...]",
+        help="each launch ends with SIGKILL; a schedule's name also works (default: quick)",
     )
-    add("--first-launch-number", type=int, default=0)
-    add("--rank-0-delay-seconds", type=float, default=0, help="if negative, rank 0 starts first")
-    add("--timeout-seconds", type=float, default=900, help="for each launch")
-    add("--slowdown-seconds", type=float, default=1e6, help="when the limit falls to a fifth")
-    add("--requests-per-second", type=float, default=math.inf, help="a further local limit")
-    add("--no-row-cache", action="store_true", help="resume from the data files alone")
-    add("--kill-after-commit", action="store_true", help="and not in the middle of a step")
-    add("--scale-divisor", type=int, default=32)
+    add("--details", action="store_true", help="print requests by kind, and traffic over time")
+    add = parser.add_argument_group("versions and indexes").add_argument
+    add(
+        "--checkouts",
+        nargs="+",
+        type=Path,
+        default=[REPOSITORY_DIRECTORY],
+        help="each runs its own job on its own index, and their launches alternate",
+    )
+    add("--index-checkout", type=Path, help="all jobs read the index that this checkout builds")
+    add("--block-bytes", type=int, help="default: the checkout's own for a corpus of 40 TB")
+    add("--in-place", action="store_true", help="index with prefer_in_place")
+    add("--reindex", action="store_true", help="delete these indexes and build them again")
+    add = parser.add_argument_group("several machines").add_argument
     add("--servers", nargs="+", metavar="HOST:PORT", help="MinIO, with the tests' credentials")
     add("--hosts", nargs="+", default=["127.0.0.1"], help="the workers' machines")
     add("--host-index", type=int, default=0, help="this machine's index in --hosts")
-    add("--port", type=int, default=7000, help="the first of 100 ports on the first host")
-    return parser.parse_args()
+    add("--port", type=int, help="the first of 100 ports on the first host")
+    add(
+        "--stages",
+        nargs="*",
+        choices=_STAGES,
+        default=_DEFAULT_STAGES,
+        help="store measures it without the loader, and collect uploads a machine's logs for the "
+        f"first host's report (default: {' '.join(_DEFAULT_STAGES)})",
+    )
+    add("--name", help="keeps the checkpoints, so that the same name continues the job")
+    add("--first-launch-number", type=int, default=0, help="the count of earlier launches")
+    arguments = parser.parse_args()
+    if arguments.format == "bin" and arguments.variant != "packed":
+        parser.error("--format bin requires --variant packed")
+    if len(arguments.hosts) > 1 and not (arguments.servers and arguments.port and arguments.name):
+        parser.error("several --hosts require --servers, --port and --name")
+    for checkout in filter(None, [*arguments.checkouts, arguments.index_checkout]):
+        if not (checkout / "src/exactstream").is_dir():
+            parser.error(f"the checkout {checkout} has no src/exactstream")
+    return arguments
 
 
-def connect_to_store(servers: list[str], *limits: float) -> StoreProxy:
-    """Send the requests of later stores and workers through a new proxy."""
-    proxy = StoreProxy(servers, *limits)
-    os.environ.update(Bucket(BUCKET_NAME, proxy.port).environment)
-    return proxy
+def create_machine(arguments: argparse.Namespace, stack: ExitStack) -> Machine:
+    directory, servers = arguments.directory.resolve(), arguments.servers
+    limits = STORE_LIMITS[arguments.store or ("unlimited" if servers else "slow")]
+    if not servers:
+        servers = [f"127.0.0.1:{stack.enter_context(run_minio_server(directory / 'minio')).port}"]
+    hosts, index, port = arguments.hosts, arguments.host_index, arguments.port or find_free_port()
+    barrier = Barrier((hosts[0], port), index, len(hosts), _BARRIER_TIMEOUT_SECONDS)
+    stack.enter_context(barrier)
+    return Machine(directory, hosts, index, port, barrier, connect_to_store(servers), limits)
 
 
-def build_indexes(job: Job, arguments: argparse.Namespace) -> None:
-    for name in job.source_names:
-        summary = exactstream.build_index(
-            job.get_data_location(name),
-            job.get_index_location(name),
+def create_job(arguments: argparse.Namespace, checkout: Path) -> Job:
+    index_checkout = (arguments.index_checkout or checkout).resolve()
+    index_labels = [index_checkout.name, arguments.in_place and "in-place", arguments.block_bytes]
+    return Job(
+        f"{arguments.name or time.time_ns() // 10**6}-{checkout.name}",
+        arguments.variant,
+        arguments.gigabytes,
+        arguments.format,
+        "-".join(map(str, filter(None, index_labels))),
+        arguments.global_batch_size,
+        arguments.epoch_count,
+    )
+
+
+def build_indexes(
+    machine: Machine, checkout: Path, job: Job, arguments: argparse.Namespace
+) -> None:
+    """Build each index that has no summary, which the first host writes after a complete build."""
+    for source_name in job.source_names:
+        prefix = job.get_index_prefix(source_name)
+        summary_prefix = f"summaries/{prefix}"
+        if arguments.reindex and machine.host_index == 0:
+            delete_prefix(summary_prefix)
+            delete_prefix(prefix)
+        machine.barrier.wait()
+        is_built = bool(list_object_sizes(summary_prefix))
+        machine.barrier.wait()
+        if is_built:
+            continue
+        summary = run_operation(
+            (arguments.index_checkout or checkout).resolve(),
+            build_source_index,
+            job,
+            source_name=source_name,
             block_bytes=arguments.block_bytes,
-            rank=arguments.host_index,
-            world_size=len(arguments.hosts),
+            prefer_in_place=arguments.in_place,
+            rank=machine.host_index,
+            world_size=len(machine.hosts),
         )
-        if arguments.host_index == 0:
-            sizes = (summary.decoded_byte_count, summary.data_byte_count)
-            print(f"{name}: decoded, stored and copied bytes", *sizes, summary.sidecar_byte_count)
+        if machine.host_index == 0:
+            open_prefix(summary_prefix).put("summary", summary.encode())
+            print(f"{prefix} ({sum(list_object_sizes(prefix).values()) / 1e9:.2f} GB): {summary}")
+
+
+def report_job(
+    machine: Machine, checkout: Path, job: Job, pool: DocumentPool, has_details: bool
+) -> None:
+    logs = read_logs(machine.directory, job)
+    for log in logs if has_details else ():
+        print_details(log)
+    print_report(logs, machine.store_limits)
+    if job.variant == "packed":
+        print(f"The longest document has {max(map(len, pool.texts)):,} characters.")
+    print(verify_job(logs, pool, run_operation(checkout, list_bad_rows, logs[-1].job)))
 
 
 def run_stages(arguments: argparse.Namespace, stack: ExitStack) -> None:
-    names = (arguments.format, arguments.index_name, arguments.variant, arguments.name)
-    job, pool = Job(arguments.scale_divisor, *names), DocumentPool(arguments.directory)
+    pool, stages = DocumentPool(arguments.directory), arguments.stages
     pool.create_files()
-    servers, limits = arguments.servers, ()
-    if not servers:
-        server = stack.enter_context(run_minio_server(arguments.directory / "minio"))
-        servers, limits = (
-            [f"127.0.0.1:{server.port}"],
-            (*LOCAL_LIMITS, arguments.requests_per_second),
-        )
-    port = connect_to_store(servers).port
-    if "upload" in arguments.stages:
-        with suppress(RuntimeError):  # The bucket exists.
-            MinioServer(port).create_bucket(BUCKET_NAME)
-        upload_shards(job, pool, arguments.host_index, len(arguments.hosts))
-    if "index" in arguments.stages:
-        build_indexes(job, arguments)
-    if "launch" in arguments.stages:
-        compileall.compile_dir(Path(exactstream.__file__).parent, quiet=2)  # As pip does.
-        run_launches(job, arguments, connect_to_store(servers, *limits))
-        connect_to_store(servers)
-    if "collect" in arguments.stages:
-        upload_logs(job, arguments.directory, arguments.host_index)
-    if "report" in arguments.stages:
-        launches = download_logs(job)
-        print_report(job, launches)
-        print_traffic(launches)
-        print(f"The longest document has {max(map(len, pool.texts))} characters.")
-        print(verify_job(job, launches, pool))
+    machine = create_machine(arguments, stack)
+    if arguments.variant == "packed":
+        os.environ.update(prepare_environment("tokenizers 1.0", machine.directory))
+    jobs = {path: create_job(arguments, path) for path in map(Path.resolve, arguments.checkouts)}
+    first_job = next(iter(jobs.values()))
+    if "corpus" in stages:
+        upload_shards(first_job, pool, machine.host_index, len(machine.hosts))
+        machine.barrier.wait()
+    if "store" in stages:
+        measure_store(machine, first_job)
+    for checkout, job in jobs.items():
+        compileall.compile_dir(checkout / "src", quiet=2)  # As pip does.
+        if not arguments.name:
+            stack.callback(delete_prefix, job.prefix)
+        if "index" in stages:
+            build_indexes(machine, checkout, job, arguments)
+    if "launch" in stages:
+        for number, launch in enumerate(chain(*arguments.launches), arguments.first_launch_number):
+            for checkout, job in jobs.items():
+                jobs[checkout] = run_launch(machine, checkout, job, number, launch)
+    for checkout, job in jobs.items():
+        if "collect" in stages:
+            upload_logs(machine.directory, job, machine.host)
+            machine.barrier.wait()
+        if "report" in stages and machine.host_index == 0:
+            report_job(machine, checkout, job, pool, arguments.details)
 
 
 if __name__ == "__main__":
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # The cleanup kills the workers.
+    _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
+    sys.stdout.reconfigure(line_buffering=True)
     with ExitStack() as exit_stack:
         run_stages(parse_arguments(), exit_stack)

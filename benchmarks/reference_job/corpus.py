@@ -1,15 +1,15 @@
-"""Real text, cut into long-tailed rows, and the shards and indexes made from it.
+"""Real text, cut into long-tailed rows, and the shards made from it.
 
 The text comes from the source files of the installed Python packages. A corpus that is larger than
 that text repeats it, at a distance far beyond any compression window.
 """
 
 import gzip
+import os
 import sysconfig
 import zlib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import pairwise
 from pathlib import Path
 
@@ -20,12 +20,20 @@ import zstandard
 from benchmarks.harness.bad_rows import is_bad_row
 from benchmarks.harness.text import generate_lengths
 from benchmarks.harness.transforms import download_tokenizer, load_tokenizer
-from benchmarks.reference_job.job import SEPARATOR_TOKEN_ID, SOURCES, Job
-from exactstream.storage import open_store
+from benchmarks.reference_job.job import (
+    MAIN_SOURCE_NAME,
+    MEAN_ROW_BYTES,
+    SEPARATOR_TOKEN_ID,
+    SOURCES,
+    Job,
+)
+from benchmarks.reference_job.store import list_object_sizes, open_prefix
 
-_MEAN_ROW_BYTES = 16_000
-_DOCUMENT_COUNT = 8000
-_MEAN_SHARD_ROW_COUNT = 8000
+FORMAT_NAMES = ["jsonl.zst", "jsonl.gz", "jsonl", "parquet", "bin"]  # The last has uint16 tokens.
+_DOCUMENT_COUNT = 8009  # A prime, so that no stride of a layout maps rows to equal documents.
+_MAIN_SHARD_COUNT = 384
+_ROWS_PER_EXCLUDED_ROW = 24
+_BAD_ROW_TOKENS = np.array([0xFFFF, SEPARATOR_TOKEN_ID], np.uint16)
 _TEXT_SUFFIXES = {".py", ".pyi", ".h", ".md", ".rst"}
 
 
@@ -52,13 +60,26 @@ class DocumentPool:
         offsets = np.cumsum([0, *map(len, arrays)])
         np.savez_compressed(self._token_path, token_ids=np.concatenate(arrays), offsets=offsets)
 
-    def read_tokens(self) -> tuple[np.ndarray, np.ndarray]:
-        """Return all token IDs, and the offsets that delimit the documents."""
+    @cached_property
+    def json_strings(self) -> list[bytes]:
+        return list(map(msgspec.json.encode, self.texts))
+
+    @cached_property
+    def tokens(self) -> tuple[np.ndarray, np.ndarray]:
+        """All token IDs, and the offsets that delimit the documents."""
         with np.load(self._token_path) as arrays:
             return arrays["token_ids"], arrays["offsets"]
 
-    def compute_checksums(self) -> np.ndarray:
-        return np.array([zlib.crc32(text.encode()) for text in self.texts])
+    @cached_property
+    def token_sums(self) -> tuple[np.ndarray, np.ndarray]:
+        """The plain and the position-weighted prefix sums, which give any fragment's digest."""
+        values = self.tokens[0].astype(np.int64) + 1
+        weighted_values = values * np.arange(1, 2 * len(values), 2)
+        return np.cumsum(np.append(0, values)), np.cumsum(np.append(0, weighted_values))
+
+    @cached_property
+    def checksums(self) -> list[int]:
+        return [zlib.crc32(text.encode()) for text in self.texts]
 
 
 def get_document_index(source_index, row_id):
@@ -68,55 +89,88 @@ def get_document_index(source_index, row_id):
 
 def _cut_documents() -> list[str]:
     generator = np.random.default_rng(0)
-    offsets = np.cumsum([0, *generate_lengths(generator, _DOCUMENT_COUNT, _MEAN_ROW_BYTES)])
+    offsets = np.cumsum([0, *generate_lengths(generator, _DOCUMENT_COUNT, MEAN_ROW_BYTES)])
     roots = {Path(np.__file__).parents[1], Path(sysconfig.get_path("stdlib"))}
     paths = sorted({p for root in roots for p in root.rglob("*") if p.suffix in _TEXT_SUFFIXES})
     parts, length = [], 0
     for index in generator.permutation(len(paths)):
-        parts.append(paths[index].read_text(errors="replace"))
+        # In a token file, a separator inside a document would end its row.
+        parts.append(paths[index].read_text(errors="replace").replace("<|endoftext|>", ""))
         if (length := length + len(parts[-1])) >= offsets[-1]:
             text = "".join(parts)
             return [text[start:stop] for start, stop in pairwise(offsets)]
     raise RuntimeError(f"{roots} hold {length} characters of text, expected {offsets[-1]}")
 
 
-def _encode_shard(format_name: str, row_ids: range, texts: list[str | None]) -> bytes:
-    """A bad row has no text. In JSON Lines, every second one is also an invalid line."""
+def list_shards(job: Job, source_name: str) -> dict[str, range]:
+    """Return the row IDs of each file by its name. The sizes are long-tailed."""
+    row_count = job.get_row_count(source_name)
+    shard_count = -(-_MAIN_SHARD_COUNT // SOURCES[source_name].size_divisor)
+    sizes = np.random.default_rng(row_count).lognormal(0, 0.6, shard_count).cumsum()
+    offsets = [0, *(sizes / sizes[-1] * row_count).round().astype(int).tolist()]
+    return {
+        f"{start:010d}.{job.format_name}": range(start, stop) for start, stop in pairwise(offsets)
+    }
+
+
+def draw_excluded_row_ids(row_count: int) -> np.ndarray:
+    """Return ascending IDs. Each row is drawn independently, which compresses worst."""
+    count = row_count // _ROWS_PER_EXCLUDED_ROW
+    row_ids = np.random.default_rng(0).geometric(1 / _ROWS_PER_EXCLUDED_ROW, count).cumsum()
+    return row_ids[: row_ids.searchsorted(row_count)]
+
+
+def compute_exclusion_mask(job: Job) -> np.ndarray:
+    """Return whether `job` excludes each row of the main source."""
+    mask = np.zeros(job.get_row_count(MAIN_SOURCE_NAME), bool)
+    mask[draw_excluded_row_ids(len(mask))] = job.has_exclusion_list
+    for path in job.excluded_paths:
+        mask[list_shards(job, MAIN_SOURCE_NAME)[path]] = True
+    return mask
+
+
+def _encode_shard(format_name: str, pool: DocumentPool, source_name: str, row_ids: range) -> bytes:
+    """A bad row has a null text or an invalid token. Every second bad line is invalid JSON."""
+    source_index = list(SOURCES).index(source_name)
+    documents = [
+        None if is_bad_row(uid) else get_document_index(source_index, uid) for uid in row_ids
+    ]
+    if format_name == "bin":
+        token_ids, offsets = pool.tokens
+        rows = np.split(token_ids, offsets[1:-1])
+        return b"".join(_BAD_ROW_TOKENS if index is None else rows[index] for index in documents)
     if format_name == "parquet":
         import pyarrow as pa
         import pyarrow.parquet as pq
 
+        texts = [None if index is None else pool.texts[index] for index in documents]
         table, output = pa.table({"uid": row_ids, "text": texts}), pa.BufferOutputStream()
         pq.write_table(table, output, row_group_size=1000)
         return output.getvalue().to_pybytes()
-    lines = []
-    for row_id, text in zip(row_ids, texts, strict=True):
-        line = msgspec.json.encode({"uid": row_id, "text": text})
-        lines.append(line[:-3] if text is None and row_id // 20 % 2 else line)
-    data = b"\n".join([*lines, b""])
-    return gzip.compress(data, 6) if format_name == "jsonl.gz" else zstandard.compress(data, 3)
+    parts = []
+    for row_id, index in zip(row_ids, documents, strict=True):
+        bad_value = b"nu" if row_id // 20 % 2 else b"null"
+        value = bad_value if index is None else pool.json_strings[index]
+        parts += [b'{"uid":%d,"text":' % row_id, value, b"}\n"]
+    compressors = {
+        "jsonl.gz": partial(gzip.compress, compresslevel=6),
+        "jsonl.zst": zstandard.compress,
+    }
+    return compressors.get(format_name, bytes)(b"".join(parts))
 
 
 def upload_shards(job: Job, pool: DocumentPool, host_index: int, host_count: int) -> None:
-    """Write this machine's share of every source's shards, whose sizes are long-tailed."""
+    """Write those of this machine's share of the shards that the store lacks."""
     shards = []
     for source_name in job.source_names:
-        row_count = job.get_row_count(source_name)
-        generator = np.random.default_rng(row_count)
-        sizes = generator.lognormal(0, 0.6, -(-row_count // _MEAN_SHARD_ROW_COUNT)).cumsum()
-        offsets = [0, *(sizes / sizes[-1] * row_count).round().astype(int).tolist()]
-        shards += [(source_name, range(*bounds)) for bounds in pairwise(offsets)]
-    documents = pool.texts
+        stored_names = list_object_sizes(job.get_data_prefix(source_name))
+        share = list(list_shards(job, source_name).items())[host_index::host_count]
+        shards += [(source_name, name, ids) for name, ids in share if name not in stored_names]
 
-    def upload_shard(source_name: str, row_ids: range) -> None:
-        source_index = list(SOURCES).index(source_name)
-        texts = [
-            None if is_bad_row(row_id) else documents[get_document_index(source_index, row_id)]
-            for row_id in row_ids
-        ]
-        with closing(open_store(job.get_data_location(source_name))) as store:
-            name = f"{row_ids.start:010d}.{job.format_name}"
-            store.write_object(name, _encode_shard(job.format_name, row_ids, texts))
+    def upload_shard(source_name: str, name: str, row_ids: range) -> None:
+        data = _encode_shard(job.format_name, pool, source_name, row_ids)
+        open_prefix(job.get_data_prefix(source_name)).put(name, data, use_multipart=False)
 
-    with ThreadPoolExecutor(3) as executor:
-        list(executor.map(lambda shard: upload_shard(*shard), shards[host_index::host_count]))
+    thread_count = max(2, min(16, len(os.sched_getaffinity(0)), 64 // host_count))
+    with ThreadPoolExecutor(thread_count) as executor:
+        list(executor.map(lambda shard: upload_shard(*shard), shards))

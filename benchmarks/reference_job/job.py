@@ -6,6 +6,9 @@ BUCKET_NAME = "reference"
 SEQUENCE_LENGTH = 4096
 SEPARATOR_TOKEN_ID = 50_256
 CHECKPOINT_INTERVAL = 20
+STEP_SECONDS = 0.5
+MEAN_ROW_BYTES = 16_000
+_MIN_SOURCE_ROW_COUNT = 2750  # A small corpus repeats no source more often than one of 45 GB.
 
 
 class SourceShape(NamedTuple):
@@ -26,32 +29,49 @@ SOURCES = {
 
 
 class Job(NamedTuple):
-    """`scale_divisor` divides the worker counts, the batch size and the corpus."""
+    """The arguments of one launch. A launch's events change the fields that have defaults."""
 
-    scale_divisor: int
+    name: str
+    variant: str
+    gigabytes: float
     format_name: str
     index_name: str
-    variant: str
-    name: str
-
-    @property
-    def global_batch_size(self) -> int:
-        return 2048 // self.scale_divisor
+    global_batch_size: int
+    epoch_count: int | None
+    fork_count: int = 0
+    transform_number: int = 0
+    excluded_paths: tuple[str, ...] = ()
+    has_exclusion_list: bool = False
 
     @property
     def source_names(self) -> list[str]:
         return list(SOURCES) if self.variant == "packed" else [MAIN_SOURCE_NAME]
 
     @property
+    def prefix(self) -> str:
+        return f"jobs/{self.name}"
+
+    @property
     def checkpoint_location(self) -> str:
-        return f"s3://{BUCKET_NAME}/checkpoints/{self.name}"
+        return get_url(f"{self.prefix}/checkpoints-{self.fork_count}")
+
+    @property
+    def exclusion_list_location(self) -> str:
+        return get_url(f"{self.prefix}/exclusions")
 
     def get_row_count(self, source_name: str) -> int:
-        """An epoch of the main source has 1,400 steps of rows: 46 GB at full scale."""
-        return 1400 * self.global_batch_size // SOURCES[source_name].size_divisor
+        main_row_count = int(self.gigabytes * 1e9 / MEAN_ROW_BYTES)
+        return max(_MIN_SOURCE_ROW_COUNT, main_row_count // SOURCES[source_name].size_divisor)
 
-    def get_data_location(self, source_name: str) -> str:
-        return f"s3://{BUCKET_NAME}/data/{self.scale_divisor}/{self.format_name}/{source_name}"
+    def get_data_prefix(self, source_name: str) -> str:
+        return f"data/{self.gigabytes:g}/{self.format_name}/{source_name}"
+
+    def get_index_prefix(self, source_name: str) -> str:
+        return f"indexes/{self.gigabytes:g}/{self.format_name}/{self.index_name}/{source_name}"
 
     def get_index_location(self, source_name: str) -> str:
-        return self.get_data_location(source_name).replace("/data/", f"/{self.index_name}/")
+        return get_url(self.get_index_prefix(source_name))
+
+
+def get_url(prefix: str) -> str:
+    return f"s3://{BUCKET_NAME}/{prefix}"

@@ -1,120 +1,153 @@
-"""Starts one machine's workers for each launch of the job. All machines start theirs at once."""
+"""Runs one machine's workers of a launch. All workers of all machines start at once."""
 
-import argparse
 import json
 import os
-import subprocess
+import signal
 import sys
-import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
-import numpy as np
+import msgspec
 import psutil
 
-from benchmarks.reference_job.corpus import DocumentPool
-from benchmarks.reference_job.job import Job
-from benchmarks.reference_job.proxy import StoreProxy
-from benchmarks.reference_job.worker import Barrier
+from benchmarks.harness.processes import REPOSITORY_DIRECTORY
+from benchmarks.reference_job import operations
+from benchmarks.reference_job.corpus import DocumentPool, list_shards
+from benchmarks.reference_job.job import MAIN_SOURCE_NAME, Job
+from benchmarks.reference_job.logs import LaunchSettings, MachineSample, get_log_directory
+from benchmarks.reference_job.machine import Machine
+from benchmarks.reference_job.proxy import StoreLimits
+from benchmarks.reference_job.schedule import (
+    OUTAGE_INTERVAL_SECONDS,
+    SLOWDOWN_START_SECONDS,
+    Launch,
+)
 
-_WORKERS_PER_MACHINE = 8
-_MEMORY_SAMPLE_SECONDS = 10
-
-
-def list_ranks(world_size: int, host_index: int, host_count: int) -> range:
-    rank_count = max(_WORKERS_PER_MACHINE, -(-world_size // host_count))
-    return range(world_size)[host_index * rank_count : (host_index + 1) * rank_count]
-
-
-def run_launches(job: Job, arguments: argparse.Namespace, proxy: StoreProxy) -> None:
-    address, host_count = (arguments.hosts[0], arguments.port), len(arguments.hosts)
-    timeout_seconds = arguments.timeout_seconds + 60
-    with Barrier(address, arguments.host_index, host_count, timeout_seconds) as barrier:
-        for number, launch in enumerate(arguments.launches, arguments.first_launch_number):
-            barrier.wait()
-            run_launch(job, arguments, proxy, number, *launch.split(":"))
+_SAMPLE_INTERVAL_SECONDS = 0.1
+_EXECUTE_AT_END_OF_INPUT = ["/bin/sh", "-c", 'read _; exec "$@"', "sh"]
 
 
-def run_launch(
-    job: Job,
-    arguments: argparse.Namespace,
-    proxy: StoreProxy,
-    number: int,
-    world_size: str,
-    step_count: str = "",
-    step_seconds: str = "0.5",
-) -> None:
-    directory = arguments.directory / "logs" / job.name / f"{number:03d}"
-    directory.mkdir(parents=True)
-    ranks = list_ranks(int(world_size), arguments.host_index, len(arguments.hosts))
-    settings = {
-        "job": job,
-        "tokenizer_path": str(DocumentPool(arguments.directory).tokenizer_path),
-        "barrier_address": (arguments.hosts[0], arguments.port + 20 + number),
-        "step_count": int(step_count or -1),
-        "step_seconds": float(step_seconds),
-        "has_row_cache": not arguments.no_row_cache,
-        "is_killed_after_commit": arguments.kill_after_commit,
-    }
-    environment = os.environ | {
-        "WORLD_SIZE": world_size,
+def run_launch(machine: Machine, checkout: Path, job: Job, number: int, launch: Launch) -> Job:
+    """Return `job` with the changes of `launch.events`, which later launches keep."""
+    settings = _apply_changes(machine, checkout, job, launch)
+    log_directory = get_log_directory(machine.directory, job) / f"{number:03d}"
+    log_directory.mkdir(parents=True)
+    if machine.host_index == 0:
+        (log_directory / "settings").write_bytes(msgspec.json.encode(settings))
+    try:
+        with _start_workers(machine, checkout, settings, number, log_directory) as workers:
+            _monitor_workers(machine, workers, launch, log_directory / f"machine-{machine.host}")
+    finally:
+        machine.proxy.limits = StoreLimits()
+    machine.proxy.wait_until_idle()
+    # With several machines, a worker can fail because another machine's workers were killed first.
+    if machine.host_index == 0 and (
+        codes := {w.returncode for w in workers} - {0, -signal.SIGKILL}
+    ):
+        print(f"Launch {number} of {job.name}: workers exited with {sorted(codes)}", flush=True)
+    return settings.job
+
+
+def _apply_changes(machine: Machine, checkout: Path, job: Job, launch: Launch) -> LaunchSettings:
+    def run_once(function):
+        return None if machine.host_index else operations.run_operation(checkout, function, job)
+
+    if "fork" in launch.events:
+        job = job._replace(fork_count=job.fork_count + 1)
+        run_once(operations.fork_job)
+    if "new-transform" in launch.events:
+        job = job._replace(transform_number=job.transform_number + 1)
+    if "exclude-file" in launch.events:
+        paths = tuple(list_shards(job, MAIN_SOURCE_NAME))[: len(job.excluded_paths) + 1]
+        job = job._replace(excluded_paths=paths)
+    if "exclude-rows" in launch.events:
+        job = job._replace(has_exclusion_list=True)
+        run_once(operations.compile_exclusion_list)
+    rollback_step = run_once(operations.roll_back_job) if "rollback" in launch.events else None
+    return LaunchSettings(job, launch, rollback_step)
+
+
+@contextmanager
+def _start_workers(
+    machine: Machine, checkout: Path, settings: LaunchSettings, number: int, log_directory: Path
+) -> Iterator[list[psutil.Popen]]:
+    """Start the workers in a new process group. Leaving the block sends it SIGKILL."""
+    ranks, workers = machine.get_share(settings.launch.world_size), []
+    environment = os.environ | operations.get_checkout_environment(checkout)
+    environment |= {
+        "WORLD_SIZE": str(settings.launch.world_size),
         "LOCAL_WORLD_SIZE": str(len(ranks)),
-        "EXACTSTREAM_HOST": arguments.hosts[arguments.host_index],
-        "EXACTSTREAM_PORT": str(arguments.port + 1),
+        "EXACTSTREAM_HOST": machine.host,
+        "EXACTSTREAM_PORT": str(machine.first_port + 1),
         "OMP_NUM_THREADS": "1",  # As torchrun sets it.
     }
-
-    def start_worker(rank: int) -> psutil.Popen:
-        time.sleep(max(0, -delay_seconds if rank else delay_seconds))
-        text = json.dumps(settings | {"log_path": str(directory / f"rank-{rank}")})
-        return psutil.Popen(
-            [sys.executable, "-m", "benchmarks.reference_job.worker", text],
-            env=environment | {"RANK": str(rank), "LOCAL_RANK": str(rank - ranks.start)},
-        )
-
-    full_rate = proxy.bytes_per_second
-    slowdown = threading.Timer(
-        arguments.slowdown_seconds, setattr, (proxy, "bytes_per_second", full_rate / 5)
-    )
-    proxy.transfers.clear()
-    delay_seconds = arguments.rank_0_delay_seconds
-    start_time = time.time() + abs(delay_seconds)  # Of the last process.
-    with ThreadPoolExecutor(max(1, len(ranks))) as executor:
-        workers = list(executor.map(start_worker, ranks))
-    summary_path = directory / f"machine-{arguments.host_index}"
-    write_summary(summary_path, int(world_size), start_time if ranks else 0, 0, [])
-    slowdown.start()
+    arguments = {
+        "job_fields": settings.job,
+        "tokenizer_path": str(DocumentPool(machine.directory).tokenizer_path),
+        "barrier_address": (machine.hosts[0], machine.first_port + 20 + number),
+    }
+    command = [*_EXECUTE_AT_END_OF_INPUT, sys.executable, "-m", "benchmarks.reference_job.worker"]
+    read_descriptor, write_descriptor = os.pipe()
     try:
-        memory_bytes = wait_for_workers(workers, start_time + arguments.timeout_seconds)
+        for rank in ranks:
+            log_path = str(log_directory / f"rank-{rank}")
+            worker = psutil.Popen(
+                [*command, json.dumps(arguments | {"log_path": log_path})],
+                cwd=REPOSITORY_DIRECTORY,
+                env=environment | {"RANK": str(rank), "LOCAL_RANK": str(rank - ranks.start)},
+                stdin=read_descriptor,
+                process_group=workers[0].pid if workers else 0,
+            )
+            workers.append(worker)
+        machine.barrier.wait()
+        os.close(write_descriptor)
+        yield workers
     finally:
-        slowdown.cancel()
-        proxy.bytes_per_second = full_rate
+        os.close(read_descriptor)
+        if workers:
+            with suppress(ProcessLookupError):
+                os.killpg(workers[0].pid, signal.SIGKILL)
         for worker in workers:
-            if worker.poll() is None:
-                worker.kill()
-    if ranks:
-        write_summary(summary_path, int(world_size), start_time, memory_bytes, proxy.transfers)
-        exit_codes = sorted({str(worker.returncode) for worker in workers})
-        print(f"launch {number}: {time.time() - start_time:.0f} s, exit {exit_codes}", flush=True)
+            worker.wait()
 
 
-def wait_for_workers(workers: list[psutil.Popen], deadline: float) -> int:
-    """Return the largest sampled resident memory of the last worker with its child processes."""
-    memory_bytes = 0
-    for worker in workers:
-        while worker.poll() is None and time.time() < deadline:
-            with suppress(psutil.TimeoutExpired, subprocess.TimeoutExpired):
-                worker.wait(min(_MEMORY_SAMPLE_SECONDS, max(0, deadline - time.time())))
-            with suppress(psutil.NoSuchProcess):
-                processes = [workers[-1], *workers[-1].children(recursive=True)]
-                memory_bytes = max(memory_bytes, sum(p.memory_info().rss for p in processes))
-    return memory_bytes
-
-
-def write_summary(
-    path: Path, world_size: int, start_time: float, memory_bytes: int, transfers: list[tuple]
+def _monitor_workers(
+    machine: Machine, workers: list[psutil.Popen], launch: Launch, log_path: Path
 ) -> None:
-    """Write a float64 matrix: one row about the launch, then `StoreProxy.transfers`."""
-    np.array([(world_size, start_time, memory_bytes, 0), *transfers], float).tofile(path)
+    """Apply the store's faults and log samples, until `launch.seconds` or all workers' exit."""
+    proxy, start_time = machine.proxy, time.time()
+    proxy.requests.clear()
+    proxy.downloaded_bytes = proxy.uploaded_bytes = 0
+    with log_path.open("wb", buffering=0) as log_file:
+        while True:
+            now, exit_codes = time.time(), [worker.poll() for worker in workers]
+            proxy.limits = _get_limits(machine.store_limits, launch.events, now - start_time)
+            is_last = now >= start_time + launch.seconds or None not in exit_codes
+            sample = MachineSample(
+                now,
+                proxy.downloaded_bytes,
+                proxy.uploaded_bytes,
+                [proxy.requests.popleft() for _ in range(len(proxy.requests))],
+                sum(map(bool, exit_codes)),
+                _measure_resident_bytes(workers[-1]) if is_last else 0,
+            )
+            log_file.write(msgspec.json.encode(sample) + b"\n")
+            if is_last:
+                return
+            time.sleep(min(_SAMPLE_INTERVAL_SECONDS, start_time + launch.seconds - now))
+
+
+def _get_limits(limits: StoreLimits, events: list[str], elapsed_seconds: float) -> StoreLimits:
+    if "slowdown" in events and elapsed_seconds >= SLOWDOWN_START_SECONDS:
+        limits = limits._replace(bytes_per_second=limits.bytes_per_second / 5)
+    if OUTAGE_INTERVAL_SECONDS[0] <= elapsed_seconds < OUTAGE_INTERVAL_SECONDS[1]:
+        limits = limits._replace(closes_connections="outage" in events, is_hanging="hang" in events)
+    return limits
+
+
+def _measure_resident_bytes(worker: psutil.Popen) -> int:
+    with suppress(psutil.NoSuchProcess):
+        return sum(p.memory_info().rss for p in [worker, *worker.children(recursive=True)])
+    return 0

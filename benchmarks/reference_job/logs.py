@@ -1,7 +1,5 @@
 """Moves the logs of all machines through the store, and arranges each launch's as arrays."""
 
-from collections import defaultdict
-from contextlib import closing
 from pathlib import Path
 
 import msgspec
@@ -9,63 +7,103 @@ import numpy as np
 import zstandard
 
 from benchmarks.harness.checks import check_answer
-from benchmarks.reference_job.job import BUCKET_NAME, Job
-from benchmarks.reference_job.worker import FRAGMENT_RECORD, LOG_COLUMN_COUNT, STEP_RECORD
-from exactstream.storage import open_store
+from benchmarks.reference_job.job import Job
+from benchmarks.reference_job.schedule import Launch
+from benchmarks.reference_job.store import list_object_sizes, open_prefix
+from benchmarks.reference_job.worker import (
+    BATCH_RECORD,
+    FRAGMENT_RECORD,
+    LOG_COLUMN_COUNT,
+    START_RECORD,
+)
+
+
+class LaunchSettings(msgspec.Struct):
+    job: Job
+    launch: Launch
+    rollback_step: int | None
+
+
+class MachineSample(msgspec.Struct):
+    """One line of a machine's log, which runs from the workers' start to their end."""
+
+    time: float
+    downloaded_bytes: int
+    uploaded_bytes: int
+    requests: list[tuple[float, str, str]]  # `StoreProxy.requests` since the previous sample.
+    failed_worker_count: int
+    resident_bytes: int  # In the last sample: of one worker with its child processes.
 
 
 class LaunchLog:
-    """One launch, up to the last step that every rank logged.
+    """The logs of one launch.
 
     Attributes:
-        records: The log records of all ranks.
-        step_values: The values of each `STEP_RECORD`. The axes are rank, step and value.
-        fragments: The step and the values of each `FRAGMENT_RECORD`.
+        machines: The samples of each machine.
+        steps: The steps whose rows every rank has logged.
+        batches: The values of their `BATCH_RECORD`s. The axes are rank, step and value.
+        fragments: The step and the values of each of their `FRAGMENT_RECORD`s.
     """
 
-    def __init__(self, files: dict[str, bytes]) -> None:
-        def read_matrices(prefix: str, column_count: int) -> list[np.ndarray]:
-            selected = (data for name, data in files.items() if name.startswith(prefix))
-            return [np.frombuffer(data).reshape(-1, column_count) for data in selected]
-
-        machines, ranks = read_matrices("machine-", 4), read_matrices("rank-", LOG_COLUMN_COUNT)
-        world_size, self.start_time, self.memory_bytes, _ = np.max([m[0] for m in machines], 0)
-        self.world_size = int(world_size)
-        self.transfers = np.concatenate([machine[1:] for machine in machines])
-        check_answer(len(ranks) == self.world_size, "a log of every rank")
-        self.records = np.concatenate(ranks)
-        rank_steps = [records[records[:, 0] == STEP_RECORD] for records in ranks]
-        step_count = min(map(len, rank_steps))
-        step_records = np.stack([records[:step_count] for records in rank_steps])
-        first_step = int(step_records[0, 0, 1]) if step_count else 0
-        self.steps = range(first_step, first_step + step_count)
-        check_answer((step_records[:, :, 1] == self.steps).all(), "the same steps on all ranks")
-        self.step_values = step_records[:, :, 2:]
-        fragments = self.records[self.records[:, 0] == FRAGMENT_RECORD, 1:].astype(np.int64)
+    def __init__(self, directory: Path) -> None:
+        settings = msgspec.json.decode((directory / "settings").read_bytes(), type=LaunchSettings)
+        self.job, self.launch, self.rollback_step = msgspec.structs.astuple(settings)
+        decoder = msgspec.json.Decoder(MachineSample)
+        self.machines = [decoder.decode_lines(p.read_bytes()) for p in directory.glob("machine-*")]
+        self.start_time = max(samples[0].time for samples in self.machines)
+        self.end_time = min(samples[-1].time for samples in self.machines)
+        paths = [directory / f"rank-{rank}" for rank in range(self.launch.world_size)]
+        check_answer(all(map(Path.exists, paths)), f"a log of every rank in {directory}")
+        self._ranks = list(map(_read_records, paths))
+        self._first_step = int(self.select_records(START_RECORD)[:, 0].max(initial=0))
+        self.batches = self.stack_step_values(BATCH_RECORD)
+        self.steps = range(self._first_step, self._first_step + self.batches.shape[1])
+        fragments = self.select_records(FRAGMENT_RECORD).astype(np.int64)
         self.fragments = fragments[fragments[:, 0] < self.steps.stop]
 
-    def find_slowest_values(self, kind: int) -> dict[int, float]:
-        """Return, by step, the largest first value that any rank logged in a record of `kind`."""
-        steps, values = self.records[self.records[:, 0] == kind, 1:3].T
-        return {int(step): values[steps == step].max() for step in np.unique(steps)}
+    @property
+    def is_finished(self) -> bool:
+        """Whether the last step is that of the job's last epoch."""
+        if not self.steps or not self.batches[0, -1, 2]:
+            return False
+        main_epochs = self.fragments[self.fragments[:, 1] == 0, 2]
+        return main_epochs.max() + 1 == self.job.epoch_count
+
+    def select_records(self, kind: int) -> np.ndarray:
+        """Return the step and the values of all ranks' records of `kind`."""
+        return np.concatenate([records[records[:, 0] == kind, 1:] for records in self._ranks])
+
+    def stack_step_values(self, kind: int) -> np.ndarray:
+        """Return the values by rank and step, up to the last step with a record of every rank."""
+        selected = [records[records[:, 0] == kind] for records in self._ranks]
+        step_count = min(map(len, selected))
+        stacked = np.stack([records[:step_count] for records in selected])
+        expected_steps = self._first_step + np.arange(step_count)
+        check_answer((stacked[:, :, 1] == expected_steps).all(), "consecutive steps on all ranks")
+        return stacked[:, :, 2:]
 
 
-def _open_log_store(job: Job):
-    return closing(open_store(f"s3://{BUCKET_NAME}/logs/{job.name}"))
+def _read_records(path: Path) -> np.ndarray:
+    values = np.fromfile(path)  # SIGKILL can truncate the last record.
+    return values[: len(values) - len(values) % LOG_COLUMN_COUNT].reshape(-1, LOG_COLUMN_COUNT)
 
 
-def upload_logs(job: Job, directory: Path, host_index: int) -> None:
-    paths = (directory / "logs" / job.name).glob("*/*")
-    files = [(path.parent.name, path.name, path.read_bytes()) for path in paths]
-    with _open_log_store(job) as store:
-        store.write_object(str(host_index), zstandard.compress(msgspec.msgpack.encode(files)))
+def get_log_directory(directory: Path, job: Job) -> Path:
+    return directory / "logs" / job.name
 
 
-def download_logs(job: Job) -> list[LaunchLog]:
-    launches = defaultdict(dict)
-    with _open_log_store(job) as store:
-        for info in store.list_objects():
-            encoded = zstandard.decompress(store.read_object(info.name))
-            for launch_name, name, data in msgspec.msgpack.decode(encoded):
-                launches[launch_name][name] = data
-    return [LaunchLog(files) for _, files in sorted(launches.items())]
+def upload_logs(directory: Path, job: Job, host: str) -> None:
+    paths = get_log_directory(directory, job).glob("*/*")
+    files = {f"{path.parent.name}/{path.name}": path.read_bytes() for path in paths}
+    open_prefix(f"{job.prefix}/logs").put(host, zstandard.compress(msgspec.msgpack.encode(files)))
+
+
+def read_logs(directory: Path, job: Job) -> list[LaunchLog]:
+    """Add the uploaded logs to those of this machine, and return all launches in order."""
+    log_directory, prefix = get_log_directory(directory, job), f"{job.prefix}/logs"
+    for host in list_object_sizes(prefix):
+        encoded = zstandard.decompress(open_prefix(prefix).get(host).bytes())
+        for name, data in msgspec.msgpack.decode(encoded).items():
+            (log_directory / name).parent.mkdir(parents=True, exist_ok=True)
+            (log_directory / name).write_bytes(data)
+    return list(map(LaunchLog, sorted(log_directory.iterdir())))

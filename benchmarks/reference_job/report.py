@@ -1,67 +1,158 @@
-"""Prints the timing and the storage traffic of each launch."""
+"""Prints the lost time, the stall, the commit times and the storage traffic of each launch."""
+
+import re
+from collections import Counter
 
 import numpy as np
 
 from benchmarks.harness.report import format_number, print_table
-from benchmarks.reference_job.job import Job
+from benchmarks.reference_job.job import CHECKPOINT_INTERVAL
 from benchmarks.reference_job.logs import LaunchLog
-from benchmarks.reference_job.worker import COMMIT_RECORD, SAVE_RECORD, START_RECORD
+from benchmarks.reference_job.proxy import StoreLimits
+from benchmarks.reference_job.worker import ARRIVAL_RECORD, CALL_RECORD, COMMIT_RECORD, START_RECORD
 
-_COLD_START_STEP_COUNT = 32  # A job's first launch opens all its blocks during these steps.
+_LOST_TIME_WINDOW_SECONDS = 120
+_STEADY_WINDOW_SECONDS = 30
+_LONG_WAIT_SECONDS = 0.05
+_PATH_PREFIX = re.compile(r"/\w+/(?:(data)(?:/[^/]+){3}|(indexes)(?:/[^/]+){4}|jobs/[^/]+/)")
+_PATH_VARIABLES = re.compile(r"[0-9a-f]{8,}|\d+|\?.*")
 
 
-def describe_launch(job: Job, launch: LaunchLog) -> dict[str, str]:
-    """Stall is the sum of each step's longest wait in `next` and `save_checkpoint`."""
-    if len(launch.steps) < 2:
-        return {"Workers": str(launch.world_size), "Steps": f"{len(launch.steps)} completed"}
-    times, waits, max_counts, global_counts = launch.step_values[:, :, :4].max(axis=0).T.copy()
-    for step, seconds in launch.find_slowest_values(SAVE_RECORD).items():
-        if step in launch.steps:
-            waits[step - launch.steps.start] += seconds
-    is_cold = launch.steps.start == 0 and len(launch.steps) > _COLD_START_STEP_COUNT
-    first_index = _COLD_START_STEP_COUNT if is_cold else 1
-    stall_share = waits[first_index:].sum() / (times[-1] - times[first_index - 1])
-    longest_index = first_index + waits[first_index:].argmax()
-    _, request_count, byte_count, _ = launch.transfers[launch.transfers[:, 0] <= times[0]].sum(0)
-    commits = list(launch.find_slowest_values(COMMIT_RECORD).values()) or [np.nan]
-    start_times = launch.records[launch.records[:, 0] == START_RECORD, 2:5].max(axis=0)
-    even_count = -(-job.global_batch_size // launch.world_size)
-    is_uneven = (global_counts == job.global_batch_size) & (max_counts > even_count)
-    return {
-        "Workers": str(launch.world_size),
-        "Steps": f"{launch.steps.start}-{launch.steps[-1]}",
-        "First step, s": format_number(times[0] - launch.start_time),
-        "Imported, created, joined, s": ", ".join(
-            map(format_number, start_times - launch.start_time)
-        ),
-        "MB before it": format_number(byte_count / 1e6),
-        "Requests a worker": format_number(request_count / launch.world_size),
-        "Stall": f"{stall_share:.3%}",
-        "Median wait, ms": format_number(np.median(waits[first_index:]) * 1e3),
-        "Longest wait, ms (step)": (
-            f"{format_number(waits[longest_index] * 1e3)} ({launch.steps[longest_index]})"
-        ),
-        "Uncounted waits, s": format_number(waits[1:first_index].sum()),
-        "Step, s": format_number(np.median(np.diff(times))),
-        "Commit p50, max, s": ", ".join(map(format_number, np.percentile(commits, [50, 100]))),
-        "Uneven steps": str(is_uneven.sum()),
-        "MB read, written": ", ".join(map(format_number, launch.transfers[:, 2:].sum(0) / 1e6)),
-        "Worker MiB": format_number(launch.memory_bytes / 2**20),
+def compute_waits(log: LaunchLog) -> tuple[np.ndarray, np.ndarray]:
+    """Return when each step was complete on all ranks, and the slowest rank's wait for it.
+
+    A wait includes `save_checkpoint`. If SIGKILL interrupted one, it is the last entry.
+    """
+    arrivals = log.stack_step_values(ARRIVAL_RECORD)
+    times, waits = arrivals[:, :, :2].max(axis=0).T
+    calls = log.select_records(CALL_RECORD)
+    call_times = calls[calls[:, 0] == log.steps.start + len(times), 1]
+    if not log.is_finished and call_times.min(initial=np.inf) < log.end_time:
+        return np.append(times, log.end_time), np.append(waits, log.end_time - call_times.min())
+    return times, waits
+
+
+def list_commit_seconds(log: LaunchLog) -> list[float]:
+    """Return the time until the slowest rank knew each checkpoint's outcome."""
+    steps, seconds = log.select_records(COMMIT_RECORD)[:, :2].T
+    return [seconds[steps == step].max() for step in np.unique(steps)]
+
+
+def _list_requests(log: LaunchLog) -> list[tuple[float, str, str]]:
+    return [entry for samples in log.machines for sample in samples for entry in sample.requests]
+
+
+def _count_downloaded_bytes(log: LaunchLog, times) -> np.ndarray:
+    return sum(
+        np.interp(times, *np.transpose([(s.time, s.downloaded_bytes) for s in samples]))
+        for samples in log.machines
+    )
+
+
+def _describe_waits(log: LaunchLog, times: np.ndarray, waits: np.ndarray) -> dict[str, str]:
+    """Lost time is the time to the first step, plus the waits of the next two minutes."""
+    first_seconds = times[0] - log.start_time
+    duration = (times[-1] if log.is_finished else max(log.end_time, times[-1])) - times[0]
+    excess_seconds = (times - times[0] - _LOST_TIME_WINDOW_SECONDS).clip(0)
+    lost_time = format_number(first_seconds + (waits - excess_seconds).clip(0)[1:].sum())
+    if duration < _LOST_TIME_WINDOW_SECONDS:
+        lost_time += f" (in {duration:.0f} s)"
+    start_seconds = log.select_records(START_RECORD)[:, 1:3].max(axis=0) - log.start_time
+    cells = {
+        "Lost time, s": lost_time,
+        "Imported, joined, first step, s": _join_numbers([*start_seconds, first_seconds]),
     }
+    if len(times) > 1:
+        index = 1 + waits[1:].argmax()
+        cells["Stall"] = f"{waits[1:].sum() / (times[-1] - times[0]):.3%}"
+        cells["Median, longest wait, ms (step)"] = (
+            f"{_join_numbers([np.median(waits[1:]) * 1e3, waits[index] * 1e3])} "
+            f"({log.steps.start + index})"
+        )
+        cells["Median step, ms"] = format_number(np.median(np.diff(times)) * 1e3)
+    return cells
 
 
-def print_report(job: Job, launches: list[LaunchLog]) -> None:
-    rows = [describe_launch(job, launch) for launch in launches]
-    header = list(max(rows, key=len))
-    title = f"{job.name}: {job.variant}, {job.format_name}, scale 1/{job.scale_divisor}"
+def _describe_commits(log: LaunchLog) -> str:
+    records, calls = log.select_records(COMMIT_RECORD), log.select_records(CALL_RECORD)
+    seconds = list_commit_seconds(log)
+    text = f"{format_number(max(seconds))} of {len(seconds)}" if seconds else "none"
+    if failure_count := len(np.unique(records[records[:, 2] == 0, 0])):
+        text += f", {failure_count} failed"
+    is_pending = (calls[:, 0] % CHECKPOINT_INTERVAL == 0) & ~np.isin(calls[:, 0], records[:, 0])
+    if (save_time := calls[is_pending, 1].min(initial=np.inf)) < log.end_time:
+        text += f", killed {format_number(log.end_time - save_time)} s into one"
+    return text
+
+
+def _describe_traffic(log: LaunchLog, first_step_time: float) -> dict[str, str]:
+    request_times = np.array([time for time, _, _ in _list_requests(log)])
+    split_count = log.select_records(START_RECORD)[0, 3]
+    request_count = (request_times <= first_step_time).sum()
+    figures = [request_count / split_count, _count_downloaded_bytes(log, first_step_time) / 1e6]
+    cells = {"Before the first step: requests per split, MB": _join_numbers(figures)}
+    if log.end_time - first_step_time >= 2 * _STEADY_WINDOW_SECONDS:
+        window = [log.end_time - _STEADY_WINDOW_SECONDS, log.end_time]
+        (request_count,), _ = np.histogram(request_times, window)
+        totals = np.append(request_count, np.diff(_count_downloaded_bytes(log, window)) / 1e6)
+        name = f"Last {_STEADY_WINDOW_SECONDS} s: requests/s, MB/s"
+        cells[name] = _join_numbers(totals / _STEADY_WINDOW_SECONDS)
+    return cells
+
+
+def describe_launch(log: LaunchLog) -> dict[str, str]:
+    times, waits = compute_waits(log)
+    cells = {
+        "Launch": " ".join([str(log.launch.world_size), *log.launch.events]),
+        "Steps": f"{log.steps.start}-{log.steps[-1]}" if log.steps else "none",
+    }
+    if not len(times):
+        return cells | {"Lost time, s": f"over {log.end_time - log.start_time:.0f}"}
+    cells |= _describe_waits(log, times, waits)
+    cells["Slowest commit, s"] = _describe_commits(log)
+    cells["Worker MiB"] = format_number(max(s[-1].resident_bytes for s in log.machines) / 2**20)
+    return cells | _describe_traffic(log, times[0])
+
+
+def print_report(logs: list[LaunchLog], limits: StoreLimits) -> None:
+    job, rows = logs[0].job, list(map(describe_launch, logs))
+    header = list(dict.fromkeys(name for row in rows for name in row))
+    title = (
+        f"{job.name}: {job.variant}, {job.gigabytes:g} GB of {job.format_name}, "
+        f"index {job.index_name}, G = {job.global_batch_size}"
+    )
     print_table(title, header, ([row.get(name, "") for name in header] for row in rows))
+    if seconds := [value for log in logs for value in list_commit_seconds(log)]:
+        percentiles = np.percentile(seconds, [50, 99, 100], method="higher")
+        print(f"\n{len(seconds)} commits: p50, p99 and maximum {_join_numbers(percentiles)} s.")
+    if limits != StoreLimits():
+        print(
+            f"The store serves {limits.requests_per_second:g} requests/s and "
+            f"{limits.bytes_per_second / 1e6:g} MB/s, so {job.global_batch_size} requests take "
+            f"{job.global_batch_size / limits.requests_per_second:.2f} s."
+        )
 
 
-def print_traffic(launches: list[LaunchLog]) -> None:
-    """Print the downloaded megabytes and the requests in each of a launch's first 40 seconds."""
-    for launch in launches:
-        seconds = (launch.transfers[:, 0] - launch.start_time).clip(0).astype(int)
-        rates = np.bincount(seconds, launch.transfers[:, 2] / 1e6)[:40]
-        print(f"MB/s at {launch.world_size} workers:", *rates.round().astype(int))
-        rates = np.bincount(seconds, launch.transfers[:, 1])[:40]
-        print(f"Requests/s at {launch.world_size} workers:", *rates.astype(int))
+def print_details(log: LaunchLog) -> None:
+    """Print the requests before the first step by kind, the long waits and the traffic rates."""
+    (times, waits), requests = compute_waits(log), _list_requests(log)
+    kinds = Counter(
+        _PATH_VARIABLES.sub("*", _PATH_PREFIX.sub(r"\1\2", line))
+        for time, line, _ in requests
+        if not len(times) or time <= times[0]
+    )
+    print(f"\nLaunch of {log.launch.world_size} workers at step {log.steps.start}")
+    print("  Requests before the first step:", dict(kinds.most_common(12)))
+    long_indices = 1 + np.flatnonzero(waits[1:] > _LONG_WAIT_SECONDS)[:30]
+    print("  Long waits, step:s:", *(f"{log.steps.start + i}:{waits[i]:.2f}" for i in long_indices))
+    print("  Commits, s:", _join_numbers(list_commit_seconds(log)))
+    edges = log.start_time + np.append(np.arange(20), np.arange(20, log.launch.seconds + 1, 10))
+    request_counts, _ = np.histogram([time for time, _, _ in requests], edges)
+    megabytes = np.diff(_count_downloaded_bytes(log, edges)) / 1e6
+    for unit, totals in (("Requests/s", request_counts), ("MB/s", megabytes)):
+        rates = (totals / np.diff(edges))[edges[:-1] < log.end_time].round().astype(int)
+        print(f"  {unit} by second:", *rates[:20], "| by 10 s:", *rates[20:])
+
+
+def _join_numbers(values) -> str:
+    return " / ".join(map(format_number, values))

@@ -1,96 +1,125 @@
 """Checks the logs of all launches against the documents from which the corpus was written."""
 
-from itertools import pairwise
+import zlib
 
 import numpy as np
 
 from benchmarks.harness.bad_rows import is_bad_row
 from benchmarks.harness.checks import check_answer
-from benchmarks.reference_job.corpus import DocumentPool, get_document_index
+from benchmarks.reference_job.corpus import DocumentPool, compute_exclusion_mask, get_document_index
 from benchmarks.reference_job.job import MAIN_SOURCE_NAME, Job
 from benchmarks.reference_job.logs import LaunchLog
 from benchmarks.reference_job.worker import COMMIT_RECORD
-from exactstream import iterate_bad_rows
 
 
-def verify_job(job: Job, launches: list[LaunchLog], pool: DocumentPool) -> str:
-    """Raise unless the job is exact. Return a description of what was verified."""
-    launches = [launch for launch in launches if launch.steps]
-    for launch in launches:
-        _check_step_sizes(job, launch)
-    steps, *columns = _join_launches(launches).T
-    order = np.lexsort([columns[index] for index in (4, 2, 1, 0)])
-    sources, epochs, row_ids, digests, offsets, counts = (column[order] for column in columns)
-    documents = get_document_index(sources, row_ids)
-    lengths, expected_digests = _compute_expected_values(job, pool, documents, offsets, counts)
-    check_answer(not is_bad_row(row_ids).any(), "no bad row")
-    check_answer(np.array_equal(digests, expected_digests), "the content of each fragment")
-    continues_row = ~np.diff([sources, epochs, row_ids], prepend=-1).any(axis=0)
-    expected_offsets = np.where(continues_row, np.roll(offsets + counts, 1), 0)
-    check_answer(np.array_equal(offsets, expected_offsets), "no repeated or skipped row or token")
-    is_finished = bool(launches[-1].step_values[0, -1, 4])
-    ends_row, epoch_count = offsets + counts == lengths, 0
-    for source_index, name in enumerate(job.source_names):
-        good_row_ids = np.flatnonzero(~is_bad_row(np.arange(job.get_row_count(name))))
-        is_selected = ends_row & (sources == source_index)
-        last_epoch = epochs[sources == source_index].max()
-        for epoch in range(last_epoch + (is_finished and name == MAIN_SOURCE_NAME)):
-            is_complete = np.array_equal(row_ids[is_selected & (epochs == epoch)], good_row_ids)
-            check_answer(is_complete, f"every good row of epoch {epoch} of {name}")
-            epoch_count += 1
-    bad_row_count = _check_bad_rows(job, is_finished)
+def verify_job(logs: list[LaunchLog], pool: DocumentPool, bad_rows: list[list]) -> str:
+    """Raise unless the job is exact. Return a description of what was verified.
+
+    `bad_rows` has the source name, the epoch and the ID of each row that the job lists as bad.
+    """
+    for log in logs:
+        samples = (s for samples in log.machines for s in samples if s.time <= log.end_time)
+        check_answer(not any(s.failed_worker_count for s in samples), "no failure before SIGKILL")
+    logs = [log for log in logs if log.steps]
+    check_answer(logs, "at least one complete step")
+    for log in logs:
+        _check_steps(log, pool)
+    repeated_step_count = _check_resumes(logs)
+    fragments = logs[0].fragments
+    for log in logs[1:]:  # Keep what the final model was trained on.
+        fragments = np.concatenate([fragments[fragments[:, 0] < log.steps.start], log.fragments])
+    row_count, epoch_count = _check_epochs(logs[-1], pool, fragments)
+    _check_bad_rows(logs[-1], bad_rows)
     return (
-        f"Exact: {steps.max() + 1} steps, {ends_row.sum()} whole rows, {epoch_count} whole source "
-        f"epochs, {bad_row_count} listed bad rows. The job is {'not ' * (not is_finished)}finished."
+        f"Exact: {logs[-1].steps.stop} steps, {repeated_step_count} repeated after a resume, "
+        f"{row_count} whole rows, {epoch_count} whole source epochs, {len(bad_rows)} listed bad "
+        f"rows. The job is {'not ' * (not logs[-1].is_finished)}finished."
     )
 
 
-def _check_step_sizes(job: Job, launch: LaunchLog) -> None:
-    item_counts, global_counts, is_last = launch.step_values[:, :, 2:5].transpose(2, 0, 1)
+def _check_steps(log: LaunchLog, pool: DocumentPool) -> None:
+    """Check the size and the content of every step, including those that a resume discards."""
+    item_counts, global_counts, is_last = log.batches[:, :, :3].transpose(2, 0, 1)
     check_answer((item_counts.sum(axis=0) == global_counts).all(), "the global row counts")
-    is_full = global_counts == job.global_batch_size
-    check_answer((is_full | (is_last > 0)).all(), "full steps before the last")
+    is_full = global_counts == log.job.global_batch_size
+    check_answer((is_full | (is_last > 0)).all(), "full steps before the last of an epoch")
+    _, sources, _, row_ids, offsets, counts, digests = log.fragments.T
+    check_answer(not is_bad_row(row_ids).any(), "no bad row")
+    check_answer(
+        not compute_exclusion_mask(log.job)[row_ids[sources == 0]].any(), "no excluded row"
+    )
+    documents = get_document_index(sources, row_ids)
+    expected_digests = _compute_digests(log.job, pool, documents, offsets, counts)
+    check_answer(np.array_equal(digests, expected_digests), "the content of each fragment")
 
 
-def _join_launches(launches: list[LaunchLog]) -> np.ndarray:
-    """Return the fragments that the final model was trained on."""
-    check_answer(launches[0].steps.start == 0, "a first launch at step 0")
-    parts = []
-    for launch, following in pairwise(launches):
-        resume_step = following.steps.start
-        saved_step = max(launch.find_slowest_values(COMMIT_RECORD), default=launch.steps.start)
-        check_answer(saved_step <= resume_step <= launch.steps.stop, "the latest checkpoint")
-        repeated_steps = range(resume_step, min(launch.steps.stop, following.steps.stop))
-        first, second = (
-            np.unique(log.fragments[np.isin(log.fragments[:, 0], repeated_steps)], axis=0)
-            for log in (launch, following)
-        )
-        check_answer(np.array_equal(first, second), "the same rows in each repeated step")
-        parts.append(launch.fragments[launch.fragments[:, 0] < resume_step])
-    return np.concatenate([*parts, launches[-1].fragments])
-
-
-def _compute_expected_values(job, pool, documents, offsets, counts):
-    """Return the length of each fragment's row, and the fragment's digest."""
+def _compute_digests(job: Job, pool: DocumentPool, documents, offsets, counts) -> np.ndarray:
     if job.variant == "rows":
-        return 1, pool.compute_checksums()[documents]
-    token_ids, document_offsets = pool.read_tokens()
-    values = token_ids.astype(np.int64) + 1
-    sums = np.cumsum(np.append(0, values))
-    weighted_sums = np.cumsum(np.append(0, values * np.arange(1, 2 * len(values), 2)))
-    row_starts = document_offsets[documents]
+        suffix = b"\n" * job.transform_number
+        return np.array([zlib.crc32(suffix, checksum) for checksum in pool.checksums])[documents]
+    sums, weighted_sums = pool.token_sums
+    row_starts = pool.tokens[1][documents]
     starts, stops = row_starts + offsets, row_starts + offsets + counts
     digests = weighted_sums[stops] - weighted_sums[starts]
-    digests -= 2 * row_starts * (sums[stops] - sums[starts])
-    return np.diff(document_offsets)[documents], digests & 0xFFFFFFFF
+    return (digests - 2 * row_starts * (sums[stops] - sums[starts])) & 0xFFFFFFFF
 
 
-def _check_bad_rows(job: Job, is_finished: bool) -> int:
-    keys = [(r.source, r.epoch, r.row_id) for r in iterate_bad_rows(job.checkpoint_location)]
-    check_answer(len(set(keys)) == len(keys), "each bad row listed once per epoch")
-    check_answer(all(is_bad_row(row_id) for _, _, row_id in keys), "no good row listed as bad")
-    if is_finished:
-        listed_count = sum(source not in job.source_names[1:] for source, _, _ in keys)
-        expected_count = is_bad_row(np.arange(job.get_row_count(MAIN_SOURCE_NAME))).sum()
-        check_answer(listed_count == expected_count, "every bad row of the main source listed")
-    return len(keys)
+def _check_resumes(logs: list[LaunchLog]) -> int:
+    """Check each launch's first step, and return the count of repeated steps, which must agree."""
+    valid_steps, step_rows, repeated_step_count = range(1), {}, 0
+    for log, previous_log in zip(logs, [logs[0], *logs], strict=False):
+        if log.rollback_step is not None:
+            valid_steps = range(log.rollback_step, log.rollback_step + 1)
+        check_answer(
+            log.steps.start in valid_steps, f"a first step in {valid_steps}, got {log.steps}"
+        )
+        commits = log.select_records(COMMIT_RECORD)
+        saved_step = int(commits[commits[:, 2] > 0, 0].max(initial=log.steps.start))
+        valid_steps = range(saved_step, log.steps.stop + 1)
+        if (compute_exclusion_mask(log.job) != compute_exclusion_mask(previous_log.job)).any():
+            step_rows.clear()  # An exclusion moves later rows to earlier steps.
+        rows = log.fragments[np.lexsort(log.fragments.T[::-1]), :-1]
+        for part in np.split(rows, rows[:, 0].searchsorted(log.steps[1:])):
+            repeated_step_count += (step := part[0, 0]) in step_rows
+            is_equal = np.array_equal(step_rows.setdefault(step, part), part)
+            check_answer(is_equal, f"the same rows in step {step} of every launch")
+    return repeated_step_count
+
+
+def _check_epochs(
+    last_log: LaunchLog, pool: DocumentPool, fragments: np.ndarray
+) -> tuple[int, int]:
+    """Return the counts of whole rows and of whole source epochs."""
+    job, keys = last_log.job, fragments[:, 1:5].T
+    _, sources, epochs, row_ids, offsets, counts, _ = fragments[np.lexsort(keys[::-1])].T
+    continues_row = ~np.diff([sources, epochs, row_ids], prepend=-1).any(axis=0)
+    expected_offsets = np.where(continues_row, np.roll(offsets + counts, 1), 0)
+    check_answer(np.array_equal(offsets, expected_offsets), "no repeated or skipped row or token")
+    documents = get_document_index(sources, row_ids)
+    lengths = 1 if job.variant == "rows" else np.diff(pool.tokens[1])[documents]
+    ends_row, epoch_count = offsets + counts == lengths, 0
+    for source_index, name in enumerate(job.source_names):
+        is_optional = is_bad_row(np.arange(job.get_row_count(name)))
+        if name == MAIN_SOURCE_NAME:
+            is_optional |= compute_exclusion_mask(job)
+        last_epoch = epochs[sources == source_index].max()
+        for epoch in range(last_epoch + (last_log.is_finished and name == MAIN_SOURCE_NAME)):
+            is_missing = ~is_optional
+            is_missing[row_ids[ends_row & (sources == source_index) & (epochs == epoch)]] = False
+            check_answer(not is_missing.any(), f"every good row of epoch {epoch} of {name}")
+            epoch_count += 1
+    return ends_row.sum(), epoch_count
+
+
+def _check_bad_rows(last_log: LaunchLog, bad_rows: list[list]) -> None:
+    job = last_log.job
+    check_answer(
+        len(set(map(tuple, bad_rows))) == len(bad_rows), "no bad row listed twice an epoch"
+    )
+    check_answer(all(is_bad_row(row_id) for _, _, row_id in bad_rows), "no good row listed as bad")
+    if last_log.is_finished:
+        is_included = ~compute_exclusion_mask(job)
+        row_ids = np.flatnonzero(is_bad_row(np.arange(len(is_included))) & is_included)
+        expected = {(epoch, row_id) for epoch in range(job.epoch_count) for row_id in row_ids}
+        listed = {tuple(key) for source, *key in bad_rows if source not in job.source_names[1:]}
+        check_answer(expected <= listed, "every bad row of the main source listed")

@@ -1,141 +1,141 @@
 """One worker of the job: the loop of the examples, with a sleep and a barrier as its step."""
 
 import json
-import os
-import signal
+import operator
+import struct
 import sys
 import time
 import zlib
 from itertools import pairwise
 from pathlib import Path
 
-import numpy as np
-
+import exactstream
 from benchmarks.reference_job.job import (
     CHECKPOINT_INTERVAL,
     MAIN_SOURCE_NAME,
     SEPARATOR_TOKEN_ID,
     SEQUENCE_LENGTH,
     SOURCES,
+    STEP_SECONDS,
     Job,
 )
-from exactstream import Loader, LoaderOptions, PackingOptions, PrefetchOptions, Source
-
-try:
-    from exactstream.testing.barrier import Barrier
-    from exactstream.testing.digests import compute_token_digest
-except ModuleNotFoundError:  # Release 0.1 is being measured.
-    from exactstream.cli.barrier import Barrier
-    from exactstream.verification.digests import compute_token_digest
+from exactstream import Loader, PackingOptions, Source
+from exactstream.testing.barrier import Barrier
+from exactstream.testing.digests import compute_token_digest
 
 # A log is a float64 matrix. Each row has a kind, a step, and these further values.
 LOG_COLUMN_COUNT = 8
-FRAGMENT_RECORD = 0  # Source index, source epoch, row ID, digest, token offset, token count.
-STEP_RECORD = 1  # Arrival time, seconds in `next`, item count, global item count, is last.
-SAVE_RECORD = 2  # Seconds in `save_checkpoint`.
-COMMIT_RECORD = 3  # Seconds from that call to the commit.
-START_RECORD = 4  # The times after the imports, the loader's constructor and the run's start.
+START_RECORD = 0  # The times after the imports and after joining the run; the split count.
+CALL_RECORD = 1  # The time at which the previous step ended, before `save_checkpoint` and `next`.
+ARRIVAL_RECORD = 2  # The time at which `next` returned; the seconds in both calls.
+FRAGMENT_RECORD = 3  # Source index, source epoch, row ID, token offset, token count, digest.
+BATCH_RECORD = 4  # Item count, global item count, is last in epoch. It follows the fragments.
+COMMIT_RECORD = 5  # The seconds from `save_checkpoint` to its outcome; whether that is a commit.
+_RECORD = struct.Struct(f"{LOG_COLUMN_COUNT}d")
+_BARRIER_TIMEOUT_SECONDS = 600
+
+# Commit 503a2e6 has no factories: its examples create the transform in the trainer.
+TransformFactory = getattr(exactstream, "TransformFactory", operator.call)
 
 
-def create_loader(job: Job, tokenizer_path: str, has_row_cache: bool) -> Loader:
-    common = {
-        "global_batch_size": job.global_batch_size,
-        "checkpoint_location": job.checkpoint_location,
-    }
-    if not has_row_cache:
-        common["options"] = LoaderOptions(prefetch=PrefetchOptions(row_cache=False))
-    if job.variant == "rows":
-        index_location = job.get_index_location(MAIN_SOURCE_NAME)
-        return Loader(index_location, transform=lambda row: row["text"].encode(), **common)
+def create_row_encoder(newline_count: int):
+    return lambda row: row["text"].encode() + b"\n" * newline_count
+
+
+def create_tokenizer(tokenizer_path: str):
     from tokenizers import Tokenizer
 
-    tokenizer = Tokenizer.from_file(tokenizer_path)
+    tokenizer = Tokenizer.from_file(tokenizer_path).compile()
+    return lambda row: tokenizer.encode(row["text"]).ids
+
+
+def create_loader(job: Job, tokenizer_path: str) -> Loader:
+    arguments = {
+        "global_batch_size": job.global_batch_size,
+        "checkpoint_location": job.checkpoint_location,
+        "transform_version": str(job.transform_number),
+        "accepted_transform_versions": list(map(str, range(job.transform_number))),
+    }
+    main_location = job.get_index_location(MAIN_SOURCE_NAME)
+    exclusions = {"excluded_paths": job.excluded_paths}
+    if job.has_exclusion_list:
+        exclusions["excluded_row_ids"] = job.exclusion_list_location
+    if job.variant == "rows":
+        transform = TransformFactory(create_row_encoder, job.transform_number)
+        source = Source(main_location, **exclusions)
+        return Loader(source, transform=transform, epoch_count=job.epoch_count, **arguments)
     sources = {
-        name: Source(
-            job.get_index_location(name),
-            weight=shape.weight,
-            epoch_count=1 if name == MAIN_SOURCE_NAME else None,
-            ends_job=name == MAIN_SOURCE_NAME,
-        )
+        name: Source(job.get_index_location(name), shape.weight, epoch_count=None)
         for name, shape in SOURCES.items()
     }
-    return Loader(
-        sources,
-        transform=lambda row: tokenizer.encode(row["text"]).ids,
-        transform_version="gpt2",
-        packing=PackingOptions(SEQUENCE_LENGTH, SEPARATOR_TOKEN_ID),
-        **common,
+    sources[MAIN_SOURCE_NAME] = Source(
+        main_location,
+        SOURCES[MAIN_SOURCE_NAME].weight,
+        epoch_count=job.epoch_count,
+        ends_job=job.epoch_count is not None,
+        **exclusions,
     )
+    if job.format_name != "bin":
+        arguments["transform"] = TransformFactory(create_tokenizer, tokenizer_path)
+    return Loader(sources, packing=PackingOptions(SEQUENCE_LENGTH, SEPARATOR_TOKEN_ID), **arguments)
 
 
 def list_fragments(batch, variant: str) -> list[tuple]:
     if variant == "rows":
         pairs = zip(batch.row_ids, batch.rows, strict=True)
-        return [(0, 0, row_id, zlib.crc32(row), 0, 1) for row_id, row in pairs]
+        return [(0, batch.epoch, row_id, 0, 1, zlib.crc32(row)) for row_id, row in pairs]
     fragments, source_indices = [], map(list(SOURCES).index, batch.source_names)
     for source, epoch, row in zip(source_indices, batch.source_epochs, batch.rows, strict=True):
         bounds = pairwise(row.document_boundaries)
-        # In release 0.1, only a sequence's first row can start at an offset.
-        offsets = [row.first_token_offset] + [0] * (len(row.row_ids) - 1)
-        offsets = getattr(row, "token_offsets", offsets)
-        for row_id, offset, (start, stop) in zip(row.row_ids, offsets, bounds, strict=True):
+        for row_id, offset, (start, stop) in zip(
+            row.row_ids, row.token_offsets, bounds, strict=True
+        ):
             digest = compute_token_digest(row.token_ids[start:stop], offset)
-            fragments.append((source, epoch, row_id, digest, offset, stop - start))
+            fragments.append((source, epoch, row_id, offset, stop - start, digest))
     return fragments
 
 
-def run_worker(
-    job: list,
-    tokenizer_path: str,
-    log_path: str,
-    barrier_address: list,
-    step_count: int,
-    step_seconds: float,
-    has_row_cache: bool,
-    is_killed_after_commit: bool,
-) -> None:
-    """Train until the job ends, or get SIGKILL during the step after `step_count` steps."""
-    job, start_times = Job(*job), [time.time()]
+def encode_record(*values: float) -> bytes:
+    return _RECORD.pack(*values, *[0] * (LOG_COLUMN_COUNT - len(values)))
+
+
+def run_worker(job_fields: list, tokenizer_path: str, log_path: str, barrier_address: list) -> None:
+    """Train until the job ends or the launcher kills this process."""
+    job, import_time = Job(*job_fields), time.time()
     log_file = Path(log_path).open("ab", buffering=0)  # noqa: SIM115
 
-    def write_records(kind: int, step: int, *records: tuple) -> None:
-        matrix = np.zeros((len(records), LOG_COLUMN_COUNT))
-        for row, values in zip(matrix, records, strict=True):
-            row[: 2 + len(values)] = (kind, step, *values)
-        log_file.write(matrix.tobytes())
-
     def save_checkpoint(step: int) -> None:
-        start_time = time.perf_counter()
-        future = loader.save_checkpoint()
-        write_records(SAVE_RECORD, step, (time.perf_counter() - start_time,))
+        def record_outcome(future) -> None:
+            seconds = time.perf_counter() - save_time
+            log_file.write(encode_record(COMMIT_RECORD, step, seconds, not future.exception()))
 
-        def record_commit(future) -> None:
-            if not future.exception():
-                write_records(COMMIT_RECORD, step, (time.perf_counter() - start_time,))
-                if is_killed_after_commit and step >= first_step + step_count:
-                    os.kill(os.getpid(), signal.SIGKILL)
+        save_time = time.perf_counter()
+        loader.save_checkpoint().add_done_callback(record_outcome)
 
-        future.add_done_callback(record_commit)
-
-    loader = create_loader(job, tokenizer_path, has_row_cache)
-    start_times.append(time.time())
-    with loader, Barrier(tuple(barrier_address), loader.rank, loader.world_size, 120) as barrier:
-        write_records(START_RECORD, 0, (*start_times, time.time()))
+    with (
+        create_loader(job, tokenizer_path) as loader,
+        Barrier(
+            tuple(barrier_address), loader.rank, loader.world_size, _BARRIER_TIMEOUT_SECONDS
+        ) as barrier,
+    ):
         first_step = loader.resumed_checkpoint.step if loader.resumed_checkpoint else 0
-        start_time = time.perf_counter()
-        for step_index, batch in enumerate(loader):
-            wait_seconds, arrival_time = time.perf_counter() - start_time, time.time()
-            time.sleep(step_seconds / 2)  # The logging must not delay another worker's `next`.
-            write_records(FRAGMENT_RECORD, batch.step, *list_fragments(batch, job.variant))
+        start_values = (import_time, time.time(), loader.split_count)
+        log_file.write(encode_record(START_RECORD, first_step, *start_values))
+        call_time = time.perf_counter()
+        for batch in loader:
+            wait_seconds, arrival_time = time.perf_counter() - call_time, time.time()
+            log_file.write(encode_record(ARRIVAL_RECORD, batch.step, arrival_time, wait_seconds))
+            time.sleep(STEP_SECONDS / 2)  # The digests must not delay another worker's `next`.
+            fragments = list_fragments(batch, job.variant)
+            records = [encode_record(FRAGMENT_RECORD, batch.step, *entry) for entry in fragments]
             counts = (len(batch.rows), batch.global_row_count, batch.is_last_in_epoch)
-            write_records(STEP_RECORD, batch.step, (arrival_time, wait_seconds, *counts))
-            if step_index == step_count and not is_killed_after_commit:
-                os.kill(os.getpid(), signal.SIGKILL)
-            time.sleep(max(0, arrival_time + step_seconds - time.time()))
+            log_file.write(b"".join([*records, encode_record(BATCH_RECORD, batch.step, *counts)]))
+            time.sleep(max(0, arrival_time + STEP_SECONDS - time.time()))
             barrier.wait()
+            log_file.write(encode_record(CALL_RECORD, batch.step + 1, time.time()))
+            call_time = time.perf_counter()
             if batch.is_last_in_epoch or (batch.step + 1) % CHECKPOINT_INTERVAL == 0:
                 save_checkpoint(batch.step + 1)
-            start_time = time.perf_counter()
 
 
 if __name__ == "__main__":
