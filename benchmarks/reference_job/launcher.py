@@ -42,11 +42,9 @@ def run_launch(machine: Machine, checkout: Path, job: Job, number: int, launch: 
     finally:
         machine.proxy.limits = StoreLimits()
     machine.proxy.wait_until_idle()
-    # With several machines, a worker can fail because another machine's workers were killed first.
-    if machine.host_index == 0 and (
-        codes := {w.returncode for w in workers} - {0, -signal.SIGKILL}
-    ):
-        print(f"Launch {number} of {job.name}: workers exited with {sorted(codes)}", flush=True)
+    error_path = log_directory / f"stderr-{machine.host}"
+    if text := error_path.read_text(errors="replace").partition("Traceback")[2]:
+        print(f"{error_path}: Traceback{text[:2000]}", file=sys.stderr)
     return settings.job
 
 
@@ -90,6 +88,7 @@ def _start_workers(
     }
     command = [*_EXECUTE_AT_END_OF_INPUT, sys.executable, "-m", "benchmarks.reference_job.worker"]
     read_descriptor, write_descriptor = os.pipe()
+    error_file = (log_directory / f"stderr-{machine.host}").open("ab")
     try:
         for rank in ranks:
             log_path = str(log_directory / f"rank-{rank}")
@@ -98,6 +97,7 @@ def _start_workers(
                 cwd=REPOSITORY_DIRECTORY,
                 env=environment | {"RANK": str(rank), "LOCAL_RANK": str(rank - ranks.start)},
                 stdin=read_descriptor,
+                stderr=error_file,
                 process_group=workers[0].pid if workers else 0,
             )
             workers.append(worker)
@@ -106,6 +106,7 @@ def _start_workers(
         yield workers
     finally:
         os.close(read_descriptor)
+        error_file.close()
         if workers:
             with suppress(ProcessLookupError):
                 os.killpg(workers[0].pid, signal.SIGKILL)

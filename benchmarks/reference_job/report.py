@@ -15,7 +15,7 @@ _LOST_TIME_WINDOW_SECONDS = 120
 _STEADY_WINDOW_SECONDS = 30
 _LONG_WAIT_SECONDS = 0.05
 _PATH_PREFIX = re.compile(r"/\w+/(?:(data)(?:/[^/]+){3}|(indexes)(?:/[^/]+){4}|jobs/[^/]+/)")
-_PATH_VARIABLES = re.compile(r"[0-9a-f]{8,}|\d+|\?.*")
+_PATH_VARIABLES = re.compile(r"[0-9a-f]{8,}|\d+|[?%].*")
 
 
 def compute_waits(log: LaunchLog) -> tuple[np.ndarray, np.ndarray]:

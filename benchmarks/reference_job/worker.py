@@ -62,8 +62,8 @@ def create_loader(job: Job, tokenizer_path: str) -> Loader:
         exclusions["excluded_row_ids"] = job.exclusion_list_location
     if job.variant == "rows":
         transform = TransformFactory(create_row_encoder, job.transform_number)
-        source = Source(main_location, **exclusions)
-        return Loader(source, transform=transform, epoch_count=job.epoch_count, **arguments)
+        source = Source(main_location, epoch_count=job.epoch_count, **exclusions)
+        return Loader(source, transform=transform, **arguments)
     sources = {
         name: Source(job.get_index_location(name), shape.weight, epoch_count=None)
         for name, shape in SOURCES.items()
