@@ -3,24 +3,14 @@
 import random
 import subprocess
 import sys
-import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from obstore.exceptions import GenericError
 
 from exactstream.errors import StorageError
 from exactstream.storage import StorageOptions, check_conditional_create, open_store
-from exactstream.storage.hedging import (
-    BUDGET_PER_REQUEST,
-    INITIAL_DELAYS_SECONDS,
-    MAX_BUDGET,
-    HedgePolicy,
-    RequestRunner,
-)
-from exactstream.threads import DaemonThreadPool
 from tests.support.minio import ACCESS_KEY, SECRET_KEY, Bucket, find_free_port
 
 DATA = random.Random(0).randbytes(10_000)
@@ -160,81 +150,6 @@ def test_close_interrupts_other_thread(open_proxied_store, fault_proxy, failure)
         store.close()
         with pytest.raises(StorageError, match="closed"):
             future.result()
-
-
-def test_hedges_answer_while_first_requests_hang(open_proxied_store, fault_proxy):
-    store = open_proxied_store(request_timeout_seconds=UNREACHED_TIMEOUT_SECONDS)
-    fault_proxy.set_faults(failure="hang", failure_count=3)
-    assert store.read_range("data", 0, 100) == DATA[:100]
-    assert store.statistics == (100, 4, 0, 3)
-    fault_proxy.set_faults(failure="hang", failure_count=1)
-    assert store.create_object("record", b"x")
-
-
-def test_failed_hedge_ends_the_wait_for_a_dead_connection():
-    is_finished, first_request = threading.Event(), threading.Lock()
-
-    def hang_then_refuse():
-        if first_request.acquire(blocking=False):
-            return is_finished.wait()
-        raise GenericError("Connection refused")
-
-    runner = RequestRunner(
-        DaemonThreadPool(None, "test"), HedgePolicy(), threading.Event(), lambda: None
-    )
-    with pytest.raises(GenericError, match="refused"):
-        runner.run_hedged(hang_then_refuse, 0)
-    is_finished.set()
-
-
-def test_overwrite_is_never_hedged(open_proxied_store, fault_proxy):
-    fault_proxy.set_faults(latency_seconds=3 * INITIAL_DELAYS_SECONDS[0])
-    open_proxied_store().write_object("address", b"x")
-    assert fault_proxy.get_statistics().request_count == 1
-
-
-def test_hedge_delay_follows_median_latency_and_size():
-    policy = HedgePolicy()
-    for seconds in (0.03, 2.0, 0.03):
-        policy.record_latency(seconds, 0)
-    delays = [policy.get_delay(0, hedge_count) for hedge_count in range(4)]
-    assert delays == pytest.approx([0.09, 0.18, 0.36, float("inf")])
-    assert policy.get_delay(8 << 20, 0) == pytest.approx(0.45)
-    for _ in range(3):
-        policy.record_latency(1.0, 0)
-    assert policy.get_delay(0, 0) == pytest.approx(3.0)
-
-
-def test_hedge_budget_limits_extra_requests():
-    policy, hedge_count = HedgePolicy(), 0
-    for _ in range(1000):
-        hedge_count += policy.reserve_hedge()
-        policy.record_latency(0.03, 0)
-    assert hedge_count == pytest.approx(MAX_BUDGET + 1000 * BUDGET_PER_REQUEST, abs=1)
-
-
-def test_hedges_back_off_until_an_answer_is_fast():
-    policy, deferral_times = HedgePolicy(), []
-    for _ in range(5):
-        policy.record_latency(0.1, 0)
-    for _ in range(4):
-        policy.defer_other_operations(now=100)
-        policy.record_latency(2.0, 0)
-        deferral_times.append(policy.next_operation_time)
-    assert deferral_times == pytest.approx([100.6, 101.2, 102.4, 103])
-    policy.record_latency(0.1, 0)
-    assert policy.next_operation_time == 0
-
-
-def test_deferred_operation_sends_no_hedge():
-    policy, hedges = HedgePolicy(), []
-    policy.record_latency(0.001, 0)
-    policy.defer_other_operations(time.monotonic() + UNREACHED_TIMEOUT_SECONDS)
-    runner = RequestRunner(
-        DaemonThreadPool(None, "test"), policy, threading.Event(), lambda: hedges.append(1)
-    )
-    runner.run_hedged(lambda: time.sleep(0.3), 0)
-    assert hedges == []
 
 
 def run_script(script, *arguments):

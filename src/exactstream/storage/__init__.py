@@ -10,6 +10,7 @@ from exactstream.storage.base import (
     Store,
 )
 from exactstream.storage.locations import open_store
+from exactstream.storage.priority import ReadPriority
 from exactstream.storage.reader import open_object
 from exactstream.storage.retry import check_conditional_create
 
@@ -18,6 +19,7 @@ __all__ = [
     "ObjectChangedError",
     "ObjectInfo",
     "ObjectVersion",
+    "ReadPriority",
     "StorageOptions",
     "StorageStatistics",
     "Store",

@@ -27,7 +27,7 @@ class StorageOptions:
         retry_timeout_seconds: How long one operation is retried before it raises `StorageError`.
             The default outlasts a server restart or failover.
         request_timeout_seconds: How long an HTTP request may receive nothing before it is retried.
-        hedge_requests: Whether a slow request to an object store is sent again concurrently.
+        hedge_requests: Whether a slow request that blocks the job is sent a second time.
         config: obstore settings such as `endpoint`, `region` and `access_key_id`. They take
             precedence over environment variables.
         location_configs: Maps URL prefixes to settings that replace `config` for the locations

@@ -43,7 +43,7 @@ _runtime_process_id: int | None = None
 
 
 class Client:
-    """The connections, credentials, threads and latency history for one bucket or host.
+    """The connections, credentials, threads and pending requests for one bucket or host.
 
     Attributes:
         backend: Sends each request once. `renew_credentials` replaces it.

@@ -1,87 +1,86 @@
-"""Hedged requests: a request that is unusually slow is sent again, and the first answer is used.
+"""Hedged requests: a blocking request is sent a second time, and the first answer is used.
 
-The constants were chosen from the measurements in journal/hedged-requests.md.
+An overloaded store answers slowly but in order, and a hedge would only add load. A request is
+therefore hedged once a later one has been answered. See journal/hedged-requests.md.
 """
 
 import math
 import threading
 import time
-from collections import deque
 from collections.abc import Callable
-from concurrent.futures import FIRST_COMPLETED, Future, wait
+from concurrent.futures import Future
 from contextlib import suppress
+from dataclasses import dataclass
 from functools import partial
+from queue import Empty, SimpleQueue
 
 from exactstream.storage.base import BYTES_PER_LATENCY
 from exactstream.storage.client_errors import is_transient_error
+from exactstream.storage.priority import current_priority
 from exactstream.storage.retry import Result, TransientError
 from exactstream.threads import DaemonThreadPool
 
-MAX_HEDGE_COUNT = 3
-# Before the first answer, a slow request and an overloaded server look alike, and all workers
-# start at once. Those hedges are therefore later and further apart.
-INITIAL_DELAYS_SECONDS = (0.3, 1.5, 6.0)
-MIN_DELAY_SECONDS = 0.05
-MEDIAN_LATENCY_MULTIPLIER = 3
-LATENCY_SAMPLE_COUNT = 32
-MAX_BACKOFF_SECONDS = 3.0
-MAX_BUDGET = 8.0
-BUDGET_PER_REQUEST = 0.05
+# The time from the answer to a later request until the hedge.
+HEDGE_DELAY_SECONDS = 0.3
+# Requests that start within this time count as later than each other. Otherwise the last of a
+# step's concurrent requests would have no later one.
+SIMULTANEOUS_START_SECONDS = 0.05
+# While a store answers nothing, a client hedges one request in each such interval.
+NO_ANSWER_INTERVAL_SECONDS = 5.0
 WAIT_AFTER_FAILURE_SECONDS = 1.0
-CLOSE_POLL_SECONDS = 0.2
+# Below HEDGE_DELAY_SECONDS, so that a waiting thread sees its hedge time before that has passed.
+POLL_INTERVAL_SECONDS = 0.2
+
+
+@dataclass(eq=False)
+class PendingRequest:
+    """Monotonic times: when a request was sent, and when a later one was first answered."""
+
+    start_time: float
+    later_answer_time: float = math.inf
 
 
 class HedgePolicy:
-    """Decides when to hedge, from the recent latencies of one endpoint.
-
-    An overloaded server is slow for all requests, which raises the median and so the delay. The
-    budget limits the hedges of n operations to `MAX_BUDGET + n * BUDGET_PER_REQUEST` regardless.
-    The median lags when a burst of requests overloads the server, so until an answer is fast again,
-    each further operation waits twice as long for its first hedge.
-    """
+    """Decides when to hedge, from the order of the answers to one client's requests."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._latencies: deque[float] = deque(maxlen=LATENCY_SAMPLE_COUNT)
-        self._delays_seconds = INITIAL_DELAYS_SECONDS
-        self._budget = MAX_BUDGET
-        self._backoff_seconds = 0.0
-        self.next_operation_time = 0.0  # No operation sends its first hedge before this time.
+        self._requests: set[PendingRequest] = set()  # Those without a `later_answer_time`.
+        self._interval_start_time = 0.0  # The last answer, or the last hedge for lack of one.
 
-    def get_delay(self, byte_count: int, hedge_count: int) -> float:
-        """Return the seconds from the first request to the hedge that follows `hedge_count`."""
-        if hedge_count >= MAX_HEDGE_COUNT:
-            return math.inf
-        return self._delays_seconds[hedge_count] * (1 + byte_count / BYTES_PER_LATENCY)
-
-    def record_latency(self, seconds: float, byte_count: int) -> None:
-        """Record the duration of a completed operation, and add its share of the budget."""
+    def add_request(self, now: float) -> PendingRequest:
         with self._lock:
-            self._latencies.append(seconds / (1 + byte_count / BYTES_PER_LATENCY))
-            if self._latencies[-1] < self._delays_seconds[0]:
-                self._backoff_seconds = self.next_operation_time = 0.0
-            median = sorted(self._latencies)[(len(self._latencies) - 1) // 2]
-            delay = max(MIN_DELAY_SECONDS, MEDIAN_LATENCY_MULTIPLIER * median)
-            self._delays_seconds = (delay, 2 * delay, 4 * delay)
-            self._budget = min(MAX_BUDGET, self._budget + BUDGET_PER_REQUEST)
+            self._requests.add(request := PendingRequest(now))
+        return request
 
-    def defer_other_operations(self, now: float) -> None:
-        """Record that an operation sends its first hedge."""
+    def remove_request(self, request: PendingRequest) -> None:
         with self._lock:
-            seconds = 2 * max(self._backoff_seconds, self._delays_seconds[0])
-            self._backoff_seconds = min(seconds, MAX_BACKOFF_SECONDS)
-            self.next_operation_time = now + self._backoff_seconds
+            self._requests.discard(request)
 
-    def reserve_hedge(self) -> bool:
-        """Take one hedge from the budget, and return whether there was one."""
+    def record_answer(self, start_time: float, now: float) -> None:
+        """Record the answer to a request that was sent at `start_time`."""
+        max_start_time = start_time + SIMULTANEOUS_START_SECONDS
         with self._lock:
-            is_available = self._budget >= 1
-            self._budget -= is_available
-            return is_available
+            self._interval_start_time = now
+            for request in [item for item in self._requests if item.start_time < max_start_time]:
+                request.later_answer_time = now
+                self._requests.remove(request)
+
+    def reserve_hedge(self, request: PendingRequest, byte_count: int, now: float) -> float:
+        """Return 0 if the caller must hedge `request` now, or else the seconds until it may."""
+        if request.later_answer_time < math.inf:
+            delay_seconds = HEDGE_DELAY_SECONDS * max(1, byte_count / BYTES_PER_LATENCY)
+            return max(0.0, request.later_answer_time + delay_seconds - now)
+        with self._lock:
+            elapsed_seconds = now - max(request.start_time, self._interval_start_time)
+            if elapsed_seconds < NO_ANSWER_INTERVAL_SECONDS:
+                return NO_ANSWER_INTERVAL_SECONDS - elapsed_seconds
+            self._interval_start_time = now
+            return 0.0
 
 
 class RequestRunner:
-    """Runs blocking requests in pool threads, so that the caller can hedge or abandon them."""
+    """Runs requests in pool threads, so that the caller can hedge or abandon them."""
 
     def __init__(
         self,
@@ -95,90 +94,81 @@ class RequestRunner:
         self._closed = closed
         self._count_hedge = count_hedge
 
-    def run_once(self, request: Callable[[], Result]) -> Result:
-        """Return or raise the answer. Raises `TransientError` if the store is closed first."""
-        pending = {self._start_request(request)}
-        while (future := self._wait_for_request(pending, math.inf)) is None:
-            pass
-        return future.result()
+    def run_request(self, request: Callable[[], Result], hedge_bytes: int | None = None) -> Result:
+        """Return or raise the first answer. Raises `TransientError` if the store is closed first.
 
-    def run_hedged(self, request: Callable[[], Result], byte_count: int) -> Result:
-        """Return or raise the first answer. `request` must be safe to apply twice, or late."""
-        start_time = time.monotonic()
-        start_times = {self._start_request(request): start_time}
-        pending = set(start_times)
-        hedge_count = 0
-        can_hedge = True
-
-        def get_remaining_delay() -> float:
-            delay = self._policy.get_delay(byte_count, hedge_count) if can_hedge else math.inf
-            earliest_time = 0.0 if hedge_count else self._policy.next_operation_time
-            return max(start_time + delay, earliest_time) - time.monotonic()
-
-        while True:
-            future = self._wait_for_request(pending, get_remaining_delay())
-            if future is None:
-                if get_remaining_delay() <= 0 and (can_hedge := self._policy.reserve_hedge()):
-                    if not hedge_count:
-                        self._policy.defer_other_operations(time.monotonic())
-                    hedge_count += 1
-                    self._count_hedge()
+        `hedge_bytes` is the transfer size, or None unless `request` is safe to apply twice or late.
+        """
+        completed: SimpleQueue[Future[Result] | None] = SimpleQueue()
+        priority, wake_caller = current_priority.get(), partial(completed.put, None)
+        pending = self._policy.add_request(time.monotonic())
+        priority.listeners.add(wake_caller)
+        try:
+            self._start_request(request, completed)
+            is_hedged, future = False, None
+            while future is None:
+                delay_seconds = math.inf
+                if hedge_bytes is not None and priority.is_blocking:
+                    now = time.monotonic()
+                    delay_seconds = self._policy.reserve_hedge(pending, hedge_bytes, now)
+                if delay_seconds == 0:
+                    hedge_bytes = None
                     with suppress(RuntimeError):  # No thread can start; the first request goes on.
-                        pending.add(hedge := self._start_request(request))
-                        start_times[hedge] = time.monotonic()
-            elif _has_answer(future):
-                self._policy.record_latency(time.monotonic() - start_times[future], byte_count)
-                return future.result()
-            else:
-                return self._wait_for_answer(pending, future).result()
+                        self._start_request(request, completed)
+                        self._count_hedge()
+                        is_hedged = True
+                future = self._wait_for_request(completed, delay_seconds)
+            if is_hedged and not _has_answer(future):
+                future = self._wait_for_answer(completed) or future
+            return future.result()
+        finally:
+            priority.listeners.remove(wake_caller)
+            self._policy.remove_request(pending)
 
-    def _start_request(self, request: Callable[[], Result]) -> Future[Result]:
-        return self._thread_pool.submit_task(partial(_convert_panic, request))
+    def _start_request(
+        self, request: Callable[[], Result], completed: SimpleQueue[Future[Result] | None]
+    ) -> None:
+        def send_request() -> None:
+            start_time = time.monotonic()
+            future: Future[Result] = Future()
+            try:
+                future.set_result(request())
+            except Exception as error:
+                future.set_exception(error)
+            except BaseException as panic:  # A Rust panic is not an `Exception`.
+                future.set_exception(RuntimeError(f"{type(panic).__name__}: {panic}"))
+            if _has_answer(future):
+                self._policy.record_answer(start_time, time.monotonic())
+            completed.put(future)
+
+        self._thread_pool.submit_task(send_request)
 
     def _wait_for_answer(
-        self, pending: set[Future[Result]], failure: Future[Result]
-    ) -> Future[Result]:
-        """Return an answer that follows `failure` promptly, or else `failure`.
+        self, completed: SimpleQueue[Future[Result] | None]
+    ) -> Future[Result] | None:
+        """After one copy of a request has failed, return the other if it is answered promptly.
 
-        The pending requests may be on connections to a host that lost power, which never close.
+        It may be on a connection to a host that lost power, which never closes.
         """
         deadline = time.monotonic() + WAIT_AFTER_FAILURE_SECONDS
-        while pending and time.monotonic() < deadline:
-            future = self._wait_for_request(pending, deadline - time.monotonic())
-            if future and _has_answer(future):
-                return future
-        return failure
+        while (timeout_seconds := deadline - time.monotonic()) > 0:
+            if future := self._wait_for_request(completed, timeout_seconds):
+                return future if _has_answer(future) else None
+        return None
 
     def _wait_for_request(
-        self, pending: set[Future[Result]], timeout_seconds: float
+        self, completed: SimpleQueue[Future[Result] | None], timeout_seconds: float
     ) -> Future[Result] | None:
-        """Remove and return a completed request. Returns None at or before the timeout."""
+        """Return the next completed request, or None at or before the timeout."""
         if self._closed.is_set():
             raise TransientError("the store is closed")
-        timeout_seconds = max(0.001, min(timeout_seconds, CLOSE_POLL_SECONDS))
-        if len(pending) > 1:
-            completed, _ = wait(pending, timeout_seconds, FIRST_COMPLETED)
-            if future := next(iter(completed), None):
-                pending.remove(future)
-            return future
-        try:  # The usual case, which this handles in less CPU time than `wait`.
-            next(iter(pending)).exception(timeout_seconds)
-        except TimeoutError:
+        try:
+            return completed.get(timeout=min(timeout_seconds, POLL_INTERVAL_SECONDS))
+        except Empty:
             return None
-        return pending.pop()
 
 
 def _has_answer(future: Future[Result]) -> bool:
     """Return whether a completed request has a result, or an error that a hedge would repeat."""
     error = future.exception()
     return not (isinstance(error, Exception) and is_transient_error(error))
-
-
-def _convert_panic(request: Callable[[], Result]) -> Result:
-    """Call `request`, and raise a Rust panic, which is not an `Exception`, as `RuntimeError`."""
-    try:
-        return request()
-    except Exception:
-        raise
-    except BaseException as panic:
-        raise RuntimeError(f"{type(panic).__name__}: {panic}") from None

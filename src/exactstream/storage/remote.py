@@ -3,6 +3,7 @@
 import os
 import time
 from collections.abc import Callable, Iterable
+from contextvars import copy_context
 from functools import partial
 from itertools import pairwise
 from typing import TYPE_CHECKING
@@ -76,7 +77,7 @@ class RemoteStore(RetryingStore):
             result = self._send_request(start_read, hedge_bytes=0)
             if isinstance(result, bytes):
                 return result
-            return self._runner.run_once(partial(self._read_body, result))
+            return self._runner.run_request(partial(self._read_body, result))
 
         return self._run_with_retries("read", name, run_attempt)
 
@@ -140,7 +141,9 @@ class RemoteStore(RetryingStore):
         # Cloud stores limit the throughput of each connection.
         offsets = [start + (stop - start) * index // part_count for index in range(part_count + 1)]
         futures = [
-            self._client.thread_pool.submit_task(partial(self._read_part, name, *part, object_size))
+            self._client.thread_pool.submit_task(
+                partial(copy_context().run, self._read_part, name, *part, object_size)
+            )
             for part in pairwise(offsets)
         ]
         return b"".join([future.result() for future in futures])
@@ -259,10 +262,8 @@ class RemoteStore(RetryingStore):
         """Run one attempt. `hedge_bytes` is its transfer size, or None if it must not be hedged."""
         self._count_request()
         try:
-            if hedge_bytes is None or not self._options.hedge_requests:
-                result = self._runner.run_once(request)
-            else:
-                result = self._runner.run_hedged(request, hedge_bytes)
+            is_enabled = self._options.hedge_requests
+            result = self._runner.run_request(request, hedge_bytes if is_enabled else None)
         except Exception as error:
             if client_errors.is_absent_object_error(error):
                 self._client.has_succeeded = True
