@@ -44,6 +44,10 @@ class CoordinationError(ExactStreamError):
     """A rank or the coordinator was unreachable until a timeout, or broke the protocol."""
 
 
+class LaunchError(CoordinationError):
+    """The `Loader` constructor of another worker raised. The message has that error."""
+
+
 class RunSupersededError(ExactStreamError):
     """A newer run or a rollback took over the checkpoint location."""
 

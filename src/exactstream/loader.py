@@ -27,6 +27,7 @@ from exactstream.pipeline.launcher import PipelineLauncher
 from exactstream.pipeline.prefetcher import PipelineSettings
 from exactstream.runtime import configuration, exclusions, misuse
 from exactstream.runtime.launch import LoaderResources, prepare_coordinator
+from exactstream.runtime.launch_failure import broadcast_errors
 from exactstream.runtime.metrics import collect_metrics
 from exactstream.runtime.run import OTHER_PROCESS_MESSAGE, Run, is_failure
 from exactstream.storage import Location, open_store
@@ -41,7 +42,8 @@ class Loader:
     """An iterator over one rank's batches. Use it in a `with` block, from one thread at a time.
 
     Every worker of a job creates one with the same arguments, except for its rank. The constructor
-    opens the index; entering the block or asking for a batch waits for the other workers.
+    opens the index; entering the block or asking for a batch waits for the other workers. If the
+    constructor fails, it first passes its error to them, for up to `launch_error_seconds`.
 
     Args:
         index_location: The location of an index, a `Source`, or a mapping of names to sources.
@@ -73,7 +75,7 @@ class Loader:
 
     Raises:
         ConfigurationError: An argument is invalid, or contradicts the latest checkpoint.
-        CoordinationError: A worker did not join in time, has other arguments, or has stopped.
+        CoordinationError: A worker did not join in time, has other arguments, failed or stopped.
         DataError: The index or a data file is damaged or has changed.
         StorageError: A store failed after all retries.
         TransformError: The transform hung, crashed, or differs between workers or runs.
@@ -126,73 +128,76 @@ class Loader:
         self._is_state_loaded = False
         self._state_metadata: dict[str, Any] = dict(STATE_DICT_METADATA)
         self._pass_tracker = misuse.PassTracker(epoch_count)
-        max_count = configuration.MAX_SPLIT_COUNT
-        batch_size, batch_size_changes = configuration.describe_batch_sizes(global_batch_size)
-        sources = configuration.resolve_sources(index_location, epoch_count, columns, options)
-        packing_settings = configuration.describe_packing(packing)
-        caller = configuration.create_transform_caller(
-            transform, packing, options.transform, sources
-        )
-        launcher = PipelineLauncher(caller, options, self.replica_index, self.replica_count)
-        self._finalizer = weakref.finalize(self, launcher.close)  # If this constructor raises.
-        indexes = configuration.open_sources(sources, options, topology)
-        if packing and transform is None:
-            configuration.check_token_sources(
-                indexes[name] for name, source in sources.items() if source.transform is None
+        with broadcast_errors(topology, options, checkpoint_location, saves_checkpoints):
+            max_count = configuration.MAX_SPLIT_COUNT
+            batch_size, batch_size_changes = configuration.describe_batch_sizes(global_batch_size)
+            sources = configuration.resolve_sources(index_location, epoch_count, columns, options)
+            packing_settings = configuration.describe_packing(packing)
+            caller = configuration.create_transform_caller(
+                transform, packing, options.transform, sources
             )
-        requests = exclusions.describe_exclusions(sources)
-        source_settings = tuple(
-            configuration.describe_source(
-                name, source, indexes[name], requests[name].compute_key(), transform is not None
+            launcher = PipelineLauncher(caller, options, self.replica_index, self.replica_count)
+            self._finalizer = weakref.finalize(self, launcher.close)  # If this constructor raises.
+            indexes = configuration.open_sources(sources, options, topology)
+            if packing and transform is None:
+                configuration.check_token_sources(
+                    indexes[name] for name, source in sources.items() if source.transform is None
+                )
+            requests = exclusions.describe_exclusions(sources)
+            source_settings = tuple(
+                configuration.describe_source(
+                    name, source, indexes[name], requests[name].compute_key(), transform is not None
+                )
+                for name, source in sources.items()
             )
-            for name, source in sources.items()
-        )
-        max_batch_size = max([batch_size, *(size for _, size in batch_size_changes)])
-        job = JobSettings(
-            sources=source_settings,
-            global_batch_size=batch_size,
-            batch_size_changes=batch_size_changes,
-            shuffle=bool(shuffle),
-            default_split_count=choose_split_count(
-                max_batch_size, source_settings, packing_settings
-            ),
-            split_count=check_optional_count("split_count", split_count, max_count),
-            seed=check_integer("seed", seed, -(2**63)),
-            is_mixture=isinstance(index_location, Mapping),
-            drop_last=bool(drop_last),
-            max_bad_row_fraction=check_number("max_bad_row_fraction", max_bad_row_fraction, 0, 1),
-            packing=packing_settings,
-            transform_version=None if transform_version is None else str(transform_version),
-            accepted_transform_versions=configuration.describe_versions(
-                accepted_transform_versions
-            ),
-        )
-        if checkpoint_location is None:
-            indexes = exclusions.apply_exclusions(job, indexes, requests)
-        pipeline = PipelineSettings(
-            job,
-            self.rank,
-            self.world_size,
-            indexes,
-            None if prefetch_rows is None else check_integer("prefetch_rows", prefetch_rows, 0),
-            options.prefetch,
-            launcher.pool,
-            partial(collate_step, copy_tokenizers(collate)) if collate else None,
-            options.lists_as_numpy,
-        )
-        store = None
-        if checkpoint_location is not None:
-            store = open_store(checkpoint_location, options.storage)
-        self._resources = LoaderResources(
-            pipeline,
-            launcher,
-            topology,
-            options,
-            store,
-            saves_checkpoints,
-            bool(supersede),
-            requests,
-        )
+            max_batch_size = max([batch_size, *(size for _, size in batch_size_changes)])
+            job = JobSettings(
+                sources=source_settings,
+                global_batch_size=batch_size,
+                batch_size_changes=batch_size_changes,
+                shuffle=bool(shuffle),
+                default_split_count=choose_split_count(
+                    max_batch_size, source_settings, packing_settings
+                ),
+                split_count=check_optional_count("split_count", split_count, max_count),
+                seed=check_integer("seed", seed, -(2**63)),
+                is_mixture=isinstance(index_location, Mapping),
+                drop_last=bool(drop_last),
+                max_bad_row_fraction=check_number(
+                    "max_bad_row_fraction", max_bad_row_fraction, 0, 1
+                ),
+                packing=packing_settings,
+                transform_version=None if transform_version is None else str(transform_version),
+                accepted_transform_versions=configuration.describe_versions(
+                    accepted_transform_versions
+                ),
+            )
+            if checkpoint_location is None:
+                indexes = exclusions.apply_exclusions(job, indexes, requests)
+            pipeline = PipelineSettings(
+                job,
+                self.rank,
+                self.world_size,
+                indexes,
+                None if prefetch_rows is None else check_integer("prefetch_rows", prefetch_rows, 0),
+                options.prefetch,
+                launcher.pool,
+                partial(collate_step, copy_tokenizers(collate)) if collate else None,
+                options.lists_as_numpy,
+            )
+            store = None
+            if checkpoint_location is not None:
+                store = open_store(checkpoint_location, options.storage)
+            self._resources = LoaderResources(
+                pipeline,
+                launcher,
+                topology,
+                options,
+                store,
+                saves_checkpoints,
+                bool(supersede),
+                requests,
+            )
         self._start_run(None)
 
     @property

@@ -207,6 +207,8 @@ class TimeoutOptions:
             process counts as ended.
         live_run_seconds: For a live run on the checkpoint location to end, before this one raises.
             The default outlasts a preemption notice.
+        launch_error_seconds: For late ranks to receive the error of a failed launch. A rank that
+            is later still waits `join_seconds`.
 
     Raises:
         ConfigurationError: A value is not a number from 0.001 to 1e9.
@@ -218,6 +220,7 @@ class TimeoutOptions:
     commit_after_seconds: float = 3600.0
     reconnect_seconds: float = 20.0
     live_run_seconds: float = 180.0
+    launch_error_seconds: float = 20.0
 
     def __post_init__(self) -> None:
         for name, value in vars(self).items():

@@ -8,7 +8,7 @@ from itertools import islice
 import psutil
 import pytest
 
-from exactstream import Loader, LoaderOptions, RunSupersededError, list_checkpoints
+from exactstream import Loader, LoaderOptions, RunSupersededError, TimeoutOptions, list_checkpoints
 from exactstream.coordination.transport import connector, coordinator_process, early_start, host
 from exactstream.errors import ConfigurationError, CoordinationError
 from exactstream.storage import open_store
@@ -114,11 +114,22 @@ def test_rank_0_coordinates_if_no_process_can_start(arguments, monkeypatch, capl
     assert "No coordinator process started" in caplog.text
 
 
-def test_process_of_a_loader_that_raised_is_killed(arguments, monkeypatch):
+@pytest.mark.parametrize("has_rendezvous", [False, True])
+def test_process_of_a_loader_that_raised_is_killed(arguments, monkeypatch, has_rendezvous):
     monkeypatch.setattr(early_start, "_UNUSED_SECONDS", 1)
+    children, start_child = [], early_start._start_child
+
+    def record_child():
+        children.append(start_child())
+        return children[-1]
+
+    monkeypatch.setattr(early_start, "_start_child", record_child)
+    if not has_rendezvous:
+        del arguments["checkpoint_location"]
+    arguments["options"] = LoaderOptions(timeouts=TimeoutOptions(launch_error_seconds=1))
     with pytest.raises(ConfigurationError, match="seed"):
         Loader(**arguments, rank=0, world_size=2, seed="7")
-    (child,) = early_start._unused_children
+    (child,) = children
     assert child.result()[0].wait() == -signal.SIGKILL
 
 

@@ -45,6 +45,7 @@ from exactstream.errors import (
     CheckpointLocationLostError,
     ConfigurationError,
     CoordinationError,
+    LaunchError,
     RunSupersededError,
     TooManyBadRowsError,
 )
@@ -106,15 +107,17 @@ class Coordinator:
         self._is_dismissed = False
         self._status_time: float | None = None
         self._unfinished_status_count = 0  # Status writes and fence checks.
-        if run_log:
+        if settings.constructor_error:
+            self._abort_launch(0, settings.constructor_error)
+        elif run_log:
             submit_task(run_log.read_resume_point, self._finish_reading)
         else:
             self._start_run(ResumePoint(None, create_initial_state(settings.job)))
 
     @property
     def awaits_late_workers(self) -> bool:
-        """Whether absent workers need this run's error, since it has not started without them."""
-        return self._planner is None and not self.membership.is_complete
+        """Whether absent workers have yet to receive this run's error."""
+        return any(worker != 0 for worker in self.membership.list_absent_workers())
 
     @property
     def _is_committing(self) -> bool:
@@ -214,6 +217,10 @@ class Coordinator:
             task = partial(write_run_status, self._run_log.store, status)
             self._submit_maintenance(task, self._finish_status)
 
+    def _abort_launch(self, worker: int, error: ErrorDescription) -> None:
+        name = self._settings.describe_workers([worker])
+        self.abort_run(LaunchError(f"the Loader constructor of {name} raised {error}"))
+
     def _answer_probe(self, connection: Connection, probe: Probe, now: float) -> None:
         self.membership.check_token(probe.token)
         connection.send_frame(encode_frame(Envelope(0, 0, ProbeReply(self._get_liveness(now)))))
@@ -251,6 +258,9 @@ class Coordinator:
             self._departures.add_leave(member, message)
             if message.error and message.error.type_name == TooManyBadRowsError.__name__:
                 raise message.error.to_error()  # It concerns the source, and so every rank.
+        elif isinstance(message, Leave) and message.error:  # Before the start of the run.
+            name = self._settings.describe_workers([member.worker])
+            raise CoordinationError(f"{name} closed after {message.error}")
         elif isinstance(message, StopProposal) and self._planner:
             self._stop_collector.add_proposal(member.worker, message.step, now)
         elif isinstance(message, CursorReport) and self._collector and self._run_log:
@@ -268,7 +278,9 @@ class Coordinator:
         is_late = absent_count + len(self._prefetch_times) < _MAX_UNDELAYED_WORKER_COUNT
         if self._planner is None and self._delays_prefetch and not is_late:
             self._prefetch_times[member.worker] = now + _PREFETCH_DELAY_SECONDS
-        if join.settings != self._settings:
+        if join.settings.constructor_error:
+            self._abort_launch(member.worker, join.settings.constructor_error)
+        elif join.settings != self._settings:
             name = self._settings.describe_workers([member.worker])
             difference = describe_difference(self._settings, join.settings, name)
             self.abort_run(ConfigurationError(difference))

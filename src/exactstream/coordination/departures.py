@@ -69,5 +69,5 @@ class Departures:
             return f"{self._settings.describe_workers(exited)} exited without closing the loader"
         reason = f"{self._settings.describe_workers(member.worker for member in members)} closed"
         if (leave := members[0].leave) and leave.error:
-            reason += f" after {leave.error.type_name}: {leave.error.message}"
+            reason += f" after {leave.error}"
         return reason

@@ -19,6 +19,23 @@ _MAX_RANK_LIST_CHARACTERS = 400
 CheckpointKey = tuple[int, int]  # The step, and the count of earlier calls at that step.
 
 
+class ErrorDescription(msgspec.Struct, frozen=True):
+    type_name: str
+    message: str
+
+    @classmethod
+    def from_error(cls, error: BaseException) -> "ErrorDescription":
+        return cls(type(error).__name__, errors.format_message(error))
+
+    def __str__(self) -> str:
+        return f"{self.type_name}: {self.message}"
+
+    def to_error(self) -> errors.ExactStreamError:
+        if error_type := errors.find_error_type(self.type_name):
+            return error_type(self.message)
+        return errors.CoordinationError(f"the coordinator failed: {self}")
+
+
 class RunSettings(msgspec.Struct, frozen=True):
     """What all workers of a run must agree on."""
 
@@ -27,6 +44,7 @@ class RunSettings(msgspec.Struct, frozen=True):
     replica_count: int = 1
     saves_checkpoints: bool = True
     requested_checkpoint_id: str | None = None
+    constructor_error: ErrorDescription | None = None  # If set, `job` is a placeholder.
 
     @property
     def worker_count(self) -> int:
@@ -55,20 +73,6 @@ def format_ranks(ranks: Iterable[int]) -> str:
         run = [rank for _, rank in group]
         parts += [f"{run[0]}-{run[-1]}"] if len(run) > 3 else map(str, run)
     return ", ".join(parts)
-
-
-class ErrorDescription(msgspec.Struct, frozen=True):
-    type_name: str
-    message: str
-
-    @classmethod
-    def from_error(cls, error: BaseException) -> "ErrorDescription":
-        return cls(type(error).__name__, errors.format_message(error))
-
-    def to_error(self) -> errors.ExactStreamError:
-        if error_type := errors.find_error_type(self.type_name):
-            return error_type(self.message)
-        return errors.CoordinationError(f"the coordinator failed: {self.type_name}: {self.message}")
 
 
 class Join(Message, frozen=True):

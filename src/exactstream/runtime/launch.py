@@ -15,6 +15,7 @@ from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.coordination.messages import RunSettings
 from exactstream.coordination.transport import early_start
 from exactstream.coordination.transport.rendezvous import (
+    SUBKEY_SEPARATOR,
     WRITER_KEY_PREFIX,
     Rendezvous,
     StoreRendezvous,
@@ -58,43 +59,58 @@ def prepare_coordinator(topology: Topology) -> None:
         early_start.prepare_coordinator_process()
 
 
-def create_rendezvous(resources: LoaderResources, worker_count: int) -> Rendezvous:
+def create_rendezvous(resources: LoaderResources, settings: RunSettings) -> Rendezvous:
+    """Return the rendezvous of a new run. Call this once per run."""
+    subkey = ""
+    if settings.worker_count > 1 and not settings.saves_checkpoints:
+        corpus, _ = reader = _identify_reader(resources)
+        _reader_counts[reader] += 1
+        subkey = SUBKEY_SEPARATOR + _compute_key(f"{corpus} {_reader_counts[reader]}")
+    rendezvous = choose_rendezvous(settings, resources.options, resources.checkpoint_store, subkey)
+    return rendezvous._replace(supersede=resources.supersede)
+
+
+def release_subkey(resources: LoaderResources) -> None:
+    """Undo the count of `create_rendezvous`, which a worker whose constructor raised never made."""
+    if not resources.saves_checkpoints:
+        _reader_counts[_identify_reader(resources)] -= 1
+
+
+def choose_rendezvous(
+    settings: RunSettings, options: LoaderOptions, store: Store | None, subkey: str = ""
+) -> Rendezvous:
     """Choose where rank 0 publishes its address, or raise `ConfigurationError` if nowhere."""
-    options, store = resources.options, resources.checkpoint_store
-    identity = _describe_launch(resources) if worker_count > 1 else "single worker"
+    worker_count = settings.worker_count
+    identity = detect_launch_id(worker_count) if worker_count > 1 else "single worker"
     in_store = in_checkpoints = None
     if store is not None:
-        prefix = WRITER_KEY_PREFIX if resources.saves_checkpoints else ""
-        in_store = StoreRendezvous(store, prefix + _compute_key(identity))
-        in_checkpoints = in_store if resources.saves_checkpoints else None
+        prefix = WRITER_KEY_PREFIX if settings.saves_checkpoints else ""
+        in_store = StoreRendezvous(store, prefix + _compute_key(identity) + subkey)
+        in_checkpoints = in_store if settings.saves_checkpoints else None
     if worker_count == 1:
-        return Rendezvous(None, None, in_checkpoints, resources.supersede)
+        return Rendezvous(None, None, in_checkpoints)
     if store is not None and (in_checkpoints or options.rendezvous_location is not None):
         identity += f" {store.location}"  # Other jobs may use the same location or process group.
-    key = _compute_key(identity)
+    key = _compute_key(identity) + subkey
     if options.rendezvous_location is not None:
         in_store = StoreRendezvous(open_store(options.rendezvous_location, options.storage), key)
     elif not in_checkpoints and (in_group := find_process_group_rendezvous(key)):
         return Rendezvous(in_process_group=in_group)  # A read-only loader then writes nothing.
     if in_store is None:
         raise ConfigurationError(
-            f"the workers of world_size={resources.topology.world_size} cannot find each "
+            f"the workers of world_size={settings.world_size} cannot find each "
             "other: pass checkpoint_location, initialize torch.distributed first, or set "
             "LoaderOptions.rendezvous_location"
         )
     in_group = find_process_group_rendezvous(key, min_group_size=worker_count)
-    return Rendezvous(in_store, in_group, in_checkpoints, resources.supersede)
+    return Rendezvous(in_store, in_group, in_checkpoints)
 
 
-def _describe_launch(resources: LoaderResources) -> str:
+def _identify_reader(resources: LoaderResources) -> tuple[str, int]:
     topology = resources.topology
-    identity = detect_launch_id(topology.world_size * topology.replica_count)
-    if not resources.saves_checkpoints:
-        fingerprints = [source.fingerprint for source in resources.pipeline.job.sources]
-        identity = f"{identity} {fingerprints} {topology.world_size}"
-        _reader_counts[identity, topology.worker] += 1
-        identity += f" {_reader_counts[identity, topology.worker]}"
-    return identity
+    launch_id = detect_launch_id(topology.world_size * topology.replica_count)
+    fingerprints = [source.fingerprint for source in resources.pipeline.job.sources]
+    return f"{launch_id} {fingerprints} {topology.world_size}", topology.worker
 
 
 def _compute_key(identity: str) -> str:

@@ -13,7 +13,7 @@ from queue import Empty
 from exactstream.checkpoint.records import Checkpoint, CheckpointEntry
 from exactstream.coordination.messages import CheckpointKey, CursorReport, Heartbeat, RunSettings
 from exactstream.coordination.transport.network import NetworkThread
-from exactstream.errors import ConfigurationError, TooManyBadRowsError
+from exactstream.errors import ConfigurationError, LaunchError, TooManyBadRowsError
 from exactstream.metrics import ThreadTimer
 from exactstream.order.events import PlannerEvent, SequencerEvent
 from exactstream.order.state import JobState
@@ -21,7 +21,12 @@ from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.client import PipelineClient
 from exactstream.pipeline.prefetcher import PrefetchedStep, Prefetcher
 from exactstream.runtime.configuration import warn_about_balance
-from exactstream.runtime.launch import LoaderResources, create_rendezvous, create_run_log
+from exactstream.runtime.launch import (
+    LoaderResources,
+    create_rendezvous,
+    create_run_log,
+    release_subkey,
+)
 from exactstream.runtime.replaced_indexes import select_indexes
 from exactstream.runtime.saver import CheckpointSaver
 from exactstream.runtime.skip_filter import SkipFilter
@@ -95,7 +100,7 @@ class Run:
             resources.saves_checkpoints,
             checkpoint_id,
         )
-        rendezvous = create_rendezvous(resources, settings.worker_count)
+        rendezvous = create_rendezvous(resources, settings)
         run_log = create_run_log(resources, settings)
         self._network = NetworkThread(
             settings, topology.worker, resources.options, self, rendezvous, run_log
@@ -304,6 +309,8 @@ class Run:
         cause = self.split_count and self.prefetcher.describe_main_cause()
         if isinstance(error, TooManyBadRowsError) and cause:
             error = TooManyBadRowsError(f"{error}. The most frequent cause on this rank: {cause}")
+        if isinstance(error, LaunchError):
+            release_subkey(self._resources)
         if error:
             self._fail_run(error)
         self.saver.interrupt_waits()

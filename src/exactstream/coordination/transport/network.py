@@ -155,6 +155,8 @@ class NetworkThread:
     ) -> bool:
         """Return whether the coordinator must go on serving."""
         leave = Leave(0, ErrorDescription.from_error(error)) if error else Leave(required_round)
+        if isinstance(error, Exception):
+            self._report_start_failure(error)
         self.session.leave_run(leave, self._loop.clock.get_time())
         if self._host:
             if not self.session.is_started:
@@ -167,7 +169,13 @@ class NetworkThread:
                 await asyncio.wait_for(self._finished.wait(), timeout_seconds)
         return False
 
+    def _report_start_failure(self, error: BaseException) -> None:
+        """Abort a run that has not started, which would otherwise wait for this rank to return."""
+        if self._worker and self.session.is_admitted and not self.session.is_started:
+            self.session.channel.send_message(Leave(0, ErrorDescription.from_error(error)))
+
     def _fail_run(self, error: BaseException) -> None:
+        self._report_start_failure(error)
         self._finish_session(_convert_error(error))
         if self._host:
             self._host.server.abort_run(error)

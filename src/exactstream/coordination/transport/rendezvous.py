@@ -11,8 +11,16 @@ from exactstream.storage import Store
 
 # The keys of coordinators that commit to the location in which their address is.
 WRITER_KEY_PREFIX = "run-"
+# A subkey tells apart the loaders of one launch that save no checkpoints.
+SUBKEY_SEPARATOR = "."
 _DIRECTORY = "coordinators"
 _SEPARATOR = "="
+
+
+def match_keys(key: str, other_key: str) -> bool:
+    """A worker that failed to open its indexes has no subkey. Its key matches every subkey."""
+    shorter_key, longer_key = sorted((key, other_key), key=len)
+    return shorter_key in (longer_key, longer_key.partition(SUBKEY_SEPARATOR)[0])
 
 
 class AddressEntry(NamedTuple):
@@ -57,7 +65,7 @@ class StoreRendezvous(NamedTuple):
         return self.select_address(self.list_entries())
 
     def select_address(self, entries: list[AddressEntry]) -> Address | None:
-        addresses = (entry.address for entry in entries if entry.key == self.key)
+        addresses = (entry.address for entry in entries if match_keys(entry.key, self.key))
         return max(addresses, key=lambda address: address.number, default=None)
 
     def list_entries(self) -> list[AddressEntry]:

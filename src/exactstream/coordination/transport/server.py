@@ -109,7 +109,7 @@ class CoordinatorServer:
 
         Args:
             release_seconds: The timeout for the others to confirm the rounds that rank 0 consumed.
-            awaits_late_workers: Whether to stay a few seconds to pass an error to late workers.
+            awaits_late_workers: Whether to wait `launch_error_seconds` for absent workers.
         """
         coordinator, membership = self.coordinator, self.coordinator.membership
         await self._wait_until(
@@ -118,7 +118,8 @@ class CoordinatorServer:
         if not coordinator.error:
             await self._dismiss_workers(release_seconds)
         if awaits_late_workers:
-            await self._wait_until(lambda: not coordinator.awaits_late_workers, _LINGER_SECONDS)
+            seconds = min(self._timeouts.launch_error_seconds, self._timeouts.join_seconds)
+            await self._wait_until(lambda: not coordinator.awaits_late_workers, seconds)
         coordinator.publish_status(self._clock.get_time())
         if coordinator.error:
             await self._wait_until(lambda: not membership.connection_count, _ANSWER_SECONDS)

@@ -1,0 +1,185 @@
+"""A launch that fails on one rank fails on all, with the cause, and no later launch fails."""
+
+import json
+import os
+import subprocess
+import sys
+from contextlib import ExitStack
+
+import pytest
+
+from exactstream import Loader
+from exactstream.errors import CoordinationError
+from exactstream.runtime.run import Run
+from tests.coordination import launch_worker
+from tests.support.loader_jobs import start_ranks, wait_until
+
+pytestmark = pytest.mark.timeout(180)
+
+ROW_COUNT = 2000
+MAX_ERROR_SECONDS = 30
+SHORT_TIMEOUTS = {"timeouts": {"launch_error_seconds": 1}}
+
+
+def describe_attempt(arguments, delays=(), overrides=()):
+    fields = {"arguments": arguments, "delays": dict(delays), "overrides": dict(overrides)}
+    return json.dumps(fields)
+
+
+def start_rank(directory, rank, world_size, *attempts):
+    return subprocess.Popen(
+        [sys.executable, launch_worker.__file__, directory, *attempts],
+        env=os.environ | {"RANK": str(rank), "WORLD_SIZE": str(world_size)},
+    )
+
+
+def read_outcomes(directory, ranks):
+    """Return the outcomes by attempt and rank."""
+    by_rank = [json.loads((directory / f"{rank}.json").read_text()) for rank in ranks]
+    return list(zip(*by_rank, strict=True))
+
+
+def run_processes(directory, world_size, *attempts, ranks=None):
+    ranks = ranks or range(world_size)
+    with ExitStack() as stack:
+        processes = [start_rank(directory, rank, world_size, *attempts) for rank in ranks]
+        for process in processes:
+            stack.callback(process.kill)
+        assert [process.wait() for process in processes] == [0] * len(ranks)
+    return read_outcomes(directory, ranks)
+
+
+def run_torchrun(directory, world_size, *attempts):
+    pytest.importorskip("torch")
+    command = [sys.executable, "-m", "torch.distributed.run", f"--nproc-per-node={world_size}"]
+    command += ["--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0", "--local-addr=127.0.0.1"]
+    environment = os.environ | {"GLOO_SOCKET_IFNAME": "lo"}
+    command += [launch_worker.__file__, directory, *attempts]
+    subprocess.run(command, env=environment, check=True)
+    return read_outcomes(directory, range(world_size))
+
+
+def check_failure(outcomes, cause):
+    for outcome in outcomes:
+        assert cause in outcome.get("error", "no error")
+        assert outcome["seconds"] < MAX_ERROR_SECONDS
+
+
+def check_success(outcomes):
+    assert [outcome["error"] for outcome in outcomes if "error" in outcome] == []
+    assert sorted(i for outcome in outcomes for i in outcome["row_ids"]) == list(range(ROW_COUNT))
+
+
+@pytest.fixture(params=["file system", "MinIO"])
+def stored_arguments(request, arguments):
+    if request.param == "MinIO":
+        arguments["checkpoint_location"] = f"{request.getfixturevalue('bucket').url}/run"
+    return arguments
+
+
+@pytest.fixture
+def missing_index(tmp_path):
+    return {"index_location": str(tmp_path / "missing-index")}
+
+
+@pytest.mark.parametrize(
+    ("world_size", "failing_ranks"), [(3, [0]), (3, [2]), (3, [0, 1, 2]), (9, [0]), (9, [4, 5])]
+)
+def test_constructor_error_reaches_all_ranks_and_their_retry_succeeds(
+    stored_arguments, missing_index, tmp_path, world_size, failing_ranks
+):
+    overrides = dict.fromkeys(failing_ranks, missing_index)
+    failed, corrected = run_processes(
+        tmp_path,
+        world_size,
+        describe_attempt(stored_arguments, {1: 1}, overrides),
+        describe_attempt(stored_arguments, {0: 1}),
+    )
+    check_failure(failed, "missing-index")
+    for rank, outcome in enumerate(failed):
+        assert outcome["error"].startswith("LaunchError") == (rank not in failing_ranks)
+    check_success(corrected)
+
+
+@pytest.mark.parametrize("failing_rank", [0, 1])
+@pytest.mark.parametrize("is_read_only", [False, True])
+def test_constructor_error_reaches_ranks_that_save_no_checkpoints(
+    stored_arguments, tmp_path, failing_rank, is_read_only
+):
+    arguments = stored_arguments | {"read_only": is_read_only}
+    if not is_read_only:
+        arguments["rendezvous_location"] = arguments.pop("checkpoint_location")
+    valid_attempt = describe_attempt(arguments)
+    invalid_attempt = describe_attempt(arguments, {2: 1}, {failing_rank: {"seed": "text"}})
+    first, failed, last = run_processes(tmp_path, 3, valid_attempt, invalid_attempt, valid_attempt)
+    check_success(first)
+    check_failure(failed, "seed must be")
+    check_success(last)
+
+
+def test_rank_that_is_late_to_a_refused_launch_gets_the_cause(stored_arguments, tmp_path):
+    with Loader(**stored_arguments) as loader:
+        loader.save_checkpoint().result()
+    refused_attempt = describe_attempt(stored_arguments | {"seed": 1}, {2: 8})
+    check_failure(*run_processes(tmp_path, 3, refused_attempt), "seed mismatch")
+    check_success(*run_processes(tmp_path, 3, describe_attempt(stored_arguments, {0: 1})))
+
+
+@pytest.mark.parametrize("failing_rank", [0, 1])
+def test_error_that_no_rank_received_does_not_fail_the_next_launch(
+    stored_arguments, missing_index, tmp_path, failing_rank
+):
+    attempt = describe_attempt(stored_arguments | missing_index | SHORT_TIMEOUTS)
+    check_failure(*run_processes(tmp_path, 2, attempt, ranks=[failing_rank]), "missing-index")
+    attempt = describe_attempt(stored_arguments, {failing_rank: 2})
+    check_success(*run_processes(tmp_path, 2, attempt))
+
+
+def test_killed_rank_0_leaves_no_error_for_the_next_launch(arguments, missing_index, tmp_path):
+    with start_rank(tmp_path, 0, 2, describe_attempt(arguments | missing_index)) as process:
+        wait_until(lambda: any(tmp_path.glob("checkpoints/coordinators/run-*")))
+        process.kill()
+    check_success(*run_processes(tmp_path, 2, describe_attempt(arguments, {0: 2})))
+
+
+def test_failing_duplicate_of_a_rank_does_not_end_a_live_run(arguments, missing_index, tmp_path):
+    attempt = describe_attempt(arguments | missing_index | SHORT_TIMEOUTS)
+
+    def consume(loader):
+        check_failure(*run_processes(tmp_path, 2, attempt, ranks=[loader.rank]), "missing-index")
+        return sum(len(batch.rows) for batch in loader), loader.save_checkpoint().result().step
+
+    assert [f.result() for f in start_ranks(2, consume, **arguments)] == [(ROW_COUNT / 2, 125)] * 2
+
+
+def test_errors_reach_all_ranks_under_torchrun(stored_arguments, missing_index, tmp_path):
+    attempts = [
+        describe_attempt(arguments, {1: 0.5}, overrides)
+        for arguments in (stored_arguments, stored_arguments | {"checkpoint_location": None})
+        for overrides in ({2: missing_index}, {0: missing_index}, {})
+    ]
+    attempts.append(describe_attempt(stored_arguments, {1: 8}, {2: {"seed": 1}}))
+    *outcomes, refused = run_torchrun(tmp_path, 3, *attempts)
+    for failed in outcomes[0::3] + outcomes[1::3]:
+        check_failure(failed, "missing-index")
+    for corrected in outcomes[2::3]:
+        check_success(corrected)
+    check_failure(refused, "seed mismatch")
+
+
+def test_pipeline_error_before_the_start_reaches_all_ranks(arguments, monkeypatch):
+    start_prefetch = Run.start_prefetch
+
+    def fail_on_rank_1(run, *prefetch_arguments):
+        if run._resources.topology.rank == 1:
+            raise MemoryError("injected")
+        start_prefetch(run, *prefetch_arguments)
+
+    monkeypatch.setattr(Run, "start_prefetch", fail_on_rank_1)
+    first_loader = Loader(**arguments, rank=0, world_size=3)
+    with pytest.raises(MemoryError), Loader(**arguments, rank=1, world_size=3):
+        pass
+    for loader in (Loader(**arguments, rank=2, world_size=3), first_loader):
+        message = "rank 1 closed after MemoryError: injected"
+        with pytest.raises(CoordinationError, match=message), loader:
+            list(loader)
