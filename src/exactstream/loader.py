@@ -5,18 +5,22 @@ import threading
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
+from contextlib import suppress
 from functools import partial
 from types import TracebackType
 from typing import Any, NoReturn, Self
 
 from exactstream.batch import Batch, collate_step, find_boundary
+from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.records import (
     SAVED_MODEL_STEP_KEY,
     STATE_DICT_METADATA,
     Checkpoint,
     encode_metadata,
+    is_state_dict_metadata,
 )
 from exactstream.checkpoint.run_log import NO_CHECKPOINT
+from exactstream.coordination.transport.network import RestartRequest
 from exactstream.errors import ConfigurationError
 from exactstream.metrics import LoaderMetrics
 from exactstream.options import LoaderOptions, PackingOptions, Source
@@ -203,7 +207,13 @@ class Loader:
     @property
     def resumed_checkpoint(self) -> Checkpoint | None:
         """The checkpoint from which this run started."""
-        self._run.wait_until_started()
+        try:
+            self._run.wait_until_started()
+        except ConfigurationError:
+            # The arguments may be valid for the state that `load_state_dict` has yet to select.
+            if latest := self._find_unloaded_state():
+                return latest
+            raise
         return self._run.resumed_checkpoint
 
     @property
@@ -234,7 +244,7 @@ class Loader:
 
     def __enter__(self) -> Self:
         try:
-            self._run.wait_until_started()
+            _ = self.resumed_checkpoint  # Waits for the other workers.
         except BaseException as error:
             self._close_run(error)
             raise
@@ -272,6 +282,7 @@ class Loader:
             self._needs_world_size_check = not misuse.check_detected_world_size(self.world_size)
         if not self._run.has_iterated:
             misuse.check_caller()
+            self._run.wait_until_started()
             if self._resources.saves_checkpoints and not self._is_state_loaded:
                 misuse.check_implicit_resume(self.resumed_checkpoint)
         if (entry := self._run.take_step()) is None:
@@ -353,7 +364,8 @@ class Loader:
     def load_state_dict(self, state: Mapping[str, Any] | None) -> None:
         """Resume from the result of `state_dict`, or from step 0 if it is None.
 
-        Every worker calls this before its first batch. That checkpoint becomes the latest.
+        Every worker calls this before its first batch. That checkpoint becomes the latest, and the
+        loader's arguments need to be valid only for it.
 
         Raises:
             ConfigurationError: `state` is invalid, iteration has started, or the loader has no
@@ -366,9 +378,14 @@ class Loader:
         if self._resources.checkpoint_store is None:
             raise ConfigurationError("load_state_dict needs a checkpoint_location")
         checkpoint_id = NO_CHECKPOINT if state is None else _get_checkpoint_id(state)
-        if checkpoint_id != _describe_state(self.resumed_checkpoint)["checkpoint_id"]:
-            self._finalizer.detach()
-            self._run.close()
+        with suppress(ConfigurationError):  # The arguments contradict the latest checkpoint.
+            self._run.wait_until_started()
+        is_refused = not self._run.is_started
+        resumed_id = _describe_state(self._run.resumed_checkpoint)["checkpoint_id"]
+        if is_refused or checkpoint_id != resumed_id:
+            if not self._finalizer.detach():
+                raise ConfigurationError("the loader is closed")
+            self._run.close(RestartRequest() if is_refused else None)
             self._start_run(checkpoint_id)
             self._run.wait_until_started()
         self._is_state_loaded = True
@@ -399,6 +416,15 @@ class Loader:
         still open at interpreter exit waits at most 10 s, except after `request_stop`.
         """
         self._close_run(None)
+
+    def _find_unloaded_state(self) -> Checkpoint | None:
+        """Return the latest checkpoint, if it makes `load_state_dict` necessary before a batch."""
+        store = self._resources.checkpoint_store
+        if store is None or self._is_state_loaded or not self._resources.saves_checkpoints:
+            return None
+        record = read_last_record(store)
+        latest = record.latest.to_checkpoint() if record and record.latest else None
+        return latest if latest and is_state_dict_metadata(latest.metadata) else None
 
     def _close_run(self, error: BaseException | None) -> None:
         if self._finalizer.detach():

@@ -4,12 +4,14 @@ import json
 import os
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
 
-from exactstream import Loader
-from exactstream.errors import CoordinationError
+from exactstream import Loader, LoaderOptions, TimeoutOptions
+from exactstream.errors import ConfigurationError, CoordinationError
 from exactstream.runtime.run import Run
 from tests.coordination import launch_worker
 from tests.support.loader_jobs import start_ranks, wait_until
@@ -183,3 +185,36 @@ def test_pipeline_error_before_the_start_reaches_all_ranks(arguments, monkeypatc
         message = "rank 1 closed after MemoryError: injected"
         with pytest.raises(CoordinationError, match=message), loader:
             list(loader)
+
+
+@pytest.fixture
+def states(arguments):
+    with Loader(**arguments) as loader:
+        return [loader.state_dict() for batch in loader if batch.step + 1 in (4, 9)]
+
+
+@pytest.mark.parametrize("is_entered_first", [False, True])
+def test_late_rank_loads_a_state_after_the_latest_was_refused(arguments, states, is_entered_first):
+    arguments["global_batch_size"] = {0: 16, 5: 30}
+    options = LoaderOptions(timeouts=TimeoutOptions(launch_error_seconds=0.1))
+
+    def run_rank(rank):
+        time.sleep(2 * (rank == 2))
+        with ExitStack() as stack:
+            loader = Loader(**arguments, rank=rank, world_size=3, options=options)
+            (stack.enter_context if is_entered_first else stack.push)(loader)
+            loader.load_state_dict(states[0])
+            return [(batch.step, batch.global_row_count) for batch in loader][:2]
+
+    with ThreadPoolExecutor(3) as executor:
+        assert list(executor.map(run_rank, range(3))) == [[(4, 16), (5, 30)]] * 3
+
+
+@pytest.mark.parametrize("state_index", [1, None])
+def test_arguments_that_contradict_the_resumed_state_are_refused(arguments, states, state_index):
+    arguments["global_batch_size"] = {0: 16, 5: 30}
+    with (
+        pytest.raises(ConfigurationError, match="global_batch_size"),
+        Loader(**arguments) as loader,
+    ):
+        next(loader) if state_index is None else loader.load_state_dict(states[state_index])

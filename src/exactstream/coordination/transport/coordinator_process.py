@@ -108,8 +108,8 @@ class CoordinatorProcess:
         elif now - self._ping_time > _PING_SECONDS:
             self._ping, self._ping_time = self._calls.call_peer("has_unfinished_workers"), now
 
-    async def end_run(self, release_seconds: float, awaits_late_workers: bool) -> bool:
-        return bool(await self._await_call("end_run", release_seconds, awaits_late_workers))
+    async def end_run(self, release_seconds: float, late_worker_seconds: float) -> bool:
+        return bool(await self._await_call("end_run", release_seconds, late_worker_seconds))
 
     async def finish_serving(self) -> None:
         await self._await_call("finish_serving")

@@ -84,15 +84,16 @@ class CoordinatorHost:
     def handle_start(self) -> None:
         self._announcer.handle_start()
 
-    async def end_run(self, error: BaseException | None, release_seconds: float) -> bool:
+    async def end_run(
+        self, error: BaseException | None, release_seconds: float, late_worker_seconds: float
+    ) -> bool:
         """See `CoordinatorServer.end_run`. If rank 0 closes because of `error`, all ranks raise."""
         if error:
             message = f"rank 0 closed after {type(error).__name__}: {format_message(error)}"
             is_data_error = isinstance(error, TooManyBadRowsError)  # It concerns every rank alike.
             self.server.abort_run(error if is_data_error else CoordinationError(message))
         try:
-            awaits_late_workers = not isinstance(error, KeyboardInterrupt)
-            return await self.server.end_run(release_seconds, awaits_late_workers)
+            return await self.server.end_run(release_seconds, late_worker_seconds)
         finally:
             withdrawal = asyncio.wrap_future(self._announcer.withdraw_address())
             await asyncio.wait([withdrawal], timeout=_WITHDRAWAL_SECONDS)

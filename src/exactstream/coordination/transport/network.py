@@ -34,6 +34,10 @@ _WARNING_SECONDS = 30.0
 logger = logging.getLogger(__name__)
 
 
+class RestartRequest(BaseException):
+    """The reason to close a refused run that all workers replace, once each has been refused."""
+
+
 class NetworkThread:
     """Runs a worker's `WorkerSession` and its connection in an event loop.
 
@@ -161,13 +165,22 @@ class NetworkThread:
         if self._host:
             if not self.session.is_started:
                 error = error or CoordinationError("the run had not started")
-            return await self._host.end_run(error, release_seconds)
+            late_worker_seconds = self._choose_late_worker_timeout(error)
+            return await self._host.end_run(error, release_seconds, late_worker_seconds)
         if not self.session.is_finished:
             is_needed = not error and required_round > self.session.confirmed_round
             with suppress(TimeoutError):
                 timeout_seconds = release_seconds if is_needed else _ERROR_LEAVE_SECONDS
                 await asyncio.wait_for(self._finished.wait(), timeout_seconds)
         return False
+
+    def _choose_late_worker_timeout(self, error: BaseException | None) -> float:
+        timeouts = self._options.timeouts
+        if isinstance(error, KeyboardInterrupt):
+            return 0
+        if isinstance(error, RestartRequest):
+            return timeouts.join_seconds
+        return min(timeouts.launch_error_seconds, timeouts.join_seconds)
 
     def _report_start_failure(self, error: BaseException) -> None:
         """Abort a run that has not started, which would otherwise wait for this rank to return."""

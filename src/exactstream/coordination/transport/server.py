@@ -104,12 +104,12 @@ class CoordinatorServer:
             if now - accept_time > get_idle_timeout_seconds(self._timeouts):
                 self._handle_close(connection, "no Join message arrived")
 
-    async def end_run(self, release_seconds: float, awaits_late_workers: bool) -> bool:
+    async def end_run(self, release_seconds: float, late_worker_seconds: float) -> bool:
         """Serve until rank 0 may return from `close`. Return whether to call `finish_serving`.
 
         Args:
             release_seconds: The timeout for the others to confirm the rounds that rank 0 consumed.
-            awaits_late_workers: Whether to wait `launch_error_seconds` for absent workers.
+            late_worker_seconds: The timeout for absent workers to join and receive an error.
         """
         coordinator, membership = self.coordinator, self.coordinator.membership
         await self._wait_until(
@@ -117,9 +117,7 @@ class CoordinatorServer:
         )
         if not coordinator.error:
             await self._dismiss_workers(release_seconds)
-        if awaits_late_workers:
-            seconds = min(self._timeouts.launch_error_seconds, self._timeouts.join_seconds)
-            await self._wait_until(lambda: not coordinator.awaits_late_workers, seconds)
+        await self._wait_until(lambda: not coordinator.awaits_late_workers, late_worker_seconds)
         coordinator.publish_status(self._clock.get_time())
         if coordinator.error:
             await self._wait_until(lambda: not membership.connection_count, _ANSWER_SECONDS)
