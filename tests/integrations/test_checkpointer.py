@@ -13,10 +13,12 @@ from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
 from torch.distributed.checkpoint.state_dict import get_state_dict
 from torch.optim import lr_scheduler
 
-from exactstream import Loader, LoaderOptions, list_checkpoints
+from exactstream import Loader, LoaderOptions, StorageOptions, list_checkpoints
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.distributed_checkpoint import DistributedCheckpointer
+from exactstream.storage import open_store
 from tests.integrations.jobs import run_workers
+from tests.support.minio import find_free_port
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
@@ -60,7 +62,7 @@ class Job:
 
     def create_checkpointer(self, loader, directory, **arguments):
         arguments["extra_state"] = {"scheduler": self.scheduler}
-        location = directory / "model"
+        location = f"{directory}/model"
         return DistributedCheckpointer(loader, self.model, self.optimizers, location, **arguments)
 
     def compute_gradients(self, batch):
@@ -224,6 +226,61 @@ def test_retention_deletes_only_the_expired_models_of_its_own_location(create_lo
     assert list_model_steps(tmp_path) == [1, 2, 3, 5, 6, 7]
     run_job("data", 1, delete_expired_models=True)
     assert list_model_steps(tmp_path) == [2, 3, 4, 5, 6, 7]
+
+
+@pytest.mark.parametrize("setting", ["config", "location_configs", "config_file"])
+def test_models_use_the_configured_endpoint(create_loader, bucket, monkeypatch, tmp_path, setting):
+    monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{find_free_port()}")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong-password")
+    if setting == "config_file":
+        lines = [f'["{bucket.url}"]', *(f'{k} = "{v}"' for k, v in bucket.config.items())]
+        (tmp_path / "storage.toml").write_text("\n".join(lines))
+        monkeypatch.setenv("EXACTSTREAM_STORAGE_CONFIG", str(tmp_path / "storage.toml"))
+    storage = StorageOptions(
+        retry_timeout_seconds=5,
+        config=bucket.config if setting == "config" else {},
+        location_configs={bucket.url: bucket.config} if setting == "location_configs" else {},
+    )
+    options = LoaderOptions(storage=storage, retained_checkpoint_count=2)
+    create_loader = partial(create_loader, options=options)
+    with create_loader(checkpoint_location=None) as loader:
+        expected_weights = Job("milestones").run_steps(islice(loader, 5))
+    for _ in range(5):
+        with create_loader() as loader:
+            job = Job("milestones")
+            checkpointer = job.create_checkpointer(loader, bucket.url, delete_expired_models=True)
+            weights = job.run_steps(islice(loader, 1), checkpointer)
+    torch.testing.assert_close(weights, expected_weights, rtol=0, atol=0)
+    assert sorted(job.scheduler.milestones.elements()) == [2, 5]
+    objects = open_store(f"{bucket.url}/model", bucket.get_options()).list_objects()
+    assert [(int(info.name[:8]), info.name.partition("/")[2]) for info in objects] == [
+        (step, name) for step in (3, 4, 5) for name in (".metadata", "__0_0.distcp")
+    ]
+    with (
+        create_loader(checkpoint_location=tmp_path / "mistyped") as loader,
+        pytest.raises(ConfigurationError, match="holds the model checkpoint 00000005"),
+    ):
+        Job().create_checkpointer(loader, bucket.url)
+
+
+def test_model_of_several_upload_parts_has_the_layout_of_a_directory(
+    create_loader, bucket, tmp_path
+):
+    def create_job(values):
+        (job := Job()).model.register_buffer("table", values)
+        return job
+
+    expected = create_job(torch.arange(3_000_000))
+    with create_loader() as loader:
+        expected.run_steps(islice(loader, 1), expected.create_checkpointer(loader, bucket.url))
+    store = open_store(bucket.url)
+    for name, _ in store.list_objects():
+        open_store(tmp_path).write_object(name, store.read_object(name))
+    for directory in (bucket.url, tmp_path, tmp_path.as_uri()):
+        with create_loader() as loader:
+            resumed = create_job(torch.zeros_like(expected.model.table))
+            resumed.create_checkpointer(loader, directory)
+        torch.testing.assert_close(resumed.model.state_dict(), expected.model.state_dict())
 
 
 def test_process_group_exceeds_the_soft_descriptor_limit(small_corpus, tmp_path):

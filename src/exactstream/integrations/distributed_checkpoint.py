@@ -24,7 +24,7 @@ from exactstream.integrations.replica_keys import ReplicaSavePlanner
 from exactstream.integrations.scheduler_tracker import SchedulerTracker
 from exactstream.ipc.child_process import raise_descriptor_limit
 from exactstream.loader import Loader
-from exactstream.storage import Location, Store
+from exactstream.storage import Location, Store, open_store
 
 _SPARE_DESCRIPTOR_COUNT = 1024
 # Added to a checkpoint of the first step if the second shows that no scheduler step was pending.
@@ -44,7 +44,8 @@ class DistributedCheckpointer:
         loader: A loader with a `checkpoint_location`.
         model: The model, or this process's pipeline stage or list of stages.
         optimizer: One optimizer of the model's parameters, or a list of them.
-        model_location: A directory that all processes share, or a URL that fsspec supports.
+        model_location: A directory that all processes share, or an object store's URL. The
+            loader's `StorageOptions` apply. A process's shard passes through `TMPDIR` for a URL.
         extra_state: Further objects to save and load, such as a learning rate scheduler.
         check_optimizer_step: Whether to refuse a checkpoint after a batch that no optimizer step
             has followed. Turn it off if the loop skips steps on purpose, as `GradScaler` does.
@@ -81,7 +82,8 @@ class DistributedCheckpointer:
         self._is_collecting_state = False
         self._process_group = _create_process_group()
         store = cast(Store, loader._resources.checkpoint_store)
-        self._location = ModelLocation(model_location, store)
+        model_store = open_store(model_location, loader._resources.options.storage)
+        self._location = ModelLocation(model_store, store)
         self._writer_id, self._positions = self._join_processes()
 
         extra_state = extra_state or {}
@@ -172,7 +174,7 @@ class DistributedCheckpointer:
             self._is_collecting_state = False
         upload = async_save(
             values,
-            checkpoint_id=self._location.get_path(name),
+            storage_writer=self._location.create_writer(name),
             planner=ReplicaSavePlanner(values, self._positions, self._process_group),
             process_group=self._process_group,
             no_dist=self._process_group is None,
@@ -198,7 +200,7 @@ class DistributedCheckpointer:
         try:
             load(
                 {},
-                checkpoint_id=self._location.get_path(name),
+                storage_reader=self._location.create_reader(name),
                 planner=planner,
                 process_group=self._process_group,
                 no_dist=self._process_group is None,
@@ -211,7 +213,7 @@ class DistributedCheckpointer:
         planner.apply_values()
         for index, tracker in enumerate(self._trackers.values()):
             marker = _SCHEDULER_MARKER.format(index)
-            if tracker.is_undecided and self._location.has_marker(name, marker):
+            if tracker.is_undecided and self._location.has_file(name, marker):
                 tracker.undo_assumed_step()
 
     def _is_applied(self, batch: Batch) -> bool:

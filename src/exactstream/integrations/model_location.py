@@ -6,13 +6,15 @@ import secrets
 import time
 
 import xxhash
-from fsspec.core import url_to_fs  # type: ignore[import-untyped]
+from torch.distributed.checkpoint import filesystem
+from torch.distributed.checkpoint.storage import StorageReader, StorageWriter
 
 from exactstream.checkpoint.history import read_retained
 from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.records import Checkpoint
 from exactstream.errors import ConfigurationError
-from exactstream.storage import Location, Store
+from exactstream.integrations.store_file_system import StoreFileSystem
+from exactstream.storage import Store
 
 METADATA_KEY = "model_checkpoint"
 _WRITER_DIRECTORY = "model-writers"
@@ -34,14 +36,25 @@ class ModelLocation:
     process calls the methods that list or change storage.
     """
 
-    def __init__(self, location: Location, checkpoint_store: Store) -> None:
-        self._location = os.fspath(location).rstrip("/")
+    def __init__(self, model_store: Store, checkpoint_store: Store) -> None:
+        self._model_store = model_store
+        self._file_system = StoreFileSystem(model_store)
         self._store = checkpoint_store
         # A copy of the checkpoint location has another prefix, so it deletes only its own models.
         self._writer_prefix = xxhash.xxh32_hexdigest(os.fsencode(checkpoint_store.location))
 
-    def get_path(self, name: str) -> str:
-        return f"{self._location}/{name}"
+    def create_writer(self, name: str) -> StorageWriter:
+        # `async_save` would stage with the public subclass, which turns a `Counter` into a `dict`.
+        if not self._model_store.is_remote:
+            return filesystem._FileSystemWriter(f"{self._model_store.location}/{name}")
+        writer = filesystem._FileSystemWriter(name, sync_files=False)
+        writer.fs = self._file_system
+        return writer
+
+    def create_reader(self, name: str) -> StorageReader:
+        reader = filesystem.FileSystemReader(name)
+        reader.fs = self._file_system
+        return reader
 
     def register_writer(self) -> str:
         """Store and return a new writer ID."""
@@ -51,21 +64,17 @@ class ModelLocation:
 
     def create_marker(self, name: str, marker: str) -> None:
         """Add an empty file to a model checkpoint, whose upload may be in progress."""
-        file_system, path = url_to_fs(self.get_path(name))
-        file_system.makedirs(path, exist_ok=True)
-        file_system.touch(f"{path}/{marker}")
+        self._model_store.write_object(f"{name}/{marker}", b"")
 
-    def has_marker(self, name: str, marker: str) -> bool:
-        file_system, path = url_to_fs(self.get_path(name))
-        return bool(file_system.exists(f"{path}/{marker}"))
+    def has_file(self, name: str, file_name: str) -> bool:
+        return self._file_system.exists(f"{name}/{file_name}")
 
     def check_unused(self) -> None:
         """Raise if another checkpoint location wrote a complete model checkpoint here."""
-        file_system, root = url_to_fs(self._location)
         writer_ids = self._list_writer_ids()
         for match in reversed(self._list_models()):
             name = match.string
-            if match["writer"] not in writer_ids and file_system.exists(f"{root}/{name}/.metadata"):
+            if match["writer"] not in writer_ids and self.has_file(name, ".metadata"):
                 raise ConfigurationError(
                     f"checkpoint_location {self._store.location} has no checkpoint to resume, but "
                     f"model_location holds the model checkpoint {name}, which another "
@@ -86,7 +95,6 @@ class ModelLocation:
         # Saves commit in this order, so only a later one than the last committed can be pending.
         committed = (order for name, order in save_orders.items() if name in retained_names)
         last_committed = max(committed, default=(0, 0))
-        file_system, root = url_to_fs(self._location)
         deadline = time.monotonic() + _MAX_DELETION_SECONDS
         for name, order in save_orders.items():
             if (
@@ -94,15 +102,13 @@ class ModelLocation:
                 and name not in retained_names
                 and time.monotonic() < deadline
             ):
-                file_system.rm(f"{root}/{name}", recursive=True)
+                objects = self._model_store.list_objects(name)
+                self._model_store.delete_objects(info.name for info in objects)
 
     def _list_writer_ids(self) -> set[str]:
         objects = self._store.list_objects(_WRITER_DIRECTORY)
         return {info.name.rpartition("/")[2] for info in objects}
 
     def _list_models(self) -> list[re.Match[str]]:
-        file_system, root = url_to_fs(self._location)
-        file_system.invalidate_cache(root)
-        paths = sorted(file_system.ls(root, detail=False)) if file_system.isdir(root) else []
-        names = (path.rstrip("/").rpartition("/")[2] for path in paths)
+        names = sorted({info.name.partition("/")[0] for info in self._model_store.list_objects()})
         return [match for name in names if (match := _NAME_PATTERN.fullmatch(name))]

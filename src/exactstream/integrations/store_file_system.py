@@ -1,0 +1,47 @@
+"""Lets `torch.distributed.checkpoint` use a `Store`, with its endpoint, credentials and retries."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from tempfile import TemporaryFile
+from typing import Any
+
+from torch.distributed.checkpoint.filesystem import FileSystem
+
+from exactstream.storage import Location, Store, open_object
+
+
+class StoreFileSystem(FileSystem):
+    """Paths are object names. A written stream is a temporary file until it is complete."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    @contextmanager
+    def create_stream(self, path: Location, mode: str) -> Iterator[Any]:
+        if mode == "rb":
+            # `torch.load` seeks within each tensor, which would discard most of a larger buffer.
+            with open_object(self._store, os.fspath(path), buffer_size=1 << 20) as stream:
+                yield stream
+            return
+        with TemporaryFile() as file:  # It has no name, so a kill leaves nothing on the disk.
+            with open(file.fileno(), mode, closefd=False) as output:  # PyTorch closes the stream.
+                yield output
+            self._store.upload_file(os.fspath(path), f"/proc/self/fd/{file.fileno()}")
+
+    def rename(self, path: Location, new_path: Location) -> None:
+        self._store.write_object(os.fspath(new_path), self._store.read_object(os.fspath(path)))
+        self.rm_file(path)
+
+    def mkdir(self, path: Location) -> None:
+        """Do nothing: a store creates the directories of each object that it writes."""
+
+    def exists(self, path: Location) -> bool:
+        try:
+            self._store.get_object_size(os.fspath(path))
+        except FileNotFoundError:
+            return False
+        return True
+
+    def rm_file(self, path: Location) -> None:
+        self._store.delete_objects([os.fspath(path)])
