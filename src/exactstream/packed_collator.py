@@ -24,15 +24,21 @@ class PackedCollator:
     A *segment* is the part of a row in one sequence, or a sequence's padding. The result is a dict:
 
     - `input_ids`: the tokens, as int64 of shape `(sequence_count, sequence_length)`.
-    - `labels`: the transform's `labels` field, or else the tokens. Padding and the first token of
-      each segment, which has no context, are never targets and give -100.
+    - `labels`: the transform's `labels` field, or else the tokens. Padding, tokens whose
+      `loss_mask` field is 0, and the first token of each segment are no targets and give -100.
     - `position_ids`: each token's index in its segment.
-    - `cu_seqlens`: the offset of each segment in the flattened batch and then its size, as int32.
     - Each other field of the transform except `attention_mask`, aligned with `input_ids`.
+    - With `shift_labels=True`, `cu_seqlens`: the offset of each segment in the flattened batch and
+      then its size, as int32.
+    - With `shift_labels=False`, the keyword arguments that make a Hugging Face model separate the
+      segments: `cu_seq_lens_q`, `cu_seq_lens_k`, `seq_idx`, the integers `max_length_q` and
+      `max_length_k`, and `use_cache=False`.
 
     Attributes:
         shift_labels: If True, `labels[i, t]` is the target of the logits at `t`, as in Megatron
             and torchtitan. If False, the model shifts the labels, as Hugging Face models do.
+        flatten: Whether to concatenate the sequences to the shape `(1, token_count)`, which the
+            variable-length kernels of linear attention require.
         return_tensors: "pt" for PyTorch tensors, or "np" for NumPy arrays.
 
     Example:
@@ -42,10 +48,14 @@ class PackedCollator:
     """
 
     shift_labels: bool
+    # It is off because a dense attention mask, as in `sdpa`, then costs `sequence_count` times as
+    # much. Turn it on for models with linear attention. See journal/trainer-inputs.md.
+    flatten: bool = False
     return_tensors: Literal["pt", "np"] = "pt"
 
     def __post_init__(self) -> None:
         check_type("shift_labels", self.shift_labels, bool)
+        check_type("flatten", self.flatten, bool)
         if self.return_tensors not in ("pt", "np"):
             raise ConfigurationError(
                 f"return_tensors must be 'pt' or 'np', got {self.return_tensors!r}"
@@ -57,30 +67,53 @@ class PackedCollator:
         Raises:
             ConfigurationError: An item is no `PackedSequence`, or lacks another one's field.
         """
-        if not sequences or not all(isinstance(item, PackedSequence) for item in sequences):
-            raise ConfigurationError(
-                "PackedCollator needs one or more PackedSequence objects, got "
-                f"{sorted({type(item).__name__ for item in sequences})}. Set Loader(packing=...), "
-                "and use PackedSequence.create_padding for padding_row"
-            )
-        input_ids = np.array([sequence.token_ids for sequence in sequences], np.int64)
-        labels = np.array([s.fields.get(LABELS_FIELD, s.token_ids) for s in sequences], np.int64)
-        length, starts = input_ids.shape[1], []
-        for index, sequence in enumerate(sequences):
-            labels[index, length - sequence.padding_token_count :] = IGNORED_LABEL
-            starts += [index * length + b for b in sequence.document_boundaries if b < length]
-        labels.put(starts, IGNORED_LABEL)
-        offsets = np.array([*starts, input_ids.size], np.int32)
-        positions = np.arange(input_ids.size) - offsets[:-1].repeat(np.diff(offsets))
-        arrays = _stack_fields(sequences) | {
-            "input_ids": input_ids,
-            "labels": np.roll(labels, -1) if self.shift_labels else labels,
-            "position_ids": positions.reshape(input_ids.shape),
-            "cu_seqlens": offsets,
-        }
-        if self.return_tensors == "np":
-            return arrays
-        return {name: import_module("torch").from_numpy(array) for name, array in arrays.items()}
+        arrays, is_start = stack_sequences(sequences)
+        if self.flatten:
+            arrays = {name: array.reshape(1, -1) for name, array in arrays.items()}
+            is_start = is_start.reshape(1, -1)
+        arrays["labels"][is_start] = IGNORED_LABEL
+        arrays["position_ids"] = compute_positions(is_start)
+        offsets = np.flatnonzero(np.append(is_start, True)).astype(np.int32)
+        scalars = {}
+        if self.shift_labels:
+            arrays |= {"labels": np.roll(arrays["labels"], -1), "cu_seqlens": offsets}
+        else:
+            arrays["cu_seq_lens_q"] = arrays["cu_seq_lens_k"] = offsets
+            arrays["seq_idx"] = is_start.cumsum(dtype=np.int32).reshape(is_start.shape) - 1
+            max_length = int(np.diff(offsets).max())
+            # A model with a key-value cache ignores the boundaries in `position_ids`.
+            scalars = {"max_length_q": max_length, "max_length_k": max_length, "use_cache": False}
+        convert = import_module("torch").from_numpy if self.return_tensors == "pt" else np.asarray
+        return {name: convert(array) for name, array in arrays.items()} | scalars
+
+
+def stack_sequences(
+    sequences: Sequence[PackedSequence],
+) -> tuple[dict[str, NDArray[Any]], NDArray[np.bool_]]:
+    """Return the fields with `input_ids` and unshifted `labels`, and the mask of segment starts."""
+    if not sequences or not all(isinstance(item, PackedSequence) for item in sequences):
+        raise ConfigurationError(
+            "PackedCollator needs one or more PackedSequence objects, got "
+            f"{sorted({type(item).__name__ for item in sequences})}. Set Loader(packing=...), "
+            "and use PackedSequence.create_padding for padding_row"
+        )
+    arrays = _stack_fields(sequences)
+    arrays["input_ids"] = np.array([sequence.token_ids for sequence in sequences], np.int64)
+    labels = np.array([s.fields.get(LABELS_FIELD, s.token_ids) for s in sequences], np.int64)
+    length, is_start = labels.shape[1], np.zeros(labels.shape, np.bool_)
+    for index, sequence in enumerate(sequences):
+        labels[index, length - sequence.padding_token_count :] = IGNORED_LABEL
+        is_start[index, [start for start in sequence.document_boundaries if start < length]] = True
+    if "loss_mask" in arrays:
+        labels[arrays["loss_mask"] == 0] = IGNORED_LABEL
+    return arrays | {"labels": labels}, is_start
+
+
+def compute_positions(is_start: NDArray[np.bool_]) -> NDArray[np.int64]:
+    """Return each token's index in its segment. `is_start` is True at each segment's first."""
+    offsets = np.flatnonzero(np.append(is_start, True))
+    positions = np.arange(is_start.size) - offsets[:-1].repeat(np.diff(offsets))
+    return positions.reshape(is_start.shape)
 
 
 def _stack_fields(sequences: Sequence[PackedSequence]) -> dict[str, NDArray[Any]]:

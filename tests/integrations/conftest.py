@@ -11,6 +11,7 @@ if sys.version_info >= (3, 15):  # The pinned torch has no wheel for it.
             "checkpointer",
             "examples",
             "huggingface",
+            "huggingface_inputs",
             "lightning",
             "packed_collator",
             "pytorch",

@@ -45,6 +45,18 @@ def test_fields():
         collator([{"text": "a"}])
 
 
+@pytest.mark.parametrize(
+    ("shift_labels", "expected_labels"),
+    [(False, [-100, -100, 3, -100, 5, -100]), (True, [-100, 3, -100, 5, -100, -100])],
+)
+def test_loss_mask_applies_to_the_labels(shift_labels, expected_labels):
+    loss_mask = [0, 0, 1, 1, 0.5, 0]
+    sequence = replace(SEQUENCE, fields={"loss_mask": np.array(loss_mask)})
+    tensors = PackedCollator(shift_labels=shift_labels)([sequence])
+    assert tensors["labels"].tolist() == [expected_labels]
+    assert tensors["loss_mask"].tolist() == [loss_mask]
+
+
 def test_a_hugging_face_model_has_the_loss_of_the_separate_documents(tmp_path):
     torch.manual_seed(0)
     sizes = {"hidden_size": 16, "intermediate_size": 16, "num_attention_heads": 2}
@@ -62,7 +74,7 @@ def test_a_hugging_face_model_has_the_loss_of_the_separate_documents(tmp_path):
     documents = [torch.tensor([tokenize_row({"id": row_id})]) for row_id in range(12)]
     losses = [model(tokens, labels=tokens).loss.item() for tokens in documents]
     expected = np.average(losses, weights=[tokens.numel() - 1 for tokens in documents])
-    assert model(**batch.collated, use_cache=False).loss.item() == pytest.approx(expected, 1e-5)
+    assert model(**batch.collated).loss.item() == pytest.approx(expected, 1e-5)
 
 
 def test_every_rank_gets_the_same_number_of_full_microbatches(tmp_path):

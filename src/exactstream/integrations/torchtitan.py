@@ -150,6 +150,7 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
 def _collate_sequences(sequences: list[PackedSequence]) -> dict[str, torch.Tensor]:
     tensors = _COLLATOR(sequences)
     del tensors["cu_seqlens"]  # torchtitan derives the documents from the positions.
+    tensors.pop("loss_mask", None)  # The labels include it, and torchtitan's models reject it.
     token_counts = torch.tensor([[sequence.document_boundaries[-1]] for sequence in sequences])
     tensors["padding_mask"] = torch.arange(len(sequences[0].token_ids)) >= token_counts
     return {name: tensor.flatten() for name, tensor in tensors.items()}
