@@ -14,16 +14,14 @@ from exactstream.integrations.fixed_microbatches import (
     has_checkpoint_location,
     read_microbatches,
 )
+from exactstream.integrations.megatron_samples import SampleOptions, collate_samples
 from exactstream.integrations.pytorch import pin_results
 from exactstream.integrations.step_broadcast import StepBroadcast
 from exactstream.loader import Loader
-from exactstream.order.packing import PackedSequence
-from exactstream.order.token_fields import IGNORED_LABEL
-from exactstream.packed_collator import PackedCollator
 from exactstream.runtime.run import is_failure
 from exactstream.validation import check_integer
 
-_COLLATOR = PackedCollator(shift_labels=True)
+__all__ = ["MegatronLoader", "MicrobatchIterator", "SampleOptions"]
 
 
 class MegatronLoader:
@@ -40,6 +38,7 @@ class MegatronLoader:
         state: The result of `state_dict` that was saved with the model, or None for a new model.
         masks_documents: Whether `position_ids` restart with each document, and the batches have
             `cu_seqlens` and `max_seqlen` for Transformer Engine's packed attention.
+        sample_options: The other settings of Megatron's `GPTDataset`.
 
     Attributes:
         loader: The `Loader`, or None in a process that receives its steps.
@@ -57,9 +56,13 @@ class MegatronLoader:
         microbatch_size: int,
         state: Mapping[str, Any] | None,
         masks_documents: bool = False,
+        sample_options: SampleOptions | None = None,
     ) -> None:
         self._microbatch_size = check_integer("microbatch_size", microbatch_size, 1)
-        self._collate = pin_results(partial(_collate_sequences, masks_documents=masks_documents))
+        options = sample_options or SampleOptions()
+        self._collate = pin_results(
+            partial(collate_samples, options=options, masks_documents=masks_documents)
+        )
         self._step: Microbatches = []
         self._step_count = 0
         self._iterators: list[MicrobatchIterator] = []
@@ -139,7 +142,8 @@ class MegatronLoader:
 class MicrobatchIterator(Iterator[dict[str, torch.Tensor]]):
     """Yields `tokens`, `labels`, `loss_mask` and `position_ids`.
 
-    Each tensor has a row per sequence, like a batch of Megatron's own datasets.
+    Each tensor has a row per sequence, like a batch of Megatron's own datasets. The transform's
+    `labels` and `loss_mask` fields have one value per token, and both are shifted here.
     """
 
     def __init__(
@@ -164,23 +168,3 @@ class MicrobatchIterator(Iterator[dict[str, torch.Tensor]]):
             self.microbatches, self._step_count = list(step), self._step_count + 1
         batch: dict[str, torch.Tensor] = self._source._collate(self.microbatches.pop(0))
         return batch
-
-
-def _collate_sequences(
-    sequences: list[PackedSequence], masks_documents: bool
-) -> dict[str, torch.Tensor]:
-    tensors = _COLLATOR(sequences)
-    tokens, is_target = tensors.pop("input_ids"), tensors["labels"] != IGNORED_LABEL
-    length = tokens.shape[1]
-    tensors |= {
-        "tokens": tokens,
-        "labels": tensors["labels"] * is_target,  # Megatron's cross entropy has no ignored label.
-        "loss_mask": (tensors.get("loss_mask", 1) * is_target).float(),
-    }
-    if not masks_documents:
-        del tensors["cu_seqlens"]
-        return tensors | {"position_ids": torch.arange(length).repeat(len(tokens), 1)}
-    offsets = torch.full((len(sequences), length + 1), length, dtype=torch.int32)
-    for row, sequence in zip(offsets.numpy(), sequences, strict=True):
-        row[: len(sequence.document_boundaries)] = sequence.document_boundaries
-    return tensors | {"cu_seqlens": offsets, "max_seqlen": offsets.diff().amax(1)}

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 from contextlib import ExitStack
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -12,7 +11,9 @@ from megatron.training.checkpointing import get_checkpoint_tracker_filename
 from megatron.training.global_vars import get_args, get_run_config, get_train_state
 
 from exactstream.errors import ConfigurationError
+from exactstream.integrations.fixed_microbatches import get_packing
 from exactstream.integrations.megatron import MegatronLoader, MicrobatchIterator
+from exactstream.integrations.megatron_flags import convert_flags
 from exactstream.loader import Loader
 
 # Megatron would take an iteration's directory with an `mp_rank_00` for its legacy format.
@@ -23,7 +24,8 @@ class DatasetProvider(ExitStack[None]):
     """Replaces `train_valid_test_datasets_provider`. Call `pretrain` inside its `with` block.
 
     Megatron then stores the loader's state under `--save` before it marks a checkpoint as complete,
-    and the loader resumes at the iteration that Megatron has loaded.
+    and the loader resumes at the iteration that Megatron has loaded. Flags that change a sample,
+    such as `--reset-position-ids` and `--eod-mask-loss`, apply as in `GPTDataset`.
 
     Args:
         create_loader: As for `MegatronLoader`.
@@ -61,28 +63,30 @@ class DatasetProvider(ExitStack[None]):
         """
         config = get_run_config()
         self._check_arguments(config, vp_stage)
-        state = _read_state(config.checkpoint.load, get_train_state().iteration)
-        if config.checkpoint.save:
-            get_args().dataloader_save = str(Path(config.checkpoint.save, _STATE_DIRECTORY_NAME))
-        open_loader = partial(MegatronLoader, masks_documents=config.data.has_cu_seqlens())
+        # The attributes differ between versions and dataset classes. The dataset can be None.
+        flags = vars(get_args()) | getattr(config.data.dataset, "__dict__", {})
+        sample_options = convert_flags(flags, config.data)
+
+        def open_loader(create_loader: Callable[..., Loader], **arguments: Any) -> MegatronLoader:
+            arguments["masks_documents"] = config.data.has_cu_seqlens()
+            source = MegatronLoader(create_loader, sample_options=sample_options, **arguments)
+            if loader := self.enter_context(source).loader:
+                _check_sequence_length(loader, flags.get("sequence_length"))
+            return source
+
+        state = _read_state(_configure_state_directories(config), get_train_state().iteration)
         size = config.train.micro_batch_size
         source = open_loader(self._create_loader, microbatch_size=size, state=state)
-        iterator = self.enter_context(source).create_iterator(get_num_microbatches)
+        iterator = source.create_iterator(get_num_microbatches)
         iterator.save_state = lambda: self._save_state(source, config.checkpoint.save)
         if self._create_validation_loader is None:
             return iterator, None, None
         size = config.validation.eval_micro_batch_size
         other = open_loader(self._create_validation_loader, microbatch_size=size, state=None)
-        validation_iterator = self.enter_context(other).create_iterator()
+        validation_iterator = other.create_iterator()
         return iterator, validation_iterator, validation_iterator
 
     def _check_arguments(self, config: Any, vp_stage: int | None) -> None:
-        if (loader_type := config.data.dataloader.dataloader_type) != "external":
-            raise ConfigurationError(f"--dataloader-type must be external, got {loader_type!r}")
-        if config.data.creates_attention_mask():
-            raise ConfigurationError(
-                "the batches have no attention_mask; pass --no-create-attention-mask-in-dataloader"
-            )
         if config.validation.eval_iters and self._create_validation_loader is None:
             raise ConfigurationError(
                 f"--eval-iters={config.validation.eval_iters} needs create_validation_loader"
@@ -104,11 +108,29 @@ class DatasetProvider(ExitStack[None]):
         return state
 
 
-def _read_state(directory: str | None, iteration: int) -> dict[str, Any] | None:
+def _check_sequence_length(loader: Loader, expected_length: int | None) -> None:
+    if expected_length not in (None, length := get_packing(loader).sequence_length):
+        raise ConfigurationError(
+            f"sequence_length mismatch: the loader has {length}, --seq-length is {expected_length}"
+        )
+
+
+def _configure_state_directories(config: Any) -> Path:
+    """Make Megatron save the loader's states, and return the directory to load a state from."""
+    settings, checkpoint = config.data.dataloader, config.checkpoint
+    default_directory = checkpoint.save and str(Path(checkpoint.save, _STATE_DIRECTORY_NAME))
+    directory = getattr(settings, "dataloader_save", None) or default_directory
+    # Megatron-LM 0.21 reads the arguments. Later versions read the configuration.
+    get_args().dataloader_save = settings.dataloader_save = directory
+    if directory == default_directory:
+        directory = Path(checkpoint.load or "", _STATE_DIRECTORY_NAME)
+    return Path(getattr(settings, "dataloader_load", None) or directory)
+
+
+def _read_state(state_directory: Path, iteration: int) -> dict[str, Any] | None:
     if not iteration:
         return None
     pattern = f"iter_{iteration:07d}/*/train_dataloader_dprank000.pt"
-    state_directory = Path(directory or "", _STATE_DIRECTORY_NAME)
     # The subdirectory's name depends on the pipeline size, so an earlier run may have left another.
     paths = sorted(state_directory.glob(pattern), key=lambda path: path.stat().st_mtime_ns)
     if not paths:

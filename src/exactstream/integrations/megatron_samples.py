@@ -1,0 +1,66 @@
+"""Collates packed sequences to the tensors of Megatron's `GPTDataset`."""
+
+from dataclasses import dataclass
+
+import numpy as np
+import torch
+
+from exactstream.order.packing import PackedSequence
+from exactstream.order.token_fields import IGNORED_LABEL
+from exactstream.packed_collator import compute_positions, stack_sequences
+
+
+@dataclass(frozen=True, kw_only=True)
+class SampleOptions:
+    """The settings of `GPTDatasetConfig` and its tokenizer that change a sample's tensors.
+
+    Attributes:
+        reset_position_ids: Whether `position_ids` restart with each document.
+        create_attention_mask: Whether batches have a dense `attention_mask`.
+        reset_attention_mask: Whether that mask also hides earlier documents.
+        eod_mask_loss: Whether the last position of each document has no target.
+        eod_token_id: A token that ends a document inside a row. A row's end always does.
+        pad_token_id: A token of the rows that is no target, and is replaced by 0.
+    """
+
+    reset_position_ids: bool = False
+    create_attention_mask: bool = False
+    reset_attention_mask: bool = False
+    eod_mask_loss: bool = True
+    eod_token_id: int | None = None
+    pad_token_id: int | None = None
+
+
+def collate_samples(
+    sequences: list[PackedSequence], options: SampleOptions, masks_documents: bool
+) -> dict[str, torch.Tensor]:
+    """Return the batch of a `GPTDataset` with `add_extra_token_to_sequence=False`.
+
+    `masks_documents` is its `inter_document_masking`, which separates rows whatever their tokens.
+    """
+    arrays, is_row_start = stack_sequences(sequences)
+    tokens, labels = arrays.pop("input_ids"), arrays["labels"]
+    sequence_count, length = tokens.shape
+    indices = np.arange(length)
+    is_sequence_start = np.broadcast_to(indices == 0, tokens.shape)
+    is_document_start = is_row_start | np.roll(tokens == options.eod_token_id, 1)
+
+    is_target = (labels != IGNORED_LABEL) & (labels != options.pad_token_id)
+    is_target &= ~(is_document_start if options.eod_mask_loss else is_sequence_start)
+    is_position_start = is_document_start if options.reset_position_ids else is_sequence_start
+    arrays |= {
+        "tokens": tokens * (tokens != options.pad_token_id),
+        "labels": np.roll(labels * is_target, -1),  # Megatron's cross entropy has no ignored label.
+        "loss_mask": np.roll(arrays.get("loss_mask", 1) * is_target, -1).astype(np.float32),
+        "position_ids": compute_positions(is_row_start if masks_documents else is_position_start),
+    }
+    if masks_documents:
+        offsets = np.full((sequence_count, length + 1), length, np.int32)
+        for row, sequence in zip(offsets, sequences, strict=True):
+            row[: len(sequence.document_boundaries)] = sequence.document_boundaries
+        arrays |= {"cu_seqlens": offsets, "max_seqlen": np.diff(offsets).max(axis=1)}
+    elif options.create_attention_mask:
+        is_start = is_document_start if options.reset_attention_mask else is_sequence_start
+        first_keys = (indices - compute_positions(is_start))[:, None, :, None]
+        arrays["attention_mask"] = (indices < first_keys) | (indices > indices[:, None])
+    return {name: torch.from_numpy(array) for name, array in arrays.items()}
