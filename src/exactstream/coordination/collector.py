@@ -19,7 +19,7 @@ from exactstream.coordination.messages import (
 from exactstream.errors import CheckpointError, CheckpointOutcomeUnknownError, format_message
 from exactstream.order.ownership import merge_by_owner
 from exactstream.order.planner import Planner
-from exactstream.order.state import JobState, SourceCursors
+from exactstream.order.state import BlockRecords, JobState, SourceCursors
 
 
 class MergedCheckpoint(NamedTuple):
@@ -215,7 +215,10 @@ class CheckpointCollector:
         chunks = self._take_chunks(key)
         counts = [self._bad_row_counts[s.settings.name, s.epoch] for s in phase.sources]
         filtered_counts = Counter(self._planner.start.filtered_row_counts)
+        resume_blocks: BlockRecords = {}
         for rank in range(self._settings.world_size):
+            for name, blocks in reports[rank].resume_blocks.items():
+                resume_blocks.setdefault(name, {}).update(blocks)
             if rank_counts := reports[rank].filtered_row_counts:
                 filtered_counts.update(rank_counts)
         state = JobState(
@@ -229,6 +232,7 @@ class CheckpointCollector:
             self._planner.auditor.samples,
             token_ranges,
             filtered_row_counts=dict(filtered_counts),
+            resume_blocks=resume_blocks,
         )
         return MergedCheckpoint(key, state, reports[0].metadata_json, chunks)
 

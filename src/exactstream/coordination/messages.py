@@ -10,7 +10,7 @@ from exactstream import errors
 from exactstream.checkpoint.bad_rows import BadRowChunk
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.order.events import Message, PlannerEvent, SequencerEvent
-from exactstream.order.state import JobSettings, JobState, SourceCursors
+from exactstream.order.state import BlockRecords, JobSettings, JobState, SourceCursors
 
 PROTOCOL_VERSION = 2
 # Descriptions are sent to every worker, so a complete list would make the traffic quadratic.
@@ -106,6 +106,7 @@ class CursorReport(Message, frozen=True):
     metadata_json: str = "null"
     refusal: str | None = None  # Why the checkpoint must not be committed.
     filtered_row_counts: dict[str, int] = msgspec.field(default_factory=dict)  # In this run.
+    resume_blocks: BlockRecords = msgspec.field(default_factory=dict)
 
 
 class Leave(Message, frozen=True):

@@ -23,7 +23,7 @@ from exactstream.order.state import (
     NONDETERMINISM_MESSAGE,
     JobSettings,
     JobState,
-    select_token_ranges,
+    select_owned_entries,
 )
 from exactstream.order.transitions import (
     PhaseTables,
@@ -240,5 +240,5 @@ class Planner:
         for worker in range(self._worker_count):
             rank = worker % world_size
             ranges = {i: select_owned(table, rank, world_size) for i, table in new_tables.items()}
-            owned = select_token_ranges(new_token_ranges, split_count, rank, world_size)
+            owned = select_owned_entries(new_token_ranges, split_count, rank, world_size)
             self._send_event(worker, PhaseChange(header, sources, ranges, owned))

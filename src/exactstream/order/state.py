@@ -29,6 +29,7 @@ NONDETERMINISM_MESSAGE = (
 )
 
 
+K = TypeVar("K")
 T = TypeVar("T")
 Changes = tuple[tuple[int, T], ...]  # Ascending steps above 0, each with the value from there on.
 
@@ -56,6 +57,7 @@ class SourceSettings(Struct, frozen=True):
     has_transform: bool = False  # Its own or the loader's.
     # Identifies the excluded rows: in a manifest all of them, and otherwise the loader's arguments.
     exclusion_key: str = ""
+    has_shuffled_copy: bool = False  # A property of the index build, like `block_count`.
 
     @property
     def block_bytes(self) -> float:
@@ -201,12 +203,12 @@ class TokenRange(Struct, frozen=True, array_like=True, gc=False):
 TokenRanges = dict[int, tuple[TokenRange, ...]]  # One source's, by split ID.
 
 
-def select_token_ranges(
-    token_ranges: dict[int, TokenRanges], split_count: int, rank: int, world_size: int
-) -> dict[int, TokenRanges]:
-    """Return each source's token ranges in the splits that `rank` owns."""
-    owned = get_owned_splits(split_count, rank, world_size).tolist() if token_ranges else []
-    return {index: {i: r[i] for i in owned if i in r} for index, r in token_ranges.items()}
+def select_owned_entries(
+    entries: dict[K, dict[int, T]], split_count: int, rank: int, world_size: int
+) -> dict[K, dict[int, T]]:
+    """Limit `entries`, which are by source and split ID, to the splits that `rank` owns."""
+    owned = get_owned_splits(split_count, rank, world_size).tolist() if entries else []
+    return {source: {i: e[i] for i in owned if i in e} for source, e in entries.items()}
 
 
 class SourceCursors(Struct, frozen=True):
@@ -244,6 +246,7 @@ class CompiledRowIds(Struct, frozen=True):
     row_count: int
     rows_per_page: int
     page_offsets: bytes
+    has_stored_positions: bool = False  # Otherwise the pages hold row IDs.
 
 
 class Exclusions(Struct, frozen=True):
@@ -261,6 +264,15 @@ class Exclusions(Struct, frozen=True):
         return self.range_row_count + sum(entry.row_count for entry in self.compiled_lists)
 
 
+BlockRecords = dict[str, dict[int, list[int]]]  # By source name and split ID.
+
+
+class ResumeBlocks(Struct, frozen=True):
+    """A pipeline's latest `JobState.resume_blocks` for the splits of its rank."""
+
+    blocks: BlockRecords
+
+
 class JobState(Struct, frozen=True):
     """A point between two steps. Each list has one entry per source of `phase`."""
 
@@ -276,6 +288,8 @@ class JobState(Struct, frozen=True):
     token_ranges: dict[int, TokenRanges] = {}  # By source index.
     exclusions: dict[str, Exclusions] = {}  # By source name. They are constant during a run.
     filtered_row_counts: dict[str, int] = {}  # By source name, behind the cursors in all epochs.
+    # The encoded records of the blocks at the cursors. They save reads, and never affect the order.
+    resume_blocks: BlockRecords = {}
 
     def select_rank(self, rank: int, world_size: int) -> "JobState":
         """Return this state with only the splits that `rank` owns, and one good sample row."""
@@ -291,9 +305,10 @@ class JobState(Struct, frozen=True):
                 name: [o for o in rows if not (o.error_type or o.is_filtered)][:1]
                 for name, rows in self.samples.items()
             },
-            select_token_ranges(self.token_ranges, self.split_count, rank, world_size),
+            select_owned_entries(self.token_ranges, self.split_count, rank, world_size),
             {name: replace(excluded, paths=()) for name, excluded in self.exclusions.items()},
             self.filtered_row_counts,
+            select_owned_entries(self.resume_blocks, self.split_count, rank, world_size),
         )
 
 

@@ -16,7 +16,7 @@ from exactstream.coordination.transport.network import NetworkThread
 from exactstream.errors import ConfigurationError, LaunchError, TooManyBadRowsError
 from exactstream.metrics import ThreadTimer
 from exactstream.order.events import PlannerEvent, SequencerEvent
-from exactstream.order.state import JobState
+from exactstream.order.state import JobState, ResumeBlocks
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.client import PipelineClient
 from exactstream.pipeline.prefetcher import PrefetchedStep, Prefetcher
@@ -271,8 +271,11 @@ class Run:
     def _send_report(self, report: CursorReport) -> None:
         self._network.call_soon(self._network.session.report_cursors, report)
 
-    def _send_event(self, generation: int, event: SequencerEvent) -> None:
-        self._network.call_soon(self._network.session.send_event, generation, event)
+    def _send_event(self, generation: int, event: SequencerEvent | ResumeBlocks) -> None:
+        if isinstance(event, ResumeBlocks):
+            self.saver.resume_blocks = event.blocks
+        else:
+            self._network.call_soon(self._network.session.send_event, generation, event)
 
     # The methods of `WorkerListener`.
 

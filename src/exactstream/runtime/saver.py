@@ -20,7 +20,7 @@ from exactstream.errors import (
     ConfigurationError,
     format_message,
 )
-from exactstream.order.state import BadRow
+from exactstream.order.state import BadRow, BlockRecords
 from exactstream.order.steps import Step, StepBoundary
 from exactstream.threads import DaemonThreadPool, disable_wakeup_preemption
 
@@ -69,6 +69,7 @@ class CheckpointSaver:
         self.saved_count = 0
         self.failed_count = 0
         self.last_latency_seconds: float | None = None
+        self.resume_blocks: BlockRecords = {}
         self._send_report = send_report
         self._commit_after_seconds = commit_after_seconds
         self._bad_rows: deque[tuple[int, list[BadRow]]] = deque()
@@ -189,6 +190,7 @@ class CheckpointSaver:
             request.metadata_json,
             self._wait_for_dependency(request.commit_after) if request.commit_after else None,
             boundary.filtered_row_counts,
+            self.resume_blocks,
         )
 
     def _wait_for_dependency(self, commit_after: Future[Any]) -> str | None:
