@@ -61,3 +61,33 @@ failure, and the retry loop takes over.
 in 28 of 28 other epochs. The excess was about one block, which fits one hedged read; that run did not
 record its hedge count. The test now applies the 1.1 bound without hedging, and allows the default
 settings at most one further block per hedge.
+
+## The order of answers replaces the latency statistics
+
+The policy above still added load exactly when a resume had overloaded the store, because a latency does not say
+whether one request or the whole store is slow. The order of the answers does. A blocking request is now hedged once,
+0.3 s after a later request of the same client is answered. The median, the budget and the backoff are gone.
+
+`python -m experiments.storage_requests.compare_bursts --variant NAME --seed N`: MinIO on a shared machine, seeds 0 to 2,
+variants alternated, two concurrent reads for each worker and step. *Overload* is 3 steps of 128 workers at 87.5
+requests/s, which need 8.8 s. *Tail* is 15 steps of 32 workers at 30 ms, with 1% of the requests at 2 s.
+
+| Variant | Overload, s | Extra requests | Tail, s | Extra requests |
+|---|---|---|---|---|
+| `no-hedge` | 9.55, 9.35, 9.02 | 0 | 10.78, 14.71, 12.62 | 0 |
+| Latency statistics (503a2e6) | 13.58, 14.23, 13.62 | 55-67% | 1.75, 1.52, 1.71 | 0.5-0.9% |
+| `strictly-later` | 9.37, 9.32, 9.00 | 0.1-0.8% | 3.76, 7.78, 7.63 | 0.4-0.6% |
+| `no-answer-1s` | 12.19, 13.48, 12.86 | 71-78% | 3.94, 2.95, 4.15 | 0.4-0.9% |
+| **`default`** | 9.27, 9.31, 9.02 | 0.1-1.2% | 3.93, 2.92, 4.31 | 0.4-0.9% |
+
+- The old policy is better in the tail, by about 0.3 s for each slow request. Read-ahead hides that case at ordinary
+  steps, but nothing hides the overload of a resume.
+- If "later" is strict, the last request of a step has no later one. Requests that start within 50 ms count as later
+  than each other.
+- A lone request on a dead connection would wait for the timeout of 30 s. While the store answers nothing, a client
+  therefore hedges one request every 5 s. With 1 s, that is a plain timer again. A lone request that takes 2 s is no
+  longer hedged, and neither is a hedge that hangs too.
+- Not measured: a burst that keeps a worker without any answer for over 5 s. It adds one request a worker in each 5 s.
+
+Read-ahead and commits need no separate clients. Neither obstore's HTTP/1 pool nor the client's thread pool has a limit,
+and a test commits while 200 reads hang.
