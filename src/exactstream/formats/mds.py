@@ -9,9 +9,10 @@ from __future__ import annotations
 
 import io
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import lru_cache
-from typing import BinaryIO
+from itertools import pairwise
+from typing import Any, BinaryIO
 
 import cramjam
 import msgspec
@@ -19,13 +20,14 @@ import numpy as np
 
 from exactstream.errors import DataError
 from exactstream.formats.base import (
-    BlockDecoder,
+    Block,
     BlockRecord,
+    Buffer,
     DamagedFileError,
     FileRecord,
     FileScan,
     IntArray,
-    ReadOptions,
+    Payload,
 )
 from exactstream.formats.mds_encodings import find_value_decoder
 from exactstream.formats.sized_rows import (
@@ -94,33 +96,27 @@ def _read_header(stream: BinaryIO, size: int) -> tuple[IntArray, _Columns]:
     return offsets, columns
 
 
-def create_decoder(options: ReadOptions) -> BlockDecoder:
-    def create_row_decoder(file: FileRecord) -> DecodeRow:
-        names, decode_row = _compile_row_decoder(file.context, tuple(options.columns or ()))
-        check_columns(options.columns, names, file.path)
-        return decode_row
+class _SampleLayout:
+    """The samples of all shards with one context. `selection` is None for all columns."""
 
-    return SampleDecoder(create_row_decoder)
+    def __init__(self, context: bytes, selection: Sequence[str] | None) -> None:
+        names, encodings, sizes = msgspec.structs.astuple(
+            msgspec.msgpack.decode(context, type=_Columns)
+        )
+        self.names, self._selection = names, selection
+        self._header = struct.Struct(f"<{sum(not size for size in sizes)}I")
+        self._fields = [
+            (name, size, find_value_decoder(encoding) if name in (selection or names) else None)
+            for name, encoding, size in zip(names, encodings, sizes, strict=True)
+        ]
 
-
-@lru_cache(maxsize=256)
-def _compile_row_decoder(context: bytes, selection: Sequence[str]) -> tuple[list[str], DecodeRow]:
-    """Return a shard's column names, and the decoder of those in `selection`, or else of all."""
-    names, encodings, sizes = msgspec.structs.astuple(
-        msgspec.msgpack.decode(context, type=_Columns)
-    )
-    header = struct.Struct(f"<{sum(not size for size in sizes)}I")
-    unpack_sizes, header_size = header.unpack_from, header.size
-    fields = [
-        (name, size, find_value_decoder(encoding) if name in (selection or names) else None)
-        for name, encoding, size in zip(names, encodings, sizes, strict=True)
-    ]
-
-    def decode_row(data: bytes, start: int, stop: int) -> dict[str, object]:
-        row, offset = {}, start + header_size
+    def decode_sample(self, data: bytes, start: int, stop: int) -> dict[str, object]:
+        row, offset = {}, start + self._header.size
+        if offset > stop:
+            raise ValueError(f"the sample has {stop - start} bytes, fewer than its header")
+        variable_sizes = iter(self._header.unpack_from(data, start))
         try:
-            variable_sizes = iter(unpack_sizes(data, start))
-            for name, size, decode_value in fields:
+            for name, size, decode_value in self._fields:
                 value_start = offset
                 offset += size or next(variable_sizes)
                 if decode_value and offset <= stop:
@@ -129,6 +125,41 @@ def _compile_row_decoder(context: bytes, selection: Sequence[str]) -> tuple[list
             raise ValueError(f"the sample is malformed: {error!r}") from None
         if offset != stop:
             raise ValueError(f"the sample has {stop - start} bytes, expected {offset - start}")
-        return {name: row[name] for name in selection} if selection else row
+        return {name: row[name] for name in self._selection} if self._selection else row
 
-    return names, decode_row
+    def decode_row(self, sample: Buffer) -> dict[str, object]:
+        return self.decode_sample(bytes(sample), 0, len(sample))
+
+    def clear_unselected_values(self, sample: bytes) -> bytes:
+        """Replace them with zeros, which compress well and keep a malformed sample malformed."""
+        if not self._selection or len(sample) < (offset := self._header.size):
+            return sample
+        variable_sizes, parts = iter(self._header.unpack_from(sample)), [sample[:offset]]
+        for _, size, decode_value in self._fields:
+            value = sample[offset : (offset := offset + (size or next(variable_sizes)))]
+            parts.append(value if decode_value else bytes(len(value)))
+        return b"".join(parts)
+
+
+_load_layout = lru_cache(maxsize=256)(_SampleLayout)
+
+
+class _MdsDecoder(SampleDecoder):
+    def encode_rows(self, block: Block, payload: Payload) -> list[bytes]:
+        data, offsets, _ = self._load_block(block, payload)
+        clear_values = self._get_layout(block.file).clear_unselected_values
+        return [clear_values(data[start:stop]) for start, stop in pairwise(offsets)]
+
+    def create_row_decoder(self, file: FileRecord) -> Callable[[Buffer], Any]:
+        return self._get_layout(file).decode_row
+
+    def _create_sample_decoder(self, file: FileRecord) -> DecodeRow:
+        return self._get_layout(file).decode_sample
+
+    def _get_layout(self, file: FileRecord) -> _SampleLayout:
+        layout = _load_layout(file.context, self._columns and tuple(self._columns))
+        check_columns(self._columns, layout.names, file.path)
+        return layout
+
+
+create_decoder = _MdsDecoder

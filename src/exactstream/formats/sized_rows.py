@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator, Sequence
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Collection, Iterator, Sequence
 from itertools import accumulate
 from typing import Any, NamedTuple, TypeAlias
 
@@ -20,6 +21,7 @@ from exactstream.formats.base import (
     FileScan,
     IntArray,
     Payload,
+    ReadOptions,
     create_extent,
 )
 from exactstream.formats.compressed import thread_state
@@ -47,7 +49,7 @@ def check_row_size(byte_count: int) -> None:
         )
 
 
-def check_columns(columns: Sequence[str] | None, names: Sequence[str], path: str) -> None:
+def check_columns(columns: Sequence[str] | None, names: Collection[str], path: str) -> None:
     """Raise `ConfigurationError` unless the file's column `names` include all of `columns`."""
     for column in columns or ():
         if column not in names:
@@ -106,20 +108,27 @@ class SizedRows(NamedTuple):
         return rows, errors
 
 
-class SampleDecoder:
-    """The `BlockDecoder` for the records of `create_sample_block`."""
+class SampleDecoder(ABC):
+    """The base of a `BlockDecoder` for the records of `create_sample_block`."""
 
-    def __init__(self, create_row_decoder: Callable[[FileRecord], DecodeRow]) -> None:
-        self._create_row_decoder = create_row_decoder
+    def __init__(self, options: ReadOptions) -> None:
+        self._columns = options.columns
+
+    @abstractmethod
+    def _create_sample_decoder(self, file: FileRecord) -> DecodeRow: ...
 
     def select_extents(self, block: Block) -> Sequence[Extent]:
         return block.extents
 
     def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> SizedRows:
+        return SizedRows(self._load_block(block, payload), row_order)
+
+    def _load_block(self, block: Block, payload: Payload) -> OpenBlock:
         if not isinstance(data := payload[0], OpenBlock):
             if block.extents[0].is_in_sidecar:
                 data = thread_state.zstd_decompressor.decompress(data)
             sizes = decode_sizes(block.context, block.row_count).tolist()
             offsets = list(accumulate(sizes, initial=0))
-            payload[0] = OpenBlock(bytes(data), offsets, self._create_row_decoder(block.file))
-        return SizedRows(payload[0], row_order)
+            decode_row = self._create_sample_decoder(block.file)
+            data = payload[0] = OpenBlock(bytes(data), offsets, decode_row)
+        return data

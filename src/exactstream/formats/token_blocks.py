@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import lru_cache
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 import msgspec
@@ -11,7 +12,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from exactstream.errors import DataError
-from exactstream.formats.base import Block, Buffer, Extent, FileScan, IntArray, Payload, ReadOptions
+from exactstream.formats.base import (
+    Block,
+    Buffer,
+    Extent,
+    FileRecord,
+    FileScan,
+    IntArray,
+    Payload,
+    ReadOptions,
+)
 from exactstream.formats.sized_rows import OpenBlock, SizedRows, check_columns, decode_sizes
 from exactstream.formats.token_options import MAX_TOKEN_ID, TokenFileOptions
 
@@ -64,13 +74,27 @@ class TokenLayout:
             ends = is_last.nonzero()[0]
         return TokenBlock(tokens, ends, self._find_invalid_token(tokens) is not None)
 
+    def encode_rows(self, block: TokenBlock) -> list[bytes]:
+        """Return the tokens of each row as the file stores them."""
+        tokens = block.tokens.astype(self._dtype, copy=False)
+        offsets = [0, *(block.row_ends + 1).tolist()]
+        return [tokens[start:stop].tobytes() for start, stop in pairwise(offsets)]
+
+    def decode_stored_row(self, data: Buffer) -> dict[str, Any]:
+        """Invert `encode_rows` for one row."""
+        tokens = np.frombuffer(data, self._dtype).astype(self._dtype.type)
+        return {TOKEN_COLUMN: self._check_tokens(tokens)}
+
     def decode_row(self, tokens: NDArray[Any], start: int, stop: int) -> dict[str, Any]:
         return {TOKEN_COLUMN: tokens[start:stop].copy()}  # A transform may modify it.
 
     def decode_checked_row(self, tokens: NDArray[Any], start: int, stop: int) -> dict[str, Any]:
-        if (token_id := self._find_invalid_token(tokens[start:stop])) is not None:
+        return {TOKEN_COLUMN: self._check_tokens(tokens[start:stop].copy())}
+
+    def _check_tokens(self, tokens: NDArray[Any]) -> NDArray[Any]:
+        if (token_id := self._find_invalid_token(tokens)) is not None:
             raise ValueError(f"the token ID {token_id} is not in {self._valid_ids}")
-        return self.decode_row(tokens, start, stop)
+        return tokens
 
     def _find_invalid_token(self, tokens: NDArray[Any]) -> int | None:
         if self._checks_maximum and (token_id := int(tokens.max(initial=0))) not in self._valid_ids:
@@ -100,6 +124,13 @@ class TokenDecoder:
         decode_row = layout.decode_checked_row if has_bad_rows else layout.decode_row
         offsets = memoryview(bytes(8) + (row_ends + 1).tobytes()).cast("q")
         return SizedRows(OpenBlock(tokens, offsets, decode_row), row_order)
+
+    def encode_rows(self, block: Block, payload: Payload) -> list[bytes]:
+        return load_token_layout(block.file.context).encode_rows(load_token_block(block, payload))
+
+    def create_row_decoder(self, file: FileRecord) -> Callable[[Buffer], Any]:
+        check_columns(self._columns, [TOKEN_COLUMN], file.path)
+        return load_token_layout(file.context).decode_stored_row
 
 
 def load_token_block(block: Block, payload: Payload) -> TokenBlock:

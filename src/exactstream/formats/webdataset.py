@@ -11,21 +11,29 @@ import io
 import re
 import tarfile
 import zlib
-from collections.abc import Iterator, Sequence
-from functools import partial
+from collections.abc import Callable, Iterable, Iterator
+from itertools import pairwise
 from typing import Any, cast
 
 import numpy as np
 
 from exactstream.formats.base import (
-    BlockDecoder,
+    Block,
     BlockRecord,
+    Buffer,
     DamagedFileError,
+    FileRecord,
     FileScan,
-    ReadOptions,
+    Payload,
 )
 from exactstream.formats.registry import find_format_by_extension
-from exactstream.formats.sized_rows import SampleDecoder, check_row_size, create_sample_block
+from exactstream.formats.sized_rows import (
+    DecodeRow,
+    SampleDecoder,
+    check_row_size,
+    create_sample_block,
+)
+from exactstream.formats.value_encoding import decode_value, encode_value
 
 _METADATA_NAME = re.compile(r"__[^/]*__($|/)")
 # The PAX keywords that change how the following header is interpreted.
@@ -143,28 +151,52 @@ def _split_name(name: str) -> tuple[str, str]:
     return key, name[index + 1 :].lower()
 
 
-def create_decoder(options: ReadOptions) -> BlockDecoder:
-    return SampleDecoder(lambda file: partial(_decode_sample, file.path, options.columns))
+class _WebDatasetDecoder(SampleDecoder):
+    def encode_rows(self, block: Block, payload: Payload) -> list[bytes]:
+        """Return each sample's member names and contents. An unselected member is empty."""
+        data, offsets, _ = self._load_block(block, payload)
+        return [self._encode_sample(data, start, stop) for start, stop in pairwise(offsets)]
+
+    def create_row_decoder(self, file: FileRecord) -> Callable[[Buffer], Any]:
+        return lambda data: self._create_row(
+            file.path,
+            [(name.decode("utf-8", "surrogatepass"), value) for name, value in decode_value(data)],
+        )
+
+    def _create_sample_decoder(self, file: FileRecord) -> DecodeRow:
+        return lambda *sample: self._create_row(file.path, _list_members(*sample))
+
+    def _encode_sample(self, data: bytes, start: int, stop: int) -> bytes:
+        members = []
+        try:
+            for name, value in _list_members(data, start, stop):
+                is_selected = not self._columns or _split_name(name)[1] in self._columns
+                members.append(
+                    [name.encode("utf-8", "surrogatepass"), value if is_selected else b""]
+                )
+        except ValueError as error:
+            return encode_value(error)
+        return encode_value(members)
+
+    def _create_row(self, path: str, members: Iterable[tuple[str, bytes]]) -> dict[str, Any]:
+        row: dict[str, Any] = {"__key__": "", "__url__": path}
+        for name, value in members:
+            key, extension = _split_name(name)
+            if key:
+                if extension in row:
+                    raise ValueError(f"the sample has more than one member {name!r}")
+                row["__key__"], row[extension] = key, value
+        try:
+            return {name: row[name] for name in self._columns} if self._columns else row
+        except KeyError as error:
+            raise ValueError(f"the row has no column {error}") from None
 
 
-def _decode_sample(
-    path: str, columns: Sequence[str] | None, data: bytes, start: int, stop: int
-) -> dict[str, Any]:
-    row: dict[str, Any] = {"__key__": "", "__url__": path}
-    for name, value in _list_plain_members(data, start, stop) or _list_members(data[start:stop]):
-        key, extension = _split_name(name)
-        if key:
-            if extension in row:
-                raise ValueError(f"the sample has more than one member {name!r}")
-            row["__key__"], row[extension] = key, value
-    try:
-        return {name: row[name] for name in columns} if columns else row
-    except KeyError as error:
-        raise ValueError(f"the row has no column {error}") from None
+create_decoder = _WebDatasetDecoder
 
 
 def _list_plain_members(data: bytes, offset: int, stop: int) -> list[tuple[str, bytes]]:
-    """Return regular members with short names, or nothing if the sample needs `_list_members`.
+    """Return regular members with short names, or nothing if the sample needs `tarfile`.
 
     Indexing has validated the headers, so this reads only the name, size and type of each.
     """
@@ -183,7 +215,9 @@ def _list_plain_members(data: bytes, offset: int, stop: int) -> list[tuple[str, 
     return members
 
 
-def _list_members(data: bytes) -> list[tuple[str, bytes]]:
-    with tarfile.open(fileobj=io.BytesIO(data), mode="r:", encoding="utf-8") as archive:
+def _list_members(data: bytes, start: int, stop: int) -> list[tuple[str, bytes]]:
+    if members := _list_plain_members(data, start, stop):
+        return members
+    with tarfile.open(fileobj=io.BytesIO(data[start:stop]), mode="r:", encoding="utf-8") as archive:
         files = ((item.name, archive.extractfile(item)) for item in archive if item.isreg())
         return [(name, file.read()) for name, file in files if file]

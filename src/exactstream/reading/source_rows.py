@@ -7,8 +7,8 @@ from typing import Any
 
 import numpy as np
 
+from exactstream.formats.value_encoding import decode_value, encode_value
 from exactstream.index import Block, Index
-from exactstream.reading.row_encoding import decode_value, encode_value
 
 _MAX_CONTENT_BYTES = 64 << 10  # Of the rows in one message. Larger ones are read from the store.
 
@@ -75,7 +75,10 @@ def encode_content(rows: Sequence[SourceRow]) -> bytes:
     is_small = sum(row.byte_count for row in rows) < _MAX_CONTENT_BYTES
     if not is_small or any(row.decode_error for row in rows):
         return b""
-    return encode_value([row.copy_row() for row in rows]) or b""
+    try:
+        return encode_value([row.copy_row() for row in rows])
+    except TypeError:
+        return b""
 
 
 def decode_content(

@@ -1,16 +1,23 @@
 """Selects a block's extents by column, and opens them. pyarrow is imported only if needed."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import cached_property, lru_cache
 from itertools import accumulate
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, TypedDict, cast
 
 import msgspec
 import numpy as np
 
-from exactstream.errors import ConfigurationError
-from exactstream.formats.base import Block, Extent, IntArray, Payload, ReadOptions
+from exactstream.formats.base import (
+    Block,
+    Buffer,
+    Extent,
+    FileRecord,
+    IntArray,
+    Payload,
+    ReadOptions,
+)
 from exactstream.formats.columnar.layout import (
     BufferColumn,
     ColumnKind,
@@ -21,6 +28,7 @@ from exactstream.formats.columnar.layout import (
 )
 from exactstream.formats.columnar.rows import (
     Column,
+    ColumnarCodec,
     ColumnForm,
     OpenBlock,
     create_row_table,
@@ -37,6 +45,8 @@ from exactstream.formats.row_table import (
     open_table_rows,
     select_store,
 )
+from exactstream.formats.sized_rows import check_columns
+from exactstream.formats.value_encoding import create_value_decoder, encode_value
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -105,7 +115,7 @@ class ColumnarDecoder:
         if self._options.columns is None:
             return block.extents
         bounds = [0, *accumulate(column.extent_count for column in _decode_columns(block.context))]
-        indices = self._select_columns(block, _load_shard_reader(block.file.context))
+        indices = self._select_columns(block.file, _load_shard_reader(block.file.context))
         return [extent for i in indices for extent in block.extents[bounds[i] : bounds[i + 1]]]
 
     def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> TableRows:
@@ -116,7 +126,7 @@ class ColumnarDecoder:
         groups: defaultdict[tuple[Any, ...], list[OpenBlock]] = defaultdict(list)
         for key, block, payload in blocks:
             shard = _load_shard_reader(block.file.context)
-            indices = self._select_columns(block, shard)
+            indices = self._select_columns(block.file, shard)
             store = select_store(block, store_buffer)
             columns = _open_columns(shard, indices, block, payload, key, store)
             null_flags = [validity is not None for _, _, _, validity, _, _ in columns]
@@ -130,16 +140,47 @@ class ColumnarDecoder:
             tables.append(create_row_table(forms, open_blocks))
         return tables
 
-    def _select_columns(self, block: Block, shard: _ShardReader) -> Sequence[int]:
+    def encode_rows(self, block: Block, payload: Payload) -> list[bytes]:
+        """Return a MessagePack map of each row's selected columns, in the file's column order."""
+        decoder = ColumnarDecoder(ReadOptions(self._options.columns, lists_as_numpy=True))
+        table = decoder.open_block(block, payload, np.arange(block.row_count)).table
+        contents = [table.contents[0]] * block.row_count
+        rows, _ = cast(ColumnarCodec, table.codec).convert_rows(contents, table.records)
+        names = sorted(
+            rows[0], key=_load_shard_reader(block.file.context).index_by_name.__getitem__
+        )
+        return [encode_value({name: row[name] for name in names}) for row in rows]
+
+    def create_row_decoder(self, file: FileRecord) -> Callable[[Buffer], Any]:
+        indices = list(self._select_columns(file, _load_shard_reader(file.context)))
+        return _compile_row_decoder(self._options, indices == sorted(indices))
+
+    def _select_columns(self, file: FileRecord, shard: _ShardReader) -> Sequence[int]:
         if self._options.columns is None:
             return range(len(shard.columns))
+        check_columns(self._options.columns, shard.index_by_name, file.path)
+        return tuple([shard.index_by_name[name] for name in self._options.columns])
+
+
+@lru_cache(maxsize=256)
+def _compile_row_decoder(options: ReadOptions, is_in_file_order: bool) -> Callable[[Buffer], Any]:
+    """msgspec skips the keys that a `TypedDict` lacks, and so the stored errors of their values."""
+    names, arrays_as_lists = options.columns, not options.lists_as_numpy
+    if names is None:
+        return create_value_decoder(Any, arrays_as_lists)
+    row_type = cast(Any, TypedDict)("Row", dict.fromkeys(names, Any))
+    decode_row = create_value_decoder(row_type, arrays_as_lists)
+
+    def decode_reordered_row(data: Buffer) -> dict[str, Any]:
         try:
-            return tuple(shard.index_by_name[name] for name in self._options.columns)
-        except KeyError as error:
-            raise ConfigurationError(
-                f"columns includes {error}, but {block.path!r} has only the columns "
-                f"{list(shard.index_by_name)}"
-            ) from None
+            row = decode_row(data)
+        except (ValueError, ArithmeticError):
+            for name in names:  # The first invalid value in the order of `names` is the error.
+                _compile_row_decoder(ReadOptions([name]), True)(data)
+            raise
+        return {name: row[name] for name in names}
+
+    return decode_row if is_in_file_order else decode_reordered_row
 
 
 def _open_columns(

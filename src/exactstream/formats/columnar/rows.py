@@ -195,28 +195,36 @@ def _create_dicts(names: list[str], columns: list[list[Any]]) -> list[Any]:
     return rows
 
 
-class _ColumnarCodec:
+class ColumnarCodec:
     """Implements `RowCodec` for the blocks whose columns have the same forms."""
 
     def __init__(self, forms: tuple[ColumnForm, ...]) -> None:
         self._forms = forms
 
     def decode_rows(self, contents: Sequence[Any], records: IntArray) -> DecodedRows:
+        rows, errors = self.convert_rows(contents, records)
+        for index in errors:
+            rows[index] = None
+        return rows, errors
+
+    def convert_rows(self, contents: Sequence[Any], records: IntArray) -> DecodedRows:
+        """Like `decode_rows`, but a bad row holds an exception in place of each invalid value."""
         fields, columns = records.T, []
-        errors: dict[int, Exception] = {}
+        row_errors: dict[int, Exception] = {}
         for index, form in enumerate(self._forms):
+            errors: dict[int, Exception] = {}
             if form.schema.kind is ColumnKind.NUMBER:
                 values = fields[0].view(_WIDE_DTYPES[form.schema.value_dtype[1]]).tolist()
             else:
                 column_contents = list(map(itemgetter(index), contents))
                 values = _convert_values(form, column_contents, fields, errors)
+            for row_index, error in errors.items():
+                values[row_index] = error
+                row_errors.setdefault(row_index, error)
             count = 1 if form.schema.kind in (ColumnKind.NUMBER, ColumnKind.OTHER) else 2
             columns.append(_insert_nulls(values, fields[count]) if form.has_nulls else values)
             fields = fields[count + form.has_nulls :]
-        rows = _create_dicts([form.schema.name for form in self._forms], columns)
-        for index in errors:
-            rows[index] = None
-        return rows, errors
+        return _create_dicts([form.schema.name for form in self._forms], columns), row_errors
 
 
-_get_codec = lru_cache(maxsize=1024)(_ColumnarCodec)
+_get_codec = lru_cache(maxsize=1024)(ColumnarCodec)

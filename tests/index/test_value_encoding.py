@@ -1,4 +1,4 @@
-"""Rows keep their exact types in probes, or are not encoded at all."""
+"""Rows keep their exact types in probes and copies, or are not encoded at all."""
 
 import pickle
 from collections import OrderedDict
@@ -10,8 +10,8 @@ from zoneinfo import ZoneInfo
 import numpy as np
 import pytest
 
+from exactstream.formats.value_encoding import decode_value, encode_value
 from exactstream.order.token_fields import create_records
-from exactstream.reading.row_encoding import decode_value, encode_value
 
 
 @pytest.mark.parametrize(
@@ -21,7 +21,7 @@ from exactstream.reading.row_encoding import decode_value, encode_value
         [float("nan"), -0.0, float("inf"), 2**64 - 1, -(2**63)],
         [("key", Decimal("1.50")), ()],
         [date(1, 2, 3), time(4, 5, 6, 7), timedelta(-1, 2, 3), datetime(2020, 1, 2)],
-        [datetime(2020, 11, 1, 1, tzinfo=ZoneInfo("America/New_York"), fold=1), time(tzinfo=UTC)],
+        [datetime(2020, 11, 1, 1, tzinfo=UTC), time(tzinfo=UTC)],
     ],
 )
 def test_value_keeps_its_types(value):
@@ -37,7 +37,6 @@ def test_value_keeps_its_types(value):
         np.array([], np.int32),
         np.arange(9, dtype=np.float16)[::2],
         np.frombuffer(b"\1\0", bool),
-        create_records(np.arange(3, dtype=np.int32), {"labels": [-100, 1, 2], "w": [0.5] * 3}),
     ],
 )
 def test_array_keeps_its_dtype_and_write_protection(array):
@@ -57,8 +56,12 @@ def test_array_keeps_its_dtype_and_write_protection(array):
         np.int32(1),
         np.zeros((2, 2)),
         np.array([None]),
+        create_records(np.arange(3, dtype=np.int32), {"labels": [-100, 1, 2], "w": [0.5] * 3}),
+        datetime(2020, 11, 1, 1, tzinfo=ZoneInfo("America/New_York")),
+        datetime(2020, 11, 1, 1, fold=1),
         time(tzinfo=timezone(timedelta(hours=1))),
     ],
 )
 def test_value_that_would_change_is_not_encoded(value):
-    assert encode_value({"value": [value]}) is None
+    with pytest.raises(TypeError, match="has no encoding"):
+        encode_value({"value": [value]})
