@@ -366,7 +366,8 @@ def _locate_row_ids(index: Index, layout: Layout, positions: IntArray) -> IntArr
         is_concurrent=index.has_high_latency,
     )
     row_counts = dict(zip(distinct_ids, tables, strict=True))
-    return layout.locate_rows(segment_ids, offsets, row_counts.__getitem__).row_ids
+    locations = layout.locate_rows(segment_ids, offsets, row_counts.__getitem__)
+    return index.row_map.find_row_ids(locations.stored_positions)
 
 
 def _list_items(step: Step, indexes: Mapping[str, Index]) -> list[StepItem]:

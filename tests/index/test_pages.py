@@ -35,4 +35,6 @@ def test_records_survive_packing(block_count):
         BlockRecord(block.row_count, block.decoded_byte_count, block.extents, block.context)
         for block in blocks
     ]
-    assert blocks[-1].first_row_id == (1 << 40) + sum(record.row_count for record in records[:-1])
+    assert blocks[-1].stored_position == (1 << 40) + sum(
+        record.row_count for record in records[:-1]
+    )

@@ -45,7 +45,7 @@ def test_every_table_layout_locates_the_same_rows(
         expected = [(NAMES[row_id // 300], row_id % 300) for row_id in range(len(ROWS))]
         assert list(zip(*index.locate_rows(range(len(ROWS))), strict=True)) == expected
         for block in iterate_blocks(index):
-            assert (block.path, block.first_row_index) == expected[block.first_row_id]
+            assert (block.path, block.first_row_index) == expected[block.stored_position]
         for row_id in [*range(0, len(ROWS), 50), 299, 899]:
             assert index.read_row(row_id) == ROWS[row_id]
             assert index.read_row_bytes(row_id) + b"\n" == encode_rows([ROWS[row_id]])
@@ -62,7 +62,7 @@ def test_payload_opens_repeatedly_in_any_order(tmp_path):
             payload = index.fetch_block(block)
             for start in (0, block.row_count // 2):
                 order = generator.permutation(block.row_count)
-                expected = [ROWS[block.first_row_id + row_index] for row_index in order[start:]]
+                expected = [ROWS[block.stored_position + row_index] for row_index in order[start:]]
                 rows = index.open_block(block, payload, order)
                 assert rows.decode_rows(start, block.row_count) == (expected, {})
 

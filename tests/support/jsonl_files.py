@@ -125,7 +125,7 @@ def read_all_rows(index_location, **options):
     all_rows = []
     with open_index(index_location, **options) as index:
         for block in iterate_blocks(index):
-            assert block.first_row_id == len(all_rows)
+            assert block.stored_position == len(all_rows)
             reader = index.open_block(block, index.fetch_block(block), np.arange(block.row_count))
             rows, errors = reader.decode_rows(0, block.row_count)
             all_rows += [errors.get(row_index, row) for row_index, row in enumerate(rows)]

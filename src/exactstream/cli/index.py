@@ -16,7 +16,8 @@ from exactstream.cli.arguments import (
 )
 from exactstream.cli.output import add_json_option, format_bytes, print_json, print_line
 from exactstream.cli.token_arguments import add_token_options, create_token_options
-from exactstream.index.build import IndexSummary, ReportProgress, build_index
+from exactstream.index.build import IndexSummary, build_index
+from exactstream.index.builder import ReportProgress
 from exactstream.runtime.environment import detect_rank
 from exactstream.storage import StorageOptions
 

@@ -38,8 +38,7 @@ class InspectedRow:
 def inspect_row(index: Index, context: RowContext, pool: TransformPool | None) -> InspectedRow:
     """Evaluate row `context.row_id`. An environment error raises, as it never makes a row bad."""
     row_id = context.row_id
-    block = index.find_block(row_id)
-    result = InspectedRow(row_id, block.path, block.first_row_index + row_id - block.first_row_id)
+    result = InspectedRow(row_id, *index.locate_row(row_id))
     try:
         result.row = index.read_row(row_id)
     except ExactStreamError:

@@ -23,6 +23,11 @@ IntArray: TypeAlias = "np.ndarray[Any, np.dtype[np.int64]]"
 Payload: TypeAlias = list[Any]
 """The verified bytes of each extent that `BlockDecoder.select_extents` returned, in that order."""
 
+DecodeCopiedRow: TypeAlias = Callable[[Buffer], Any]
+"""Inverts `BlockDecoder.encode_rows` for one row.
+
+A bad row raises `ValueError` or `ArithmeticError`."""
+
 CopyMode: TypeAlias = Literal["minimal", "auto", "always"]
 """Which rows get a seekable copy: those without any affordable block in the file, those without a
 small one, or all."""
@@ -94,10 +99,13 @@ class FileRecord(msgspec.Struct, array_like=True, gc=False):
 
 
 class Block(msgspec.Struct, gc=False):
-    """A `BlockRecord` with its file and its position in the corpus."""
+    """A `BlockRecord` with its file and its position in the corpus.
+
+    In a shuffled copy, `file` describes the copy's object, and the rows come from many data files.
+    """
 
     file: FileRecord
-    first_row_id: int
+    stored_position: int  # Of the first row. See `RowMap`.
     first_row_index: int
     row_count: int
     decoded_byte_count: int
@@ -181,9 +189,14 @@ class BlockDecoder(Protocol):
     def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> BlockRows:
         """Prepare to decode the rows in `row_order`, without I/O.
 
-        `row_order` holds distinct row indices of the block: all of them, except for a single read.
-        A payload may be opened more than once.
+        `row_order` holds distinct row indices of the block. A payload may be opened repeatedly.
         """
+
+    def encode_rows(self, block: Block, payload: Payload) -> list[bytes]:
+        """Return each row of a fetched block, bad ones too, as a shuffled copy stores it."""
+
+    def create_row_decoder(self, file: FileRecord) -> DecodeCopiedRow:
+        """Return the decoder for the copied rows of `file`."""
 
 
 class Format(Protocol):

@@ -12,7 +12,17 @@ import numpy as np
 from jiter import from_json
 
 from exactstream.errors import DataError
-from exactstream.formats.base import Block, BlockRows, Extent, IntArray, Payload, ReadOptions
+from exactstream.formats.base import (
+    Block,
+    BlockRows,
+    Buffer,
+    DecodeCopiedRow,
+    Extent,
+    FileRecord,
+    IntArray,
+    Payload,
+    ReadOptions,
+)
 from exactstream.formats.row_table import (
     DecodedRows,
     FetchedBlocks,
@@ -58,6 +68,8 @@ class LineLayout(msgspec.Struct, array_like=True, omit_defaults=True, frozen=Tru
 
 
 _DEFAULT_LAYOUT = LineLayout()
+_encode_message = msgspec.msgpack.Encoder().encode
+_decode_message = msgspec.msgpack.Decoder(ext_hook=lambda _, line: decode_line(bytes(line))).decode
 _decode_layout = msgspec.msgpack.Decoder(LineLayout).decode
 
 ExtractText = Callable[[Block, LineLayout, Payload], bytes]
@@ -139,7 +151,8 @@ class JsonLinesDecoder:
     """Implements `BlockDecoder` and `RowCodec` for plain and compressed JSON Lines."""
 
     def __init__(self, options: ReadOptions, extract_text: ExtractText | None = None) -> None:
-        self._options = None if options == ReadOptions() else options
+        self._options = options
+        self._has_options = options != ReadOptions()
         self._extract_text = extract_text
 
     def select_extents(self, block: Block) -> Sequence[Extent]:
@@ -182,9 +195,34 @@ class JsonLinesDecoder:
                 except ValueError as error:
                     error.__context__ = None  # Frames would keep the block alive in a cycle.
                     rows[index], errors[index] = None, error.with_traceback(None)
-        if self._options:
-            _apply_options(rows, errors, self._options)
+        for index, row in enumerate(rows if self._has_options else ()):
+            try:
+                rows[index] = None if row is None else self._apply_options(row)
+            except ValueError as error:
+                error.__context__ = None
+                rows[index], errors[index] = None, error.with_traceback(None)
         return rows, errors
+
+    def encode_rows(self, block: Block, payload: Payload) -> list[bytes]:
+        return list(map(_encode_line, self.extract_lines(block, payload)))
+
+    def create_row_decoder(self, file: FileRecord) -> DecodeCopiedRow:
+        return self._decode_copied_row if self._has_options else _decode_message
+
+    def _decode_copied_row(self, data: Buffer) -> Row:
+        return self._apply_options(_decode_message(data))
+
+    def _apply_options(self, row: Row) -> Row:
+        if columns := self._options.columns:
+            try:
+                row = {name: row[name] for name in columns}
+            except KeyError as error:
+                raise ValueError(f"the row has no column {error}") from None
+        if self._options.lists_as_numpy:
+            for name, value in row.items():
+                if type(value) is list:
+                    row[name] = _convert_list(value)
+        return row
 
     def extract_lines(self, block: Block, payload: Payload) -> list[bytes]:
         """Return the bytes of each row of a payload."""
@@ -220,20 +258,21 @@ def _find_line_stops(text: bytes, expected_line_count: int) -> IntArray | list[i
     return stops
 
 
-def _apply_options(rows: list[Any], errors: dict[int, Exception], options: ReadOptions) -> None:
-    for index, row in enumerate(rows):
-        if row is None:
-            continue
-        if options.columns:
-            try:
-                row = rows[index] = {name: row[name] for name in options.columns}
-            except KeyError as error:
-                rows[index], errors[index] = None, ValueError(f"the row has no column {error}")
-                continue
-        if options.lists_as_numpy:
-            for name, value in row.items():
-                if type(value) is list:
-                    row[name] = _convert_list(value)
+def _encode_line(line: bytes) -> bytes:
+    """Return the parsed row as MessagePack, or else the line itself in an extension value.
+
+    MessagePack cannot hold bad rows, integers beyond 64 bits and lone surrogates.
+    """
+    try:
+        return _encode_message(decode_line(line))
+    except (ValueError, OverflowError):
+        return _encode_message(msgspec.msgpack.Ext(0, line))
+
+
+def extract_copied_line(data: Buffer) -> bytes:
+    """Return the line of a result of `encode_rows`. A row that was parsed is formatted again."""
+    value = msgspec.msgpack.decode(data)
+    return msgspec.json.encode(value) if isinstance(value, dict) else bytes(value.data)
 
 
 def _convert_list(values: list[Any]) -> Any:

@@ -5,7 +5,7 @@ from importlib import import_module
 from typing import cast
 
 from exactstream.errors import DataError
-from exactstream.formats.base import Format
+from exactstream.formats.base import BlockDecoder, Format, ReadOptions
 
 # Each format's module name, with the patterns of its magic bytes and of its file extensions.
 _FORMATS = {
@@ -84,3 +84,13 @@ def load_format(name: str) -> Format:
     if name not in _FORMATS:
         raise DataError(f"the index uses the unknown format {name!r}; upgrade exactstream")
     return cast(Format, import_module(f"exactstream.formats.{name}"))
+
+
+class Decoders(dict[str, BlockDecoder]):
+    """Creates the decoder for a format's name on first use."""
+
+    def __init__(self, options: ReadOptions) -> None:
+        self._options = options
+
+    def __missing__(self, name: str) -> BlockDecoder:
+        return self.setdefault(name, load_format(name).create_decoder(self._options))

@@ -3,8 +3,7 @@
 from __future__ import annotations
 
 import logging
-import os
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import closing
 from dataclasses import dataclass
 
@@ -12,18 +11,18 @@ from exactstream.errors import ConfigurationError
 from exactstream.formats.registry import find_format_by_extension
 from exactstream.formats.token_options import TokenFileOptions
 from exactstream.index import distributed
+from exactstream.index.build_plan import BuildPlan
+from exactstream.index.builder import RankBuilder, ReportProgress
 from exactstream.index.file_table import IndexedFile, ScanOptions, read_file_table
 from exactstream.index.listing import DataFile, list_data_files
 from exactstream.index.previous_build import (
     find_previous_build,
     plan_digest_tasks,
-    read_previous_files,
 )
-from exactstream.index.publish import BuildPlan, publish_index
 from exactstream.index.reader import read_root
-from exactstream.index.scan import Task, TaskContext, TaskInputs, compute_key, plan_tasks, run_task
-from exactstream.index.scan_pool import run_tasks_in_processes
+from exactstream.index.scan import TaskInputs, compute_key, plan_tasks
 from exactstream.index.selection import IgnoredFile, SelectionRequest
+from exactstream.index.shuffled.groups import find_kept_files
 from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.validation import (
     check_integer,
@@ -39,15 +38,13 @@ logger = logging.getLogger(__name__)
 _TARGET_BLOCK_COUNT = 2048
 _MIN_BLOCK_BYTES = 1 << 10
 _DEFAULT_BLOCK_BYTES = 64 << 10
+_MAX_COPY_BLOCK_BYTES = 256 << 10
 _SMALL_BLOCK_FACTOR = 4
 _IN_PLACE_BLOCK_FACTOR = 8
 _MAX_IN_PLACE_BLOCK_BYTES = 12 << 20
 _BLOCK_BYTES_LIMIT = 256 << 20
 _TYPICAL_COMPRESSION_RATIOS = {"jsonl_gzip": 3, "jsonl_zstd": 3, "parquet": 2}
-_MIN_TASK_COUNT_FOR_PROCESSES = 4  # Fewer tasks finish sooner than a process starts.
 _MAX_LOGGED_IGNORED_FILES = 5
-
-ReportProgress = Callable[[int, int], object]
 
 
 @dataclass(frozen=True)
@@ -89,12 +86,12 @@ def build_index(
     allow_damaged: bool = False,
     previous_index: Location | None = None,
     block_bytes: int | None = None,
-    # Saves the storage of a copy. Off because large blocks allow fewer lanes, which worsens the
-    # shuffle, and a resume reads each open block again. Turn it on if a second copy of the corpus
-    # is unaffordable. See journal/index-version-2.md.
+    # Saves the storage of a copy. Off because files that are read in place cost 0.7% of validation
+    # loss or more, and a resume needs up to 16 times the requests. Turn it on for an evaluation set
+    # that is read in file order, or if a copy is unaffordable. See journal/shuffled-copy.md.
     prefer_in_place: bool = False,
-    # Makes each block one range of one object. Off because files that have small blocks gain
-    # little from it. Turn it on for Parquet on a store that limits requests. See the same entry.
+    # Gives the better shuffle of a copy on a file system too. Off because reads are cheap there,
+    # and the copy takes storage. Turn it on for a long run on a file system. See the same entry.
     always_copy: bool = False,
     process_count: int | None = None,
     rank: int = 0,
@@ -121,18 +118,19 @@ def build_index(
             files with an unknown extension that `pattern` or `paths` selects.
         allow_damaged: Whether to keep the complete rows of damaged files instead of raising.
         previous_index: The location of the previous build, if that is not `index_location`.
-        block_bytes: The target decoded size of a block. The default is 64 KiB, or 256 KiB with
-            `prefer_in_place`, and less for a corpus of under 2,048 such blocks.
-        prefer_in_place: Whether to accept blocks of several megabytes instead of a seekable copy.
-            By default, the index holds such a copy of each file that has no small blocks.
-        always_copy: Whether compressed and columnar files with small blocks are copied too.
+        block_bytes: The target decoded size of a block. The default is 64 to 256 KiB, and less for
+            a corpus of under 2,048 such blocks.
+        prefer_in_place: Whether to read the files in place, in blocks of up to several megabytes.
+            By default, the index holds a shuffled copy of the corpus if both locations are on
+            object stores, or if most of the data has no small blocks.
+        always_copy: Whether the index holds a shuffled copy in every case.
         process_count: The number of scanning processes. The default is one per available core.
         rank: This caller's number among the `world_size` callers that share the work. All of them
             return once rank 0 has published the index.
         world_size: The number of callers. It is never read from the environment.
         timeout_seconds: How long a rank waits while no other rank finishes a file.
         storage_options: Retry and connection settings for both locations.
-        report_progress: Called with this rank's scanned and total byte counts.
+        report_progress: Called with this rank's finished and total byte counts in each phase.
 
     Raises:
         ConfigurationError: An argument is invalid, no file is selected, or the selection is
@@ -169,17 +167,39 @@ def build_index(
         options = _choose_scan_options(
             files, block_bytes, always_copy, prefer_in_place, token_files
         )
+        # Rank 0 deletes results after publishing, so a late rank lists them before anything else.
+        finished_names = distributed.list_finished_tasks(index_store)
         previous = find_previous_build(index_store, previous_index, storage_options)
         # Unlike `previous`, this is the same before and after rank 0 publishes.
         imported_fingerprint = previous.imported_fingerprint if previous else ""
         key = compute_key(data_store.location, files, options, allow_damaged, imported_fingerprint)
         digest_tasks = plan_digest_tasks(previous, data_store.location, files)
-        tasks = plan_tasks(files, options, previous.root.fingerprint if previous else "")
+        kept_files = find_kept_files(previous, data_store.location, files, options, finished_names)
+        scanned_files = [file for file in files if file.path not in kept_files]
+        tasks = plan_tasks(scanned_files, options, previous.root.fingerprint if previous else "")
         plan = BuildPlan(
-            key, data_store.location, files, tasks, options, allow_damaged, previous, digest_tasks
+            key,
+            data_store.location,
+            files,
+            tasks,
+            options,
+            allow_damaged,
+            previous,
+            digest_tasks,
+            kept_files,
         )
-        scanner = _Scanner(inputs, data_store, index_store, process_count, report_progress)
-        _run_rank(plan, scanner, rank, world_size, timeout_seconds)
+        RankBuilder(
+            plan,
+            inputs,
+            data_store,
+            index_store,
+            finished_names,
+            rank,
+            world_size,
+            timeout_seconds,
+            process_count,
+            report_progress,
+        ).run_build()
         summary = _read_summary(index_store, ignored_files)
     if rank == 0:
         for file in summary.damaged_files:
@@ -208,87 +228,20 @@ def _choose_scan_options(
     # A power of two usually stays the same when a few files are added or repaired.
     scale_bytes = 1 << max(decoded_size // _TARGET_BLOCK_COUNT, _MIN_BLOCK_BYTES).bit_length() - 1
     default_bytes = _DEFAULT_BLOCK_BYTES * (_SMALL_BLOCK_FACTOR if prefer_in_place else 1)
+    max_copy_block_bytes = block_bytes or min(scale_bytes, _MAX_COPY_BLOCK_BYTES)
     block_bytes = block_bytes or min(scale_bytes, default_bytes)
     max_block_bytes = _SMALL_BLOCK_FACTOR * block_bytes
     if prefer_in_place:
         max_block_bytes = max(scale_bytes, block_bytes) * _IN_PLACE_BLOCK_FACTOR
         max_block_bytes = max(min(max_block_bytes, _MAX_IN_PLACE_BLOCK_BYTES), 2 * block_bytes)
-    return ScanOptions(block_bytes, max_block_bytes, always_copy, token_files, prefer_in_place)
-
-
-@dataclass
-class _Scanner:
-    inputs: TaskInputs
-    data_store: Store
-    index_store: Store
-    process_count: int | None
-    report_progress: ReportProgress | None
-
-    def run_tasks(self, tasks: Sequence[Task], finished_names: set[str]) -> None:
-        pending_tasks = [task for task in tasks if task.name not in finished_names]
-        total_byte_count = sum(task.byte_count for task in tasks)
-        scanned_byte_count = 0
-
-        def report_bytes(byte_count: int) -> None:
-            nonlocal scanned_byte_count
-            scanned_byte_count += byte_count
-            if self.report_progress:
-                self.report_progress(scanned_byte_count, total_byte_count)
-
-        report_bytes(total_byte_count - sum(task.byte_count for task in pending_tasks))
-        is_small = len(pending_tasks) < _MIN_TASK_COUNT_FOR_PROCESSES
-        process_count = self.process_count or (1 if is_small else _count_available_cores())
-        if (process_count := min(process_count, len(pending_tasks))) > 1:
-            run_tasks_in_processes(pending_tasks, self.inputs, process_count, report_bytes)
-            return
-        for task in pending_tasks:
-            run_task(
-                task, TaskContext(self.inputs, self.data_store, self.index_store, report_bytes)
-            )
-
-
-def _count_available_cores() -> int:
-    if hasattr(os, "sched_getaffinity"):
-        return len(os.sched_getaffinity(0))
-    return os.cpu_count() or 1
-
-
-def _run_rank(
-    plan: BuildPlan, scanner: _Scanner, rank: int, world_size: int, timeout_seconds: float
-) -> None:
-    store = scanner.index_store
-    # Rank 0 deletes the results after publishing, so a late rank must list them before this check.
-    finished_names = distributed.list_scan_results(store)
-    if world_size > 1 and distributed.is_published(plan, store):
-        return
-
-    def run_own_tasks(tasks: Sequence[Task], needs_results: bool) -> None:
-        """Return once all ranks have finished `tasks` if `needs_results`, else once published."""
-
-        def is_done() -> bool:
-            if needs_results:
-                return distributed.list_scan_results(store).issuperset(t.name for t in tasks)
-            return distributed.is_published(plan, store)
-
-        with distributed.share_data_errors(plan, store, world_size):
-            scanner.run_tasks(distributed.assign_tasks(tasks, world_size)[rank], finished_names)
-        if world_size > 1:
-            distributed.wait_for_ranks(is_done, plan, tasks, store, world_size, timeout_seconds)
-
-    # Rank 0 cannot publish, and so cannot delete a result, while this rank has a file to scan.
-    own_tasks = distributed.assign_tasks(plan.tasks, world_size)[rank]
-    needs_digests = rank == 0 or any(task.name not in finished_names for task in own_tasks)
-    if plan.digest_tasks:
-        run_own_tasks(plan.digest_tasks, needs_digests)
-    if needs_digests:
-        previous_files = read_previous_files(plan.previous_build, plan.digest_tasks, store)
-        row_counts = previous_files.map_digests_to_row_counts()
-        scanner.inputs = scanner.inputs._replace(previous_row_counts=row_counts)
-    run_own_tasks(plan.tasks, rank == 0)
-    if rank == 0:
-        with distributed.share_data_errors(plan, store, world_size):
-            publish_index(plan, previous_files, store)
-        store.delete_objects(distributed.list_scan_results(store))
+    return ScanOptions(
+        block_bytes,
+        max_block_bytes,
+        always_copy,
+        token_files,
+        prefer_in_place,
+        max_copy_block_bytes,
+    )
 
 
 def _read_summary(store: Store, ignored_files: list[IgnoredFile]) -> IndexSummary:

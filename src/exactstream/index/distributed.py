@@ -9,10 +9,11 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 
 from exactstream.errors import ConfigurationError, CoordinationError, DataError, format_message
+from exactstream.index.build_plan import BuildPlan
 from exactstream.index.layout import decode_object, encode_object
-from exactstream.index.publish import BuildPlan
 from exactstream.index.reader import read_root
 from exactstream.index.scan import SCAN_DIRECTORY, Task
+from exactstream.index.shuffled.objects import list_finished_block_tables
 from exactstream.storage import Store
 
 _FIRST_POLL_SECONDS = 0.05
@@ -34,6 +35,11 @@ def list_scan_results(store: Store) -> set[str]:
     """Return the names of the finished tasks of any unpublished build."""
     names = (info.name for info in store.list_objects(SCAN_DIRECTORY))
     return {name for name in names if re.fullmatch(rf"{SCAN_DIRECTORY}/[0-9a-f]{{32}}", name)}
+
+
+def list_finished_tasks(store: Store) -> set[str]:
+    """Return the names of the finished tasks of all kinds."""
+    return list_scan_results(store) | list_finished_block_tables(store)
 
 
 def is_published(plan: BuildPlan, store: Store) -> bool:
@@ -65,14 +71,14 @@ def wait_for_ranks(
 ) -> None:
     """Poll `is_done`. Raises if another rank failed, or no task finished for `timeout_seconds`."""
     failure_name = f"{SCAN_DIRECTORY}/{plan.key}"
-    finished_names = list_scan_results(store)
+    finished_names = list_finished_tasks(store)
     deadline = time.monotonic() + timeout_seconds
     poll_seconds = _FIRST_POLL_SECONDS
     while not is_done():
         with suppress(FileNotFoundError):
             raise DataError(decode_object(store.read_object(failure_name), str, failure_name))
         if time.monotonic() > deadline:
-            previous_names, finished_names = finished_names, list_scan_results(store)
+            previous_names, finished_names = finished_names, list_finished_tasks(store)
             if finished_names == previous_names:
                 raise _create_timeout_error(tasks, finished_names, world_size, timeout_seconds)
             deadline = time.monotonic() + timeout_seconds

@@ -55,8 +55,11 @@ def compile_excluded_row_ids(
             )
     ids = sort_row_ids(row_ids)
     _check_row_id_range(ids, index)
+    positions = index.row_map.find_stored_positions(ids) if index.row_map.is_shuffled else None
     with closing(open_store(output_location, storage_options)) as store:
-        return write_row_id_list(store, ids, index.fingerprint, index.row_count).row_count
+        return write_row_id_list(
+            store, ids, index.fingerprint, index.row_count, positions
+        ).row_count
 
 
 def sort_row_ids(row_ids: Iterable[int]) -> IntArray:

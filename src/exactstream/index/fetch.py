@@ -3,12 +3,13 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
+from itertools import chain
 from operator import attrgetter
 
 from xxhash import xxh3_64_intdigest
 
 from exactstream.errors import DataError
-from exactstream.formats.base import Buffer, Extent, FileRecord, Payload
+from exactstream.formats.base import Block, BlockDecoder, Buffer, Extent, FileRecord, Payload
 from exactstream.index.pages import SHORT_CHECKSUM_MASK
 from exactstream.storage import ObjectChangedError, Store
 from exactstream.threads import map_requests
@@ -27,6 +28,17 @@ class ExtentFetcher:
     @property
     def has_high_latency(self) -> bool:
         return self._data_store.has_high_latency or self._index_store.has_high_latency
+
+    def fetch_blocks(self, blocks: Sequence[Block], decoder: BlockDecoder) -> list[Payload]:
+        """Read blocks of one file, with one request for adjacent bytes."""
+        if len(blocks) == 1:
+            return [self.fetch_extents(blocks[0].file, decoder.select_extents(blocks[0]))]
+        selections = list(map(decoder.select_extents, blocks))
+        extents = list(dict.fromkeys(chain.from_iterable(selections)))
+        # Copies let each block release its memory alone.
+        buffers = map(bytes, self.fetch_extents(blocks[0].file, extents))
+        buffer_by_extent = dict(zip(extents, buffers, strict=True))
+        return [[buffer_by_extent[extent] for extent in selection] for selection in selections]
 
     def fetch_extents(self, file: FileRecord, extents: Sequence[Extent]) -> Payload:
         """Return the bytes of each extent. Requests with high latency run concurrently."""

@@ -35,6 +35,7 @@ class IndexedFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
         digest: Of all rows, as in `index/row_digests.py`. 0 in index versions 1 and 2.
         head_digests: See `RowHasher`.
         subset_parts: Empty unless an earlier build's subset values differ from the path's.
+        version_key: See `DataFile.compute_version_key`.
     """
 
     path: str
@@ -46,6 +47,7 @@ class IndexedFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
     digest: int = 0
     head_digests: tuple[int, ...] = ()
     subset_parts: SubsetParts = ()
+    version_key: int = 0
 
 
 def compute_file_id(path: str, content_hash: int) -> int:
@@ -61,6 +63,7 @@ class ScanOptions(msgspec.Struct, frozen=True, omit_defaults=True):
     always_copy: bool
     token_files: TokenFileOptions | None = None
     prefer_in_place: bool = False
+    max_copy_block_bytes: int = 0  # Long rows enlarge the blocks of a shuffled copy up to this.
 
     @property
     def copy_mode(self) -> CopyMode:

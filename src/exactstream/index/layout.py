@@ -17,14 +17,42 @@ from exactstream.formats.base import Buffer, FileRecord, IntArray
 
 FORMAT_VERSION = 3
 ROOT_NAME = "exactstream-index"
+COPY_DIRECTORY = "copies"
 INDEX_OBJECT_PATH = re.compile(
-    rf"(^|/)({ROOT_NAME}|(tables|sidecars|scans)/[0-9a-f]{{32}}(/files|/root|/blocks-\d+)?)\Z"
+    rf"(^|/)({ROOT_NAME}|(tables|sidecars|scans)/[0-9a-f]{{32}}(/files|/root|/blocks-\d+)?"
+    rf"|{COPY_DIRECTORY}/[0-9a-f]{{32}}/\d+(\.blocks)?)\Z"
 )
 
 _MAGIC = b"XSIX"
 _HEADER = struct.Struct("<4sIQQ")  # Magic, version, body size, body checksum.
 
 Value = TypeVar("Value")
+
+
+class CopyGroup(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """A group of a shuffled copy. `key` hashes its files and the options, and names its objects."""
+
+    key: str
+    bucket_count: int
+    object_count: int
+
+
+class CopyLayout(msgspec.Struct):
+    """What a reader needs to name, locate and decode any row of a shuffled copy without a read.
+
+    `paths` is a zstd frame of all paths. The other bytes are results of `pack_integers`, with an
+    entry per file or per subset chunk.
+    """
+
+    groups: list[CopyGroup]
+    formats: list[tuple[str, bytes]]  # The distinct format names and file contexts.
+    file_row_counts: bytes
+    file_groups: bytes
+    file_formats: bytes
+    path_sizes: bytes
+    paths: bytes
+    chunk_lengths: bytes
+    chunk_rotations: bytes
 
 
 class Root(msgspec.Struct):
@@ -50,6 +78,7 @@ class Root(msgspec.Struct):
     table_first_pages: list[int] = []
     inline_table: bytes = b""  # The compressed pages of a small index, which has no table objects.
     token_row_count: int = 0  # The rows in Megatron files and flat token arrays.
+    copy: CopyLayout | None = None  # If set, the pages describe the copy instead of the data files.
 
 
 class IndexPage(msgspec.Struct, array_like=True, gc=False):
@@ -78,6 +107,15 @@ def get_file_table_name(fingerprint: str) -> str:
 
 def get_replaced_root_name(fingerprint: str) -> str:
     return f"tables/{fingerprint}/root"
+
+
+def get_copy_name(group_key: str, object_number: int) -> str:
+    return f"{COPY_DIRECTORY}/{group_key}/{object_number}"
+
+
+def describe_copy_object(name: str) -> FileRecord:
+    """Return the `Block.file` of the blocks in an object of a shuffled copy."""
+    return FileRecord(name, 0, "", "", b"")
 
 
 def get_page_seed(fingerprint: str, page_number: int) -> int:

@@ -7,6 +7,9 @@ import re
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import msgspec
+from xxhash import xxh3_64_intdigest
+
 from exactstream.errors import ConfigurationError
 from exactstream.index.selection import IgnoredFile, SelectionRequest, select_files
 from exactstream.index.selection.companions import look_up_companions
@@ -28,6 +31,13 @@ class DataFile(NamedTuple):
     version: str
     source_path: str
     companion: ObjectVersion | None = None
+
+    def compute_version_key(self, data_location: str) -> int:
+        """Return a hash that changes when the file is rewritten, or 0 if the store cannot tell."""
+        if not self.version or (self.companion and not self.companion.version):
+            return 0
+        values = (data_location, self.size, self.version, self.companion)
+        return xxh3_64_intdigest(msgspec.msgpack.encode(values))
 
 
 def list_data_files(

@@ -158,7 +158,7 @@ def _iterate_blocks(index: Index, start_row_id: int, stop_row_id: int) -> Iterat
     start, stop = index.segment_row_offsets.searchsorted([start_row_id + 1, stop_row_id]).tolist()
     for segment in map(index.read_segment, range(start - 1, stop)):
         for block in map(segment.get_block, range(len(segment.block_row_counts))):
-            if start_row_id <= block.first_row_id < stop_row_id:
+            if start_row_id <= block.stored_position < stop_row_id:
                 yield block
 
 

@@ -1,9 +1,8 @@
-"""Merges the results of all scan tasks into pages, and publishes the root."""
+"""Merges the block records of all files, or of a copy, into pages, and publishes the root."""
 
 from __future__ import annotations
 
 from collections.abc import Iterable, Iterator, Sequence
-from typing import NamedTuple
 
 import numpy as np
 import zstandard
@@ -12,12 +11,11 @@ from exactstream.errors import DataError
 from exactstream.formats.base import FileRecord, IntArray
 from exactstream.formats.registry import TOKEN_FORMATS
 from exactstream.index import layout
-from exactstream.index.file_identity import PreviousFiles, identify_files
-from exactstream.index.file_table import FileTable, IndexedFile, ScanOptions, encode_file_table
-from exactstream.index.listing import DataFile
+from exactstream.index.build_plan import BuildPlan, iterate_scanned_files
+from exactstream.index.file_table import FileTable, IndexedFile, encode_file_table
 from exactstream.index.pages import RECORD_SIZE, ROW_COUNT, pack_columns
-from exactstream.index.previous_build import DigestTask, PreviousBuild
-from exactstream.index.scan import ScannedFile, ScanTask, compute_key, iterate_task_results
+from exactstream.index.scan import ScannedFile, compute_key
+from exactstream.index.shuffled.objects import iterate_copy_objects
 from exactstream.storage import Store
 
 MAX_SEGMENT_COUNT = 1 << 18
@@ -25,77 +23,63 @@ MAX_SEGMENT_COUNT = 1 << 18
 # therefore have this many blocks, if that leaves one for each of 16 lanes of 2,048 splits.
 _PREFERRED_SEGMENT_BLOCKS = 8
 _MIN_SEGMENT_COUNT = 1 << 15
+# The one lane of a copy then makes about four full requests for each page.
+_PREFERRED_COPY_SEGMENT_BYTES = 4 << 20
+_MIN_COPY_SEGMENT_COUNT = 1 << 10
 _MIN_BLOCKS_PER_PAGE = 256
 _MAX_INLINE_TABLE_BYTES = 512 << 10
 _TABLE_OBJECT_BYTES = 32 << 20
-_MAX_LISTED_DAMAGED_FILES = 20
+
+ScannedObjects = Iterable[tuple[FileRecord, ScannedFile]]
 
 
-class BuildPlan(NamedTuple):
-    """The work of one build. `key` is the same on all ranks that see the same files and options."""
-
-    key: str
-    data_location: str
-    files: Sequence[DataFile]
-    tasks: Sequence[ScanTask]
-    options: ScanOptions
-    allow_damaged: bool
-    previous_build: PreviousBuild | None
-    digest_tasks: Sequence[DigestTask]  # They finish before any of `tasks` starts.
-
-
-def publish_index(plan: BuildPlan, previous_files: PreviousFiles, store: Store) -> layout.Root:
-    """Write the tables and then the root. Only a few files' block records are in memory at once."""
-    root = layout.Root(plan.key, plan.data_location, store.location, plan.files[0].path)
-    files, prefix_digests = [], []
-    for file, scanned in _iterate_scanned_files(plan, store):
-        blocks = scanned.get_blocks()
-        row_count = int(blocks[:, ROW_COUNT].sum())
-        files.append(
-            IndexedFile(
-                file.path,
-                file.size,
-                row_count,
-                scanned.checksum,
-                scanned.damage,
-                digest=scanned.digest,
-                head_digests=scanned.head_digests,
-            )
-        )
-        prefix_digests.append(scanned.prefix_digests)
-        root.row_count += row_count
-        root.token_row_count += row_count * (scanned.format_name in TOKEN_FORMATS)
-        root.block_count += len(blocks)
-        root.stored_byte_count += scanned.stored_byte_count
-        root.decoded_byte_count += scanned.decoded_byte_count
-        if file.source_path == file.path:
-            root.sidecar_byte_count += scanned.sidecar_byte_count
-    _check_files(files, plan, store)
-    if 0 < root.token_row_count < root.row_count:
-        raise DataError(
-            f"the files under {plan.data_location} mix token files with other formats. Index each "
-            "kind separately with pattern (--pattern), and mix the indexes as sources"
-        )
-    files = identify_files(files, prefix_digests, plan.data_location, previous_files)
-    root.file_count = len(files)
-    root.blocks_per_segment = max(
-        -(-root.block_count // MAX_SEGMENT_COUNT),
-        min(_PREFERRED_SEGMENT_BLOCKS, root.block_count // _MIN_SEGMENT_COUNT),
+def publish_index(
+    plan: BuildPlan,
+    files: list[IndexedFile],
+    summaries: Sequence[ScannedFile],
+    copy: layout.CopyLayout | None,
+    store: Store,
+) -> None:
+    """Write the tables and then the root. `files` and `summaries` come from `collect_files`."""
+    root = layout.Root(plan.key, plan.data_location, store.location, files[0].path, copy=copy)
+    root.file_count, root.row_count = len(files), sum(file.row_count for file in files)
+    root.token_row_count = sum(s.row_count for s in summaries if s.format_name in TOKEN_FORMATS)
+    objects: ScannedObjects = (
+        (scanned.describe_file(file.path, file.size), scanned)
+        for file, scanned in iterate_scanned_files(plan, store)
     )
+    if copy:
+        summaries = [scanned.get_summary() for _, scanned in iterate_copy_objects(copy, store)]
+        objects = iterate_copy_objects(copy, store)
+    root.block_count = sum(summary.block_count for summary in summaries)
+    root.stored_byte_count = sum(summary.stored_byte_count for summary in summaries)
+    root.decoded_byte_count = sum(summary.decoded_byte_count for summary in summaries)
+    sidecar_sizes = {summary.sidecar_name: summary.sidecar_byte_count for summary in summaries}
+    root.sidecar_byte_count = sum(sidecar_sizes.values())
+    root.blocks_per_segment = _choose_segment_length(root)
     root.segments_per_page = -(-_MIN_BLOCKS_PER_PAGE // root.blocks_per_segment)
     # Padding of about 5% leaves few distinct page sizes, which keeps the root small.
     root.page_alignment = root.blocks_per_segment
     contents = [(f.path, f.size, f.row_count, f.checksum, f.file_id, f.subset_parts) for f in files]
-    root.fingerprint = compute_key(root.blocks_per_segment, contents)
+    copy_contents = [(summary.sidecar_name, summary.checksum) for summary in summaries if copy]
+    root.fingerprint = compute_key(root.blocks_per_segment, contents, copy_contents)
 
     blocks_per_page = root.blocks_per_segment * root.segments_per_page
-    _write_pages(_iterate_pages(_iterate_scanned_files(plan, store), blocks_per_page), root, store)
+    _write_pages(_iterate_pages(objects, blocks_per_page), root, store)
     imported_fingerprint = plan.previous_build.imported_fingerprint if plan.previous_build else ""
     file_table = encode_file_table(FileTable(plan.options, files, imported_fingerprint))
     store.write_object(layout.get_file_table_name(root.fingerprint), file_table)
     _keep_replaced_root(store, root.fingerprint)
     store.write_object(layout.ROOT_NAME, layout.encode_object(root))
-    return root
+
+
+def _choose_segment_length(root: layout.Root) -> int:
+    length, min_count = _PREFERRED_SEGMENT_BLOCKS, _MIN_SEGMENT_COUNT
+    if root.copy:
+        length = -(-_PREFERRED_COPY_SEGMENT_BYTES * root.block_count // root.stored_byte_count)
+        min_count = _MIN_COPY_SEGMENT_COUNT
+    min_length = -(-root.block_count // MAX_SEGMENT_COUNT)
+    return max(min_length, min(length, root.block_count // min_count))
 
 
 def _keep_replaced_root(store: Store, new_fingerprint: str) -> None:
@@ -109,45 +93,13 @@ def _keep_replaced_root(store: Store, new_fingerprint: str) -> None:
         store.write_object(layout.get_replaced_root_name(fingerprint), data)
 
 
-def _check_files(files: Sequence[IndexedFile], plan: BuildPlan, store: Store) -> None:
-    reasons = {file.path: file.damage for file in files if file.damage}
-    if reasons and not plan.allow_damaged:
-        store.delete_objects(  # A repaired file may have the same size.
-            task.name for task in plan.tasks if any(file.path in reasons for file in task.files)
-        )
-        lines = [f"  {path}: {reason}" for path, reason in reasons.items()]
-        if (omitted_count := len(lines) - _MAX_LISTED_DAMAGED_FILES) > 0:
-            lines[_MAX_LISTED_DAMAGED_FILES:] = [f"  and {omitted_count} more"]
-        raise DataError(
-            f"{len(reasons)} of {len(files)} files under {plan.data_location} are damaged. Repair "
-            "them, leave them out with exclude (--exclude), or keep their complete rows with "
-            "allow_damaged (--allow-damaged):\n" + "\n".join(lines)
-        )
-    if not any(file.row_count for file in files):
-        raise DataError(f"the data files under {plan.data_location} have no rows")
-
-
-def _iterate_scanned_files(plan: BuildPlan, store: Store) -> Iterator[tuple[DataFile, ScannedFile]]:
-    linked_paths = {file.source_path for file in plan.files if file.source_path != file.path}
-    linked_results: dict[str, ScannedFile] = {}
-    results = iterate_task_results(plan.tasks, store, list[ScannedFile])
-    for file in plan.files:
-        scanned = linked_results.get(file.source_path) or next(results)
-        if file.path in linked_paths:
-            linked_results[file.path] = scanned
-        yield file, scanned
-
-
 def _iterate_pages(
-    files: Iterable[tuple[DataFile, ScannedFile]], blocks_per_page: int
+    objects: ScannedObjects, blocks_per_page: int
 ) -> Iterator[tuple[layout.IndexPage, IntArray]]:
     """Yield each page without its columns, and the matrix of its blocks."""
     page, block_count, first_row_id = layout.IndexPage(), 0, 0
     parts: list[IntArray] = []
-    for file, scanned in files:
-        file_record = FileRecord(
-            file.path, file.size, scanned.format_name, scanned.sidecar_name, scanned.context
-        )
+    for file_record, scanned in objects:
         remaining = blocks = scanned.get_blocks()
         record_offset = 0
         while len(remaining):

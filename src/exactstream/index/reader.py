@@ -2,20 +2,22 @@
 
 from __future__ import annotations
 
+import re
 import threading
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from copy import copy
+from dataclasses import replace
 from functools import cached_property, partial
-from itertools import accumulate, chain, groupby
+from itertools import accumulate
 from typing import Any, NamedTuple, Self
 
 import numpy as np
 import zstandard
 
 from exactstream.errors import ConfigurationError
-from exactstream.formats.base import Block, BlockDecoder, BlockRows, IntArray, Payload, ReadOptions
-from exactstream.formats.registry import load_format
+from exactstream.formats.base import Block, BlockRows, IntArray, Payload, ReadOptions
+from exactstream.formats.registry import Decoders
 from exactstream.formats.row_table import OpenTables
 from exactstream.index import layout
 from exactstream.index.data_location import locate_data, select_data_store
@@ -26,15 +28,19 @@ from exactstream.index.file_table import (
     read_encoded_file_table,
     read_file_table,
 )
-from exactstream.index.row_selection import ExcludedRows, RowSelection
+from exactstream.index.row_selection import IDENTITY_MAP, ExcludedRows, RowSelection
 from exactstream.index.segment import LoadedPage, Segment
+from exactstream.index.shuffled.blocks import decode_block
+from exactstream.index.shuffled.reader import CopyReader
 from exactstream.index.subsets import select_subset
 from exactstream.order.row_ranges import RowRanges
+from exactstream.order.shuffle import compute_offsets
 from exactstream.order.state import WHOLE_SUBSET, Exclusions
 from exactstream.storage import Location, ObjectChangedError, StorageOptions, Store, open_store
 
 # Up to this total size, pages stay in memory once read. A larger index rarely needs one twice.
 _MAX_CACHED_TABLE_BYTES = 8 << 20
+_REPLACED_ROOT_NAME = re.compile(layout.get_replaced_root_name("([0-9a-f]+)"))
 
 
 def open_index(
@@ -85,6 +91,7 @@ class IndexSnapshot(NamedTuple):
     location: str
     data_location: str
     read_options: ReadOptions
+    subset_bounds: tuple[float, float]
     subset: RowRanges | None
     exclusions: Exclusions | None
 
@@ -93,7 +100,9 @@ class IndexSnapshot(NamedTuple):
         open_data_store = partial(_open_data_store, index_store, self.data_location, options)
         stores = index_store, open_data_store(self.root)
         index = Index(self.root, *stores, self.read_options, open_data_store, options)
-        index.selection = RowSelection(index.row_count, self.subset)
+        index.selection = replace(
+            index.selection, subset_bounds=self.subset_bounds, subset=self.subset
+        )
         return index.exclude_rows(self.exclusions)
 
 
@@ -109,20 +118,6 @@ def read_root(store: Store, data: bytes | None = None) -> layout.Root:
     return layout.decode_object(data, layout.Root, f"{store.location}/{layout.ROOT_NAME}")
 
 
-class _Decoders(dict[str, BlockDecoder]):
-    def __init__(self, options: ReadOptions) -> None:
-        self._options = options
-
-    def __missing__(self, name: str) -> BlockDecoder:
-        return self.setdefault(name, load_format(name).create_decoder(self._options))
-
-
-def _compute_offsets(sizes: IntArray) -> IntArray:
-    offsets = np.zeros(len(sizes) + 1, np.int64)
-    np.cumsum(sizes, out=offsets[1:])
-    return offsets
-
-
 class Index:
     """Maps row IDs to blocks, and reads blocks. Every method is thread-safe.
 
@@ -130,7 +125,8 @@ class Index:
         fingerprint: Identifies the files' paths, content and block boundaries, but no location.
         has_token_rows: Whether the files are Megatron files or flat token arrays.
         segment_row_counts: The row count of each segment, all above 0.
-        segment_row_offsets: The first row ID of each segment, followed by `row_count`.
+        segment_row_offsets: The first stored position of each segment, followed by `row_count`.
+        copy_reader: The reader of the shuffled copy, if the index has one.
         selection: The rows that a job's source may read. All others keep their row IDs.
     """
 
@@ -155,11 +151,9 @@ class Index:
         self.stored_byte_count = root.stored_byte_count
         self.decoded_byte_count = root.decoded_byte_count
         self.segment_row_counts = layout.unpack_integers(root.segment_row_counts)
-        self.segment_row_offsets = _compute_offsets(self.segment_row_counts)
+        self.segment_row_offsets = compute_offsets(self.segment_row_counts)
         self.blocks_per_segment = root.blocks_per_segment
         self.segments_per_page = root.segments_per_page
-        self.selection = RowSelection(root.row_count)
-        self._subset = WHOLE_SUBSET
         self._exclusions: Exclusions | None = None
         self._storage_options = storage_options
         self._root = root
@@ -169,16 +163,19 @@ class Index:
         self._open_data_store = open_data_store
         self._replaced_indexes: dict[str, Index] = {}
         self._replaced_indexes_lock = threading.Lock()
-        self._page_offsets = _compute_offsets(layout.unpack_integers(root.page_sizes))
+        self._page_offsets = compute_offsets(layout.unpack_integers(root.page_sizes))
         self._inline_table = root.inline_table and zstandard.decompress(root.inline_table)
         self._pages: dict[int, LoadedPage] = {}
-        self._decoders = _Decoders(read_options)
+        self._decoders = Decoders(read_options)
         self._fetcher = ExtentFetcher(data_store, index_store)
+        self.copy_reader = CopyReader(root.copy, index_store, self._decoders) if root.copy else None
+        self.row_map = self.copy_reader.row_map if self.copy_reader else IDENTITY_MAP
+        self.selection = RowSelection(root.row_count, self.row_map)
 
     @property
     def has_high_latency(self) -> bool:
         """Whether to read concurrently. It can change: see `Store.has_high_latency`."""
-        return self._fetcher.has_high_latency
+        return (self._index_store if self.copy_reader else self._fetcher).has_high_latency
 
     def __enter__(self) -> Self:
         return self
@@ -197,6 +194,7 @@ class Index:
             self.location,
             self.data_location,
             self._read_options,
+            self.selection.subset_bounds,
             self.selection.subset,
             self._exclusions,
         )
@@ -209,16 +207,17 @@ class Index:
     def set_subset(self, subset: tuple[float, float], file_table: bytes | None = None) -> None:
         """Limit `selection`, also in `find_build`. Call it first. It needs the file table."""
         if subset != WHOLE_SUBSET and self.row_count:
-            self._subset = subset
             files = decode_file_table(file_table or self.encode_file_table(), self.location).files
-            self.selection = RowSelection(self.row_count, select_subset(files, subset))
+            self.selection = RowSelection(
+                self.row_count, self.row_map, subset, select_subset(files, subset)
+            )
 
     def exclude_rows(self, exclusions: Exclusions | None) -> Index:
         """Return a view whose `selection` has `exclusions`. It shares this index's stores."""
         if exclusions is None:
             return self
-        view, excluded = copy(self), ExcludedRows(exclusions, self.open_location)
-        view.selection = RowSelection(self.row_count, self.selection.subset, excluded)
+        view, excluded = copy(self), ExcludedRows(exclusions, self.open_location, self.row_map)
+        view.selection = replace(self.selection, excluded=excluded)
         view._exclusions = exclusions
         return view
 
@@ -241,6 +240,13 @@ class Index:
                 self._replaced_indexes[fingerprint] = self._open_replaced_index(root)
             return self._replaced_indexes[fingerprint]
 
+    def list_builds(self) -> list[Index]:
+        """Return this index and all that were replaced in its location."""
+        infos = self._index_store.list_objects("tables")
+        matches = filter(None, (_REPLACED_ROOT_NAME.fullmatch(info.name) for info in infos))
+        fingerprints = {self.fingerprint, *(match[1] for match in matches)}
+        return list(filter(None, map(self.find_build, sorted(fingerprints))))
+
     def _open_replaced_index(self, root: layout.Root) -> Index:
         data_store = self.data_store
         if root.data_location != self._root.data_location:
@@ -255,7 +261,7 @@ class Index:
             self._open_data_store,
             self._storage_options,
         )
-        index.set_subset(self._subset)
+        index.set_subset(self.selection.subset_bounds)
         return index
 
     def read_page(self, page_number: int) -> LoadedPage:
@@ -263,7 +269,7 @@ class Index:
 
         This also loads the part of each compiled exclusion list that covers their rows.
         """
-        if excluded := self.selection.excluded:
+        if excluded := self.selection.unread_rows:
             offsets = self.segment_row_offsets[page_number * self.segments_per_page :]
             excluded.load_pages(offsets.item(0), offsets[: self.segments_per_page + 1].item(-1))
         return self._pages.get(page_number) or self._read_page(page_number)
@@ -278,46 +284,51 @@ class Index:
 
     def fetch_block(self, block: Block) -> Payload:
         """Read a block. Raises `DataError` with the file's name if it has changed."""
-        file = block.file
-        extents = self._decoders[file.format_name].select_extents(block)
-        return self._fetcher.fetch_extents(file, extents)
+        return self.fetch_blocks([block])[0]
 
     def fetch_blocks(self, blocks: Sequence[Block]) -> list[Payload]:
-        """Like `fetch_block` for each of `blocks`, with one request for adjacent bytes."""
-        if len(blocks) == 1:
-            return [self.fetch_block(blocks[0])]
-        payloads: list[Payload] = []
-        for _, group in groupby(blocks, lambda block: block.path):
-            file = (file_blocks := list(group))[0].file
-            selections = list(map(self._decoders[file.format_name].select_extents, file_blocks))
-            extents = list(dict.fromkeys(chain.from_iterable(selections)))
-            # Copies let each block release its memory alone.
-            buffers = map(bytes, self._fetcher.fetch_extents(file, extents))
-            buffer_by_extent = dict(zip(extents, buffers, strict=True))
-            payloads += [[buffer_by_extent[e] for e in selection] for selection in selections]
-        return payloads
+        """Like `fetch_block` for consecutive blocks with one path, but with fewer requests.
+
+        In a shuffled copy, this loads the parts of the compiled exclusion lists for their rows.
+        """
+        if not self.copy_reader:
+            return self._fetcher.fetch_blocks(blocks, self._decoders[blocks[0].file.format_name])
+        if excluded := self.selection.excluded:
+            stop_position = blocks[-1].stored_position + blocks[-1].row_count
+            excluded.load_pages(blocks[0].stored_position, stop_position)
+        return self.copy_reader.fetch_blocks(blocks)
 
     def get_table_opener(self, format_name: str) -> OpenTables | None:
         """Return the `open_tables` of a format's decoder, or None if it has only `open_block`."""
-        return getattr(self._decoders[format_name], "open_tables", None)
+        return getattr(self.copy_reader or self._decoders[format_name], "open_tables", None)
 
     def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> BlockRows:
         """Prepare to decode the rows of a fetched block in `row_order`, without I/O."""
-        return self._decoders[block.file.format_name].open_block(block, payload, row_order)
+        decoder = self.copy_reader or self._decoders[block.file.format_name]
+        return decoder.open_block(block, payload, row_order)
 
-    def find_block(self, row_id: int) -> Block:
-        """Return the block that holds the row."""
-        self._check_row_id(row_id)
-        segment_id = int(self.segment_row_offsets.searchsorted(row_id, "right")) - 1
+    def find_stored_block(self, stored_position: int) -> Block:
+        """Return the block that holds `stored_position`."""
+        segment_id = int(self.segment_row_offsets.searchsorted(stored_position, "right")) - 1
         segment = self.read_segment(segment_id)
-        row_offset = row_id - int(self.segment_row_offsets[segment_id])
+        row_offset = stored_position - int(self.segment_row_offsets[segment_id])
         block_stops = list(accumulate(segment.block_row_counts))
         return segment.get_block(bisect_right(block_stops, row_offset))
 
+    def find_block(self, row_id: int) -> Block:
+        """Return the block that holds the row."""
+        return self._find_row(row_id)[0]
+
+    def _find_row(self, row_id: int) -> tuple[Block, IntArray]:
+        """Return the row's block, and an array with its index in that block."""
+        self._check_row_id(row_id)
+        positions = self.row_map.find_stored_positions(np.array([row_id], np.int64))
+        block = self.find_stored_block(positions.item())
+        return block, positions - block.stored_position
+
     def read_row(self, row_id: int) -> dict[str, Any]:
         """Return one decoded row. A bad row raises its decoding error."""
-        block = self.find_block(row_id)
-        row_order = np.array([row_id - block.first_row_id], np.int64)
+        block, row_order = self._find_row(row_id)
         rows, errors = self.open_block(block, self.fetch_block(block), row_order).decode_rows(0, 1)
         if errors:
             raise errors[0]
@@ -325,14 +336,27 @@ class Index:
 
     def read_row_bytes(self, row_id: int) -> bytes | None:
         """Return the line of a JSON Lines row without its line end, or None for another format."""
-        from exactstream.formats.json_rows import JsonLinesDecoder
+        from exactstream.formats.json_rows import JsonLinesDecoder, extract_copied_line
 
-        block = self.find_block(row_id)
-        decoder = self._decoders[block.file.format_name]
-        if not isinstance(decoder, JsonLinesDecoder):
+        block, row_order = self._find_row(row_id)
+        file = self.copy_reader.locate_row(row_id)[0] if self.copy_reader else block.file
+        if not isinstance(decoder := self._decoders[file.format_name], JsonLinesDecoder):
             return None
-        lines = decoder.extract_lines(block, self.fetch_block(block))
-        return lines[row_id - block.first_row_id].rstrip(b"\r\n")
+        payload = self.fetch_block(block)
+        if self.copy_reader:
+            line = extract_copied_line(decode_block(payload[0], block.row_count)[0][row_order[0]])
+        else:
+            line = decoder.extract_lines(block, payload)[row_order[0]]
+        return line.rstrip(b"\r\n")
+
+    def locate_row(self, row_id: int, block: Block | None = None) -> tuple[str, int]:
+        """Return the path of the row's file and its index there. Its `block` saves a read."""
+        if self.copy_reader:
+            self._check_row_id(row_id)
+            file, row_index = self.copy_reader.locate_row(row_id)
+            return file.path, row_index
+        block = block or self.find_block(row_id)
+        return block.path, block.first_row_index + row_id - block.stored_position
 
     def locate_rows(self, row_ids: Sequence[int] | IntArray) -> tuple[list[str], IntArray]:
         """Return the path of each row's file, and the row's index in that file."""
@@ -356,7 +380,7 @@ class Index:
     def _file_paths_and_offsets(self) -> tuple[np.ndarray[Any, Any], IntArray]:
         files = self.list_files()
         row_counts = np.array([file.row_count for file in files], np.int64)
-        return np.array([file.path for file in files], object), _compute_offsets(row_counts)
+        return np.array([file.path for file in files], object), compute_offsets(row_counts)
 
     def _check_row_id(self, row_id: int) -> None:
         if not 0 <= row_id < self.row_count:

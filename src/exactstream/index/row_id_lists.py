@@ -32,25 +32,40 @@ def _get_pages_name(checksum: str) -> str:
     return f"{HEADER_NAME}-{checksum}-pages"
 
 
+def _get_row_ids_name(checksum: str) -> str:
+    return f"{HEADER_NAME}-{checksum}-ids"
+
+
 def _get_header_name(checksum: str | None) -> str:
     return f"{HEADER_NAME}-{checksum}" if checksum else HEADER_NAME
 
 
 def write_row_id_list(
-    store: Store, row_ids: IntArray, fingerprint: str, index_row_count: int
+    store: Store,
+    row_ids: IntArray,
+    fingerprint: str,
+    index_row_count: int,
+    stored_positions: IntArray | None,
 ) -> CompiledRowIds:
-    """Store ascending, distinct `row_ids`. The pages of earlier lists stay, for jobs with them."""
+    """Store ascending, distinct `row_ids`. The pages of earlier lists stay, for jobs with them.
+
+    For a shuffled copy, the pages hold the rows' `stored_positions` instead.
+    """
     page_count = min(_MAX_PAGE_COUNT, max(1, len(row_ids) // _MIN_PAGE_ID_COUNT))
     rows_per_page = -(-index_row_count // page_count)
     digest = xxh3_128(fingerprint.encode())
     digest.update(row_ids.data)
     checksum, pages = digest.hexdigest(), []
-    bounds = row_ids.searchsorted(np.arange(page_count + 1) * rows_per_page).tolist()
+    values = row_ids if stored_positions is None else np.sort(stored_positions)
+    bounds = values.searchsorted(np.arange(page_count + 1) * rows_per_page).tolist()
     for number, (start, stop) in enumerate(pairwise(bounds)):
-        data = encode_ascending(row_ids[start:stop] - number * rows_per_page)
+        data = encode_ascending(values[start:stop] - number * rows_per_page)
         pages.append(data and xxh3_64_digest(data, get_page_seed(checksum, number)) + data)
     page_offsets = encode_ascending(compute_offsets(np.array(list(map(len, pages)))))
     header = CompiledRowIds("", fingerprint, checksum, len(row_ids), rows_per_page, page_offsets)
+    if stored_positions is not None:
+        header = replace(header, has_stored_positions=True)
+        store.write_object(_get_row_ids_name(checksum), encode_object(encode_ascending(row_ids)))
     store.write_object(_get_pages_name(checksum), b"".join(pages))
     for name in (_get_header_name(checksum), HEADER_NAME):
         store.write_object(name, encode_object(header))
@@ -68,6 +83,15 @@ def read_list_header(store: Store, checksum: str | None = None) -> CompiledRowId
         ) from None
     header = decode_object(data, CompiledRowIds, f"{store.location}/{name}")
     return replace(header, location=store.location)
+
+
+def find_listed_rows(store: Store, checksum: str | None, row_ids: IntArray) -> NDArray[np.bool_]:
+    """Return whether a list has each of `row_ids`. Unlike a job's lookup, this needs no index."""
+    if not (header := read_list_header(store, checksum)).has_stored_positions:
+        return RowIdListReader(store, header).contains_rows(row_ids)
+    name = _get_row_ids_name(header.checksum)
+    data = decode_object(store.read_object(name), bytes, f"{store.location}/{name}")
+    return np.isin(row_ids, decode_ascending(data))
 
 
 class RowIdListReader:

@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack
 from functools import partial
+from itertools import chain
 from typing import IO, NamedTuple, Protocol, TypeVar, cast
 
 import msgspec
@@ -47,6 +48,7 @@ _MAX_RECENT_READ_BYTES = 32 << 20
 _MAX_RECENT_READ_COUNT = 32
 _EXTENT_READ_AHEAD_BYTES = 1 << 20
 _CONCURRENT_RESULT_COUNT = 32
+_MAX_CONCURRENT_TASK_BYTES = 16 << 30
 
 File = TypeVar("File", DataFile, IndexedFile)
 Result = TypeVar("Result")
@@ -121,6 +123,8 @@ class ScannedFile(msgspec.Struct, array_like=True, gc=False):
     context: bytes = b""
     block_values: bytes = b""  # The matrix that `get_blocks` returns.
     records: bytes = b""
+    row_count: int = 0
+    block_count: int = 0
     stored_byte_count: int = 0
     decoded_byte_count: int = 0
     sidecar_byte_count: int = 0
@@ -133,6 +137,13 @@ class ScannedFile(msgspec.Struct, array_like=True, gc=False):
     def get_blocks(self) -> IntArray:
         """Return a matrix with the values of `describe_block` for each block."""
         return np.frombuffer(self.block_values, "<i8").reshape(-1, COLUMN_COUNT)
+
+    def get_summary(self) -> ScannedFile:
+        """Return this result without its blocks."""
+        return msgspec.structs.replace(self, block_values=b"", records=b"")
+
+    def describe_file(self, path: str, size: int) -> FileRecord:
+        return FileRecord(path, size, self.format_name, self.sidecar_name, self.context)
 
 
 def compute_key(*values: object) -> str:
@@ -160,9 +171,12 @@ def plan_tasks(
 
     `previous_key` identifies `TaskInputs.previous_row_counts`, on which the results depend.
     """
+    first_links: dict[str, DataFile] = {}
+    for file in files:
+        first_links.setdefault(file.source_path, file)
     return [
         ScanTask(f"{SCAN_DIRECTORY}/{compute_key(options, group, previous_key)}", group, options)
-        for group in group_by_size(file for file in files if file.source_path == file.path)
+        for group in group_by_size(first_links.values())
     ]
 
 
@@ -170,23 +184,37 @@ def run_task(task: Task, context: TaskContext) -> None:
     context.index_store.write_object(task.name, encode_object(task.compute_results(context)))
 
 
+def read_task_results(name: str, store: Store, result_type: type[Result]) -> Result:
+    """Return what `run_task` stored. A damaged result is deleted, so a restart redoes its task."""
+    data = store.read_object(name)
+    try:
+        return decode_object(data, result_type, f"{store.location}/{name}")
+    except DataError:
+        store.delete_objects([name])
+        raise
+
+
+def iterate_stored_results(
+    names: Sequence[str],
+    store: Store,
+    result_type: type[Result],
+    batch_length: int = _CONCURRENT_RESULT_COUNT,
+) -> Iterator[Result]:
+    """Yield the results of each task in `names`, with `batch_length` of them in memory."""
+    read_results = partial(read_task_results, store=store, result_type=result_type)
+    for start in range(0, len(names), batch_length):
+        batch = names[start : start + batch_length]
+        yield from map_requests(read_results, batch, is_concurrent=store.has_high_latency)
+
+
 def iterate_task_results(
     tasks: Sequence[Task], store: Store, result_type: type[list[Result]]
 ) -> Iterator[Result]:
-    """Yield what `run_task` stored. A damaged result is deleted, so a restart redoes its task."""
-
-    def read_results(task: Task) -> list[Result]:
-        data = store.read_object(task.name)
-        try:
-            return decode_object(data, result_type, f"{store.location}/{task.name}")
-        except DataError:
-            store.delete_objects([task.name])
-            raise
-
-    for start in range(0, len(tasks), _CONCURRENT_RESULT_COUNT):
-        batch = tasks[start : start + _CONCURRENT_RESULT_COUNT]
-        for results in map_requests(read_results, batch, is_concurrent=store.has_high_latency):
-            yield from results
+    """Concatenate the results of `tasks`, whose sizes grow with those of their files."""
+    batch_length = _MAX_CONCURRENT_TASK_BYTES // max([1, *(task.byte_count for task in tasks)])
+    batch_length = max(1, min(batch_length, _CONCURRENT_RESULT_COUNT))
+    names = [task.name for task in tasks]
+    return chain.from_iterable(iterate_stored_results(names, store, result_type, batch_length))
 
 
 class _Sidecar:
@@ -347,6 +375,8 @@ def _collect_blocks(
             values.append(block_values)
             hashed += encoded_record or msgspec.msgpack.encode(record)
             result.stored_byte_count += sum(extent.stop - extent.start for extent in record.extents)
+            result.row_count += record.row_count
+            result.block_count += 1
             result.decoded_byte_count += record.decoded_byte_count
             file = FileRecord(path, scan.size, result.format_name, "", scan.file_context)
             block = Block(file, 0, 0, *msgspec.structs.astuple(record))

@@ -24,12 +24,12 @@ class LoadedPage:
         byte_count: The approximate memory of the page.
     """
 
-    __slots__ = ("_first_row_id", "_page", "_table", "byte_count", "row_counts")
+    __slots__ = ("_page", "_stored_position", "_table", "byte_count", "row_counts")
 
-    def __init__(self, page: IndexPage, first_row_id: int) -> None:
+    def __init__(self, page: IndexPage, stored_position: int) -> None:
         row_counts, *columns = unpack_columns(page)
         self._page = replace(page, row_counts=[], record_sizes=[], columns=[])
-        self._first_row_id = first_row_id
+        self._stored_position = stored_position
         table = np.stack([row_counts.cumsum(), columns[0].cumsum(), *columns], axis=1)
         self._table = table.astype(np.min_scalar_type(table.max()))
         self.row_counts = array("q", row_counts.tobytes())
@@ -44,12 +44,12 @@ class LoadedPage:
             context = record.context
         else:
             extents, context = (Extent(start, start + size, checksum, is_copy > 0),), b""
-        first_row_id = self._first_row_id + row_stop - row_count
+        stored_position = self._stored_position + row_stop - row_count
         file_index = bisect_right(page.file_first_blocks, index) - 1
         return Block(
             page.files[file_index],
-            first_row_id,
-            first_row_id - page.file_first_row_ids[file_index],
+            stored_position,
+            stored_position - page.file_first_row_ids[file_index],
             row_count,
             decoded_size,
             extents,

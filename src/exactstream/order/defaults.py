@@ -56,12 +56,17 @@ def choose_split_count(
 
 
 def choose_lane_counts(settings: JobSettings, split_count: int) -> dict[str, int]:
-    """Return each source's lane count by name: the most for which the open blocks fit."""
+    """Return each source's lane count by name: the most for which the open blocks fit.
+
+    A shuffled copy needs only one lane, because each of its blocks holds rows of many files.
+    """
     byte_count = _compute_open_bytes(max(settings.batch_sizes), settings.sources, settings.packing)
     # Each boundary between two sources' shares puts both on the splits of one column.
     column_split_count = split_count // compute_period(settings, split_count)
     byte_count /= split_count + (len(settings.sources) - 1) * column_split_count
     return {
-        source.name: max(1, min(_MAX_LANE_COUNT, int(byte_count / source.block_bytes)))
+        source.name: 1
+        if source.has_shuffled_copy
+        else max(1, min(_MAX_LANE_COUNT, int(byte_count / source.block_bytes)))
         for source in settings.sources
     }

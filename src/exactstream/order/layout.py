@@ -20,7 +20,21 @@ class _SegmentShape(Protocol):
     def block_row_counts(self) -> Sequence[int] | IntArray: ...
 
 
+class _RowMap(Protocol):
+    is_shuffled: bool
+
+    def find_row_ids(self, stored_positions: IntArray) -> IntArray: ...
+
+    def find_stored_positions(self, row_ids: IntArray) -> IntArray: ...
+
+
 class _Selection(Protocol):
+    @property
+    def row_map(self) -> _RowMap: ...
+
+    @property
+    def stored_rows(self) -> RowRanges: ...
+
     @property
     def rows(self) -> RowRanges: ...
 
@@ -40,15 +54,29 @@ class CorpusShape(Protocol):
     def read_segment(self, segment_id: int) -> _SegmentShape: ...
 
 
+class _FileOrderLayout(Layout):
+    """Follows the files through a shuffled copy, for `shuffle=False`."""
+
+    def __init__(self, corpus: CorpusShape) -> None:
+        super().__init__(corpus.segment_row_counts)
+        self._selection = corpus.selection
+
+    def locate_positions(self, positions: IntArray) -> tuple[IntArray, IntArray]:
+        row_ids = self._selection.rows.find_row_ids(positions)
+        return super().locate_positions(self._selection.row_map.find_stored_positions(row_ids))
+
+
 def create_layout(
     settings: JobSettings, phase: Phase, source_index: int, corpus: CorpusShape
 ) -> Layout:
     """Return the layout of the source's current pass, which must have started."""
     source = phase.sources[source_index]
+    if corpus.selection.row_map.is_shuffled and not settings.shuffle:
+        return _FileOrderLayout(corpus)
     if source.settings.subset == WHOLE_SUBSET:
         return _create_pass_layout(settings, source, corpus.block_count, corpus.segment_row_counts)
     create_inner = partial(_create_pass_layout, settings, source, source.settings.block_count)
-    return SubsetLayout(corpus.segment_row_counts, corpus.selection.rows, create_inner)
+    return SubsetLayout(corpus.segment_row_counts, corpus.selection.stored_rows, create_inner)
 
 
 def _create_pass_layout(
@@ -82,6 +110,7 @@ class LayoutCache:
 def read_row_ids(layout: Layout, corpus: CorpusShape, positions: IntArray) -> IntArray:
     """Return the row ID at each of `positions`, with one `read_segment` call per segment."""
     segment_ids, offsets = layout.locate_positions(positions)
-    return layout.locate_rows(
+    locations = layout.locate_rows(
         segment_ids, offsets, lambda segment_id: corpus.read_segment(segment_id).block_row_counts
-    ).row_ids
+    )
+    return corpus.selection.row_map.find_row_ids(locations.stored_positions)

@@ -14,13 +14,14 @@ class RowLocations(NamedTuple):
     block_indices: IntArray  # In the segment.
     block_offsets: IntArray  # Before `permute_rows`. A lane visits consecutive ones.
     row_indices: IntArray  # In the block.
-    row_ids: IntArray
+    stored_positions: IntArray
 
 
 class Layout:
     """Maps the positions of one epoch of a source to its rows. All methods are pure.
 
-    This class keeps the order of the files, for `shuffle=False`. Its subclasses shuffle.
+    This class follows the stored positions, which are the row IDs unless the index has a shuffled
+    copy. Its subclasses give other orders.
     """
 
     lane_count = 1  # How many blocks consecutive positions alternate among.
@@ -31,7 +32,7 @@ class Layout:
             segment_order = np.arange(len(segment_row_counts))
         self._segment_order = segment_order
         self._segment_positions = compute_offsets(segment_row_counts[segment_order])
-        self._segment_row_ids = compute_offsets(segment_row_counts)
+        self._segment_starts = compute_offsets(segment_row_counts)
 
     def locate_positions(self, positions: IntArray) -> tuple[IntArray, IntArray]:
         """Return each position's segment ID, and its offset in that segment's ordered blocks."""
@@ -48,7 +49,7 @@ class Layout:
         block_indices: IntArray,
         block_row_counts: IntArray,
         block_offsets: IntArray,
-        first_row_ids: IntArray,
+        block_positions: IntArray,
     ) -> IntArray:
         """Return the row index in its block for each offset. All arrays have the same length."""
         return block_offsets
@@ -78,8 +79,8 @@ class Layout:
         blocks = order[order_indices]
         block_indices = blocks - first_blocks
         offsets -= ordered_starts[order_indices]
-        first_row_ids = self._segment_row_ids[segment_ids] + starts[blocks] - starts[first_blocks]
+        block_positions = self._segment_starts[segment_ids] + starts[blocks] - starts[first_blocks]
         row_indices = self.permute_rows(
-            segment_ids, block_indices, row_counts[blocks], offsets, first_row_ids
+            segment_ids, block_indices, row_counts[blocks], offsets, block_positions
         )
-        return RowLocations(block_indices, offsets, row_indices, first_row_ids + row_indices)
+        return RowLocations(block_indices, offsets, row_indices, block_positions + row_indices)

@@ -10,7 +10,7 @@ from exactstream.order.shuffle import IntArray
 
 
 class SubsetLayout(Layout):
-    """Applies another layout to segments that are shortened to their rows in `subset`."""
+    """Applies another layout to segments that are shortened to the stored positions `subset`."""
 
     def __init__(
         self,
@@ -19,7 +19,7 @@ class SubsetLayout(Layout):
         create_inner_layout: Callable[[IntArray], Layout],
     ) -> None:
         super().__init__(segment_row_counts)
-        first_numbers = subset.count_rows_before(self._segment_row_ids)
+        first_numbers = subset.count_rows_before(self._segment_starts)
         self._used_segment_ids = np.diff(first_numbers).nonzero()[0]
         self._first_numbers = first_numbers[self._used_segment_ids]
         self._inner = create_inner_layout(np.diff(first_numbers)[self._used_segment_ids])
@@ -28,9 +28,9 @@ class SubsetLayout(Layout):
 
     def locate_positions(self, positions: IntArray) -> tuple[IntArray, IntArray]:
         indices, offsets = self._inner.locate_positions(positions)
-        row_ids = self._subset.find_row_ids(self._first_numbers[indices] + offsets)
+        stored_positions = self._subset.find_row_ids(self._first_numbers[indices] + offsets)
         segment_ids = self._used_segment_ids[indices]
-        return segment_ids, row_ids - self._segment_row_ids[segment_ids]
+        return segment_ids, stored_positions - self._segment_starts[segment_ids]
 
     def permute_rows(
         self,
@@ -38,14 +38,14 @@ class SubsetLayout(Layout):
         block_indices: IntArray,
         block_row_counts: IntArray,
         block_offsets: IntArray,
-        first_row_ids: IntArray,
+        block_positions: IntArray,
     ) -> IntArray:
         """Permute only the rows that each block has in the subset."""
         subset = self._subset
-        first_numbers = subset.count_rows_before(first_row_ids)
-        row_counts = subset.count_rows_before(first_row_ids + block_row_counts) - first_numbers
-        offsets = subset.count_rows_before(first_row_ids + block_offsets) - first_numbers
+        first_numbers = subset.count_rows_before(block_positions)
+        row_counts = subset.count_rows_before(block_positions + block_row_counts) - first_numbers
+        offsets = subset.count_rows_before(block_positions + block_offsets) - first_numbers
         offsets = self._inner.permute_rows(
             segment_ids, block_indices, row_counts, offsets, first_numbers
         )
-        return subset.find_row_ids(first_numbers + offsets) - first_row_ids
+        return subset.find_row_ids(first_numbers + offsets) - block_positions

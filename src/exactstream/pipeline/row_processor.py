@@ -13,7 +13,7 @@ import numpy as np
 from exactstream.index import Block, Index
 from exactstream.order.buffers import SkippedRows
 from exactstream.order.events import PhaseChange, PlannerEvent
-from exactstream.order.ragged import EMPTY_INTEGERS, encode_runs
+from exactstream.order.ragged import encode_runs
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import DROPPED_STAGE, BadRow, JobSettings, JobState
 from exactstream.pipeline.scheduler import RowTask, Scheduler, TaskResult
@@ -76,7 +76,7 @@ class RowProcessor:
             for name, index in indexes.items()
             if pool
         }
-        self._has_exclusions = any(index.selection.excluded for index in indexes.values())
+        self._copied_sources = {i for i, index in self._indexes.items() if index.copy_reader}
         phases = state.phase.sources
         self._has_functions = np.array(
             [s.settings.has_filter or s.settings.has_transform for s in phases]
@@ -142,14 +142,12 @@ class RowProcessor:
     def _decode_rows(self, task: RowTask) -> tuple[_StartedTask, list[Any]]:
         """Return the rows that decode, except for excluded ones and repeats of a divided row."""
         sources, offsets = task.source_indices.repeat(task.counts), np.arange(len(task.row_ids))
+        excluded_offsets = self._identify_rows(task, sources)
         entry_ids, row_indices, repeats = task.entry_ids, task.row_indices, []
         for offset in task.divided_offsets.tolist():
             if (key := (sources.item(offset), task.row_ids.item(offset))) in self._divided_rows:
                 repeats.append(offset)
             self._divided_rows.setdefault(key, None)
-        excluded_offsets = EMPTY_INTEGERS
-        if self._has_exclusions:
-            excluded_offsets = np.flatnonzero(row_indices == EXCLUDED_ROW_INDEX)
         if omitted_offsets := repeats + excluded_offsets.tolist():
             offsets = np.delete(offsets, omitted_offsets)
         located = None
@@ -172,6 +170,17 @@ class RowProcessor:
             task, sources, offsets, decode_errors, excluded_offsets, located=located
         ), rows
 
+    def _identify_rows(self, task: RowTask, sources: IntArray) -> IntArray:
+        """Set the row IDs that the blocks of copies name. Return the offsets of excluded rows."""
+        is_excluded = task.row_indices == EXCLUDED_ROW_INDEX
+        for source in self._copied_sources.intersection(task.source_indices.tolist()):
+            part = np.flatnonzero(sources == source)
+            row_ids = self.reader.find_row_ids(source, task.entry_ids[part], task.row_indices[part])
+            task.row_ids[part] = row_ids
+            if excluded := self._indexes[source].selection.excluded:
+                is_excluded[part] = excluded.contains_rows(row_ids, task.stored_positions[part])
+        return np.flatnonzero(is_excluded)
+
     def _get_block(self, task: RowTask, offset: int) -> Block:
         return self.reader.get_block(task.entry_ids.item(offset))
 
@@ -185,15 +194,16 @@ class RowProcessor:
             epochs = self._source_epochs[sources].tolist()
             create_context = partial(create_row_context, self._settings.seed)
             contexts = list(map(create_context, names, epochs, row_ids.tolist()))
-        describe_row = partial(self._describe_row, started.task, offsets)
+        describe_row = partial(self._describe_row, started, offsets)
         row_keys = RowKeys(self._source_names, sources, row_ids)
         run_sources, run_lengths = (values.tolist() for values in encode_runs(sources))
         runs = list(zip(map(self._source_names.__getitem__, run_sources), run_lengths, strict=True))
         return TransformTask(rows, contexts, describe_row, row_keys=row_keys, source_runs=runs)
 
-    def _describe_row(self, task: RowTask, offsets: IntArray, index: int) -> str:
-        block = self._get_block(task, offsets.item(index))
-        return describe_row(block, task.row_ids.item(offsets[index]))
+    def _describe_row(self, started: _StartedTask, offsets: IntArray, index: int) -> str:
+        task, offset = started.task, offsets.item(index)
+        source_index = self._indexes[started.row_sources.item(offset)]
+        return describe_row(source_index, task.row_ids.item(offset), self._get_block(task, offset))
 
     def _collect_results(self, started: _StartedTask) -> TaskResult:
         task, is_packed = started.task, self._settings.packing is not None
@@ -284,8 +294,9 @@ class RowProcessor:
         """Yield evenly spread rows of a block, if it is open."""
         block, epoch = self.reader.get_block(entry_id), self._source_epochs.item(source)
         row_count = block.row_count if self._scheduler.cache.states[entry_id] == OPEN else 0
-        for index in range(0, row_count, -(-row_count // _NEARBY_ROW_COUNT) | 1):
-            row_id = block.first_row_id + index
+        indices = np.arange(0, row_count, -(-row_count // _NEARBY_ROW_COUNT) | 1)
+        row_ids = self.reader.find_row_ids(source, np.full(len(indices), entry_id), indices)
+        for index, row_id in zip(indices.tolist(), row_ids.tolist(), strict=True):
             if not self._indexes[source].selection.filter_row_ids([row_id]):
                 continue
             rows, errors = self.reader.decode_rows(np.array([entry_id]), np.array([index]))
@@ -297,8 +308,7 @@ class RowProcessor:
         source, row_id = started.row_sources.item(offset), started.task.row_ids.item(offset)
         block = self._get_block(started.task, offset)
         return BadRow(
-            block.path,
-            block.first_row_index + row_id - block.first_row_id,
+            *self._indexes[source].locate_row(row_id, block),
             row_id,
             self._source_epochs.item(source),
             stage,

@@ -62,7 +62,8 @@ class RowTask(NamedTuple):
     source_indices: IntArray  # By queue.
     entry_ids: IntArray  # Of each row's block in the `BlockCache`.
     row_indices: IntArray
-    row_ids: IntArray
+    stored_positions: IntArray
+    row_ids: IntArray  # For a shuffled copy, the caller sets them once the blocks are open.
     unopened_ids: IntArray  # Distinct. The reader reads those that are absent, and opens all.
     divided_offsets: IntArray  # The rows that can occur more than once in this phase.
 
@@ -420,14 +421,15 @@ class Scheduler:
             divided_offsets = buffer.token_ranges.find_ranges(queue_ids.repeat(counts), indices)[0]
         self._has_untaken_demands = bool((demands > self._pending_counts).any())
         sources = self.sequencer.queues.source_indices[queue_ids]
-        entry_ids, row_indices, row_ids = records[:row_count].T.copy()
+        entry_ids, row_indices, stored_positions = records[:row_count].T.copy()
         return RowTask(
             queue_ids,
             counts,
             sources,
             entry_ids,
             row_indices,
-            row_ids,
+            stored_positions,
+            stored_positions.copy(),
             unopened_ids,
             divided_offsets,
         )

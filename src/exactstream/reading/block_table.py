@@ -44,7 +44,7 @@ class BlockPage(Protocol):
 class LocatedRows(NamedTuple):
     block_ids: IntArray  # Blocks that follow each other in the corpus have consecutive IDs.
     row_indices: IntArray  # In the block.
-    row_ids: IntArray
+    stored_positions: IntArray
 
 
 class BlockTable:
@@ -87,24 +87,26 @@ class BlockTable:
         first_block_ids = segment_ids * source.blocks_per_segment
         first_blocks = first_block_ids - page_ids * self._blocks_per_page
         first_blocks += self._first_blocks[page_ids]
-        first_row_ids = source.segment_row_offsets[segment_ids]
+        block_positions = source.segment_row_offsets[segment_ids]
         if layout.permutes_blocks:
-            offsets = layout.locate_rows(segment_ids, offsets, self._get_row_counts).row_ids
-            offsets -= first_row_ids
+            offsets = layout.locate_rows(
+                segment_ids, offsets, self._get_row_counts
+            ).stored_positions
+            offsets -= block_positions
         rows = row_offsets[first_blocks] + offsets
         blocks = first_blocks
         if source.blocks_per_segment > 1:
             blocks = row_offsets[1:].searchsorted(rows, "right")
         starts, block_indices = row_offsets[blocks], blocks - first_blocks
         row_indices = rows - starts
-        first_row_ids += offsets - row_indices
+        block_positions += offsets - row_indices
         if not layout.permutes_blocks:
             row_counts = row_offsets[1:][blocks] - starts
             row_indices = layout.permute_rows(
-                segment_ids, block_indices, row_counts, row_indices, first_row_ids
+                segment_ids, block_indices, row_counts, row_indices, block_positions
             )
         return LocatedRows(
-            first_block_ids + block_indices, row_indices, first_row_ids + row_indices
+            first_block_ids + block_indices, row_indices, block_positions + row_indices
         )
 
     def _get_row_counts(self, segment_id: int) -> Sequence[int]:

@@ -14,6 +14,7 @@ from exactstream.formats.arena import Arena
 from exactstream.formats.base import Payload
 from exactstream.formats.row_table import DecodedRows, RowCodec, RowTable
 from exactstream.index import Block, Index
+from exactstream.index.shuffled.reader import ROW_ID_COLUMN
 from exactstream.order.ragged import EMPTY_INTEGERS, expand_ranges, extend_array
 from exactstream.order.shuffle import IntArray, compute_offsets, group_indices
 from exactstream.reading.block_cache import EXTRACTED, OPEN, BlockCache
@@ -36,6 +37,8 @@ def _fetch_blocks(index: Index, blocks: list[Block]) -> list[Any]:
 
 class _ExtractedRows(dict[int, Any]):
     """By row index, a pickled row, its error, or a function that reads it again."""
+
+    row_ids: dict[int, int]  # By row index.
 
     def __getitem__(self, row_index: int) -> Any:
         """Return the row's error, or a function that returns a new copy of the row."""
@@ -117,6 +120,20 @@ class BlockReader:
             errors.update({offsets.item(i): error for i, error in failed.items()})
         return rows.tolist(), errors
 
+    def find_row_ids(self, source: int, entry_ids: IntArray, row_indices: IntArray) -> IntArray:
+        """Return the IDs of one source's rows. The other arguments are as for `decode_rows`."""
+        cache = self._cache
+        if (codec := self._indexes[source].copy_reader) is None:
+            positions = [block.stored_position for block in cache.blocks[entry_ids]]
+            return row_indices + np.array(positions, np.int64)
+        row_ids, is_open = np.empty_like(row_indices), cache.states[entry_ids] == OPEN
+        record_indices = self._first_records[entry_ids[is_open]] + row_indices[is_open]
+        records = self._codecs[self._codec_ids[codec]].records
+        row_ids[is_open] = records[record_indices, ROW_ID_COLUMN]
+        for i in (~is_open).nonzero()[0].tolist():
+            row_ids[i] = cache.contents[entry_ids[i]].row_ids[row_indices.item(i)]
+        return row_ids
+
     def extract_block(self, entry_id: int, row_indices: IntArray) -> None:
         """Close a block, and keep the rows at `row_indices` in pickled form."""
         if not self._has_warned:
@@ -125,16 +142,18 @@ class BlockReader:
                 "This worker's open blocks exceed PrefetchOptions.max_bytes, so some are read more "
                 "than once. Raise it, use more workers, or index with a smaller block_bytes"
             )
-        row_indices, block = np.unique(row_indices), self.get_block(entry_id)
-        index = self._indexes[self._cache.get_source_index(entry_id)]
-        rows, errors = self.decode_rows(np.full(len(row_indices), entry_id), row_indices)
+        row_indices, source = np.unique(row_indices), self._cache.get_source_index(entry_id)
+        entry_ids, index = np.full(len(row_indices), entry_id), self._indexes[source]
+        rows, errors = self.decode_rows(entry_ids, row_indices)
+        row_ids = self.find_row_ids(source, entry_ids, row_indices)
         extracted, byte_count = _ExtractedRows(), _EXTRACTED_ROW_BYTES * len(rows)
+        extracted.row_ids = dict(zip(row_indices.tolist(), row_ids.tolist(), strict=True))
         for row_index, row in zip(row_indices.tolist(), rows, strict=True):
             try:
                 extracted[row_index] = data = pickle.dumps(row, protocol=5)
                 byte_count += len(data)
             except RecursionError:
-                extracted[row_index] = partial(index.read_row, block.first_row_id + row_index)
+                extracted[row_index] = partial(index.read_row, extracted.row_ids[row_index])
         extracted.update({row_indices.item(offset): error for offset, error in errors.items()})
         self._cache.extract_block(entry_id, extracted, byte_count)
 

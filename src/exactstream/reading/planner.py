@@ -22,7 +22,7 @@ from exactstream.reading.block_cache import BlockCache
 from exactstream.reading.block_table import BlockTable, SourceShape
 from exactstream.reading.read_queue import ReadQueue
 
-ENTRY_ID, ROW_INDEX, ROW_ID = range(3)  # The fields of a planned row.
+ENTRY_ID, ROW_INDEX, STORED_POSITION = range(3)  # The fields of a planned row.
 EXCLUDED_ROW_INDEX = -1  # Such a row's entry has no block, so nothing is read for it.
 # A block's read includes the adjacent blocks of this many further positions of its queue. With 16
 # lanes and 4 rows a block, that saves two requests in three. See journal/row-cache.md.
@@ -162,13 +162,15 @@ class RowPlan:
         records = np.empty((len(offsets), 3), np.int64)
         rows: slice | IntArray = slice(None)
         if len(offsets):
-            block_ids, row_indices, row_ids = block_table.locate_rows(layout, segment_ids, offsets)
-            excluded = source.selection.excluded
-            if excluded and not (is_kept := ~excluded.contains_rows(row_ids)).all():
+            block_ids, row_indices, stored_positions = block_table.locate_rows(
+                layout, segment_ids, offsets
+            )
+            excluded = source.selection.unread_rows
+            if excluded and not (is_kept := ~excluded.contains_rows(stored_positions)).all():
                 rows = np.arange(len(records))[rows]
-                self._plan_excluded_rows(records, rows[~is_kept], row_ids[~is_kept])
+                self._plan_excluded_rows(records, rows[~is_kept], stored_positions[~is_kept])
                 rows, offsets, block_ids = rows[is_kept], offsets[is_kept], block_ids[is_kept]
-                row_indices, row_ids = row_indices[is_kept], row_ids[is_kept]
+                row_indices, stored_positions = row_indices[is_kept], stored_positions[is_kept]
         if len(offsets):
             is_small = source.decoded_byte_count * len(self._sources) <= self._max_idle_bytes
             entry_ids = self.cache.plan_rows(source_index, block_ids, block_table, is_small)
@@ -181,7 +183,7 @@ class RowPlan:
                 self.reads.add_blocks(entry_ids, self.estimate_deadlines(row_queue_ids, offsets))
                 if source.blocks_per_segment > 1 and not (is_small or layout.permutes_blocks):
                     self._expect_blocks(source_index, layout, queue_ids, indices + counts)
-            records.T[:, rows] = (entry_ids, row_indices, row_ids)
+            records.T[:, rows] = (entry_ids, row_indices, stored_positions)
             self.page_byte_count -= block_table.byte_count
             block_table.evict_pages(layout.lane_count * self._queue_counts.item(source_index))
             self.page_byte_count += block_table.byte_count
@@ -211,13 +213,20 @@ class RowPlan:
         rows = np.delete(np.arange(len(positions)), block_table.find_missing_pages(segment_ids)[0])
         if not len(rows):
             return
-        block_ids, _, row_ids = block_table.locate_rows(layout, segment_ids[rows], offsets[rows])
-        if excluded := source.selection.excluded:
-            block_ids = block_ids[~excluded.contains_rows(row_ids)]
+        block_ids, _, stored_positions = block_table.locate_rows(
+            layout, segment_ids[rows], offsets[rows]
+        )
+        if excluded := source.selection.unread_rows:
+            block_ids = block_ids[~excluded.contains_rows(stored_positions)]
         entry_ids = self.cache.expect_blocks(source_index, block_ids, block_table)
         self.cache.last_queue_ids[entry_ids] = queue_ids[0]
         self.cache.expiry_indices[entry_ids] = indices[0] + 2 * count
 
-    def _plan_excluded_rows(self, records: IntArray, offsets: IntArray, row_ids: IntArray) -> None:
+    def _plan_excluded_rows(
+        self, records: IntArray, offsets: IntArray, stored_positions: IntArray
+    ) -> None:
         records[offsets, ENTRY_ID] = self.cache.plan_excluded_rows(len(offsets))
-        records[offsets, ROW_INDEX], records[offsets, ROW_ID] = EXCLUDED_ROW_INDEX, row_ids
+        records[offsets, ROW_INDEX], records[offsets, STORED_POSITION] = (
+            EXCLUDED_ROW_INDEX,
+            stored_positions,
+        )

@@ -37,37 +37,32 @@ class SourceRow:
         return self._index.read_row(self.row_id)
 
     def describe_location(self) -> str:
-        return describe_row(self._index.find_block(self.row_id), self.row_id)
+        return describe_row(self._index, self.row_id)
 
 
-def describe_row(block: Block, row_id: int) -> str:
-    row_index = block.first_row_index + row_id - block.first_row_id
-    return f"row {row_index} of {block.path!r} (row ID {row_id})"
-
-
-def decode_block_rows(
-    index: Index, block: Block, payload: Any, row_ids: Sequence[int], epoch: int
-) -> Iterator[SourceRow]:
-    """Yield the rows `row_ids` of a fetched block, decoding each on demand."""
-    selected = np.asarray(row_ids, np.int64) - block.first_row_id
-    row_order = np.concatenate([selected, np.delete(np.arange(block.row_count), selected)])
-    block_rows = index.open_block(block, payload, row_order)
-    for offset, row_id in enumerate(row_ids):
-        rows, errors = block_rows.decode_rows(offset, offset + 1)
-        yield SourceRow(index, row_id, epoch, rows[0], errors.get(0))
+def describe_row(index: Index, row_id: int, block: Block | None = None) -> str:
+    """See `Index.locate_row`."""
+    path, row_index = index.locate_row(row_id, block)
+    return f"row {row_index} of {path!r} (row ID {row_id})"
 
 
 def read_rows(index: Index, row_ids: Sequence[int], epoch: int) -> Iterator[SourceRow]:
-    """Yield the rows with the ascending `row_ids`, fetching each block once and on demand.
+    """Yield the distinct rows `row_ids` on demand. Neighbors in one block share its read.
 
     Rows that the source excludes, or that are outside its subset, are neither read nor yielded.
     """
     row_ids = index.selection.filter_row_ids(row_ids)
-    while row_ids:
-        block = index.find_block(row_ids[0])
-        count = sum(row_id < block.first_row_id + block.row_count for row_id in row_ids)
-        yield from decode_block_rows(index, block, index.fetch_block(block), row_ids[:count], epoch)
-        row_ids = row_ids[count:]
+    positions = index.row_map.find_stored_positions(np.array(row_ids, np.int64))
+    start = 0
+    while start < len(row_ids):
+        block = index.find_stored_block(positions.item(start))
+        indices = positions[start:] - block.stored_position
+        count = int(np.append((indices >= 0) & (indices < block.row_count), False).argmin())
+        block_rows = index.open_block(block, index.fetch_block(block), indices[:count])
+        for offset in range(count):
+            rows, errors = block_rows.decode_rows(offset, offset + 1)
+            yield SourceRow(index, row_ids[start + offset], epoch, rows[0], errors.get(0))
+        start += count
 
 
 def encode_content(rows: Sequence[SourceRow]) -> bytes:

@@ -179,6 +179,7 @@ def describe_source(
         has_filter=source.filter is not None,
         has_transform=has_transform or source.transform is not None,
         exclusion_key=exclusion_key,
+        has_shuffled_copy=index.row_map.is_shuffled,
     )
 
 

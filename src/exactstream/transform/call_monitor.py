@@ -41,7 +41,7 @@ def describe_task_row(indexes: Mapping[str, Index], keys: RowKeys | None, row_in
         return "an unknown row"
     name, row_id = keys.source_names[keys.source_indices[row_index]], int(keys.row_ids[row_index])
     with suppress(ExactStreamError):
-        return describe_row(indexes[name].find_block(row_id), row_id)
+        return describe_row(indexes[name], row_id)
     return f"row ID {row_id} of source {name!r}"
 
 

@@ -10,7 +10,6 @@ from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, cycle, islice
 from typing import Any, NamedTuple
 
-import numpy as np
 import xxhash
 
 from exactstream.errors import TooManyBadRowsError, TransformError
@@ -180,12 +179,13 @@ class VerdictResolver:
 
     def _iterate_search_ranges(self, epoch: int, count: int) -> Iterator[Iterator[SourceRow]]:
         """Yield all ranges of the source, in sweeps of at most `count` evenly spread ones."""
-        rows, length = self._index.selection.list_candidates(), _SEARCH_RANGE_LENGTH
-        stride = -(-rows.row_count // (count * length)) * length
+        selection, length = self._index.selection, _SEARCH_RANGE_LENGTH
+        row_count = selection.stored_candidates.row_count
+        stride = -(-row_count // (count * length)) * length
         for first_start in range(0, stride, length):
-            for start in range(first_start, rows.row_count, stride):
-                row_ids = rows.find_row_ids(np.arange(start, min(start + length, rows.row_count)))
-                yield read_rows(self._index, row_ids.tolist(), epoch)
+            for start in range(first_start, row_count, stride):
+                row_ids = selection.list_stored_candidates(start, start + length)
+                yield read_rows(self._index, row_ids, epoch)
 
     def _record_recovery(self, failure: Failure) -> None:
         if failure.kind is not FailureKind.BATCH:

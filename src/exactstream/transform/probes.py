@@ -65,13 +65,17 @@ def answer_probe(
 
 def _choose_sample(index: Index) -> list[SourceRow]:
     """Return small rows from the first blocks of the source."""
-    count, ranges = 0, index.selection.list_candidates()
-    row_ids = ranges.find_row_ids(np.arange(min(ranges.row_count, _MAX_CANDIDATE_COUNT)))
+    selection = index.selection
+    row_ids = selection.filter_row_ids(selection.list_stored_candidates(0, _MAX_CANDIDATE_COUNT))
+    if not row_ids:  # Nearly all rows of a shuffled copy are excluded.
+        ranges = selection.list_candidates()
+        row_ids = ranges.find_row_ids(np.arange(min(ranges.row_count, _MAX_SAMPLE_COUNT))).tolist()
+    count, positions = 0, np.sort(index.row_map.find_stored_positions(np.array(row_ids, np.int64)))
     for _ in range(_MAX_CANDIDATE_BLOCK_COUNT):
-        if count < min(_MAX_SAMPLE_COUNT, len(row_ids)):
-            block = index.find_block(row_ids.item(count))
-            count = int(row_ids.searchsorted(block.first_row_id + block.row_count))
-    rows = read_rows(index, row_ids[:count].tolist(), 0)
+        if count < min(_MAX_SAMPLE_COUNT, len(positions)):
+            block = index.find_stored_block(positions.item(count))
+            count = int(positions.searchsorted(block.stored_position + block.row_count))
+    rows = read_rows(index, index.row_map.find_row_ids(positions[:count]).tolist(), 0)
     candidates = [row for row in rows if not row.decode_error]
     sample, free_bytes = [], _MAX_SAMPLE_BYTES
     for row in candidates:

@@ -14,7 +14,7 @@ from exactstream.checkpoint.names import get_file_table_name
 from exactstream.errors import ConfigurationError
 from exactstream.index import IndexedFile
 from exactstream.index.file_table import decode_file_table
-from exactstream.index.row_id_lists import RowIdListReader, read_list_header
+from exactstream.index.row_id_lists import find_listed_rows
 from exactstream.index.subsets import select_subset
 from exactstream.storage import Location, StorageOptions, open_store
 from exactstream.testing.events import LoggedSettings, LoggedSource
@@ -103,8 +103,7 @@ class RowVariants:
         codes[np.isin(row_ids, list(exclusions.row_ids))] = EXCLUDED_ROW
         for location, checksum in exclusions.compiled_lists:
             with closing(open_store(location, data.storage_options)) as store:
-                reader = RowIdListReader(store, read_list_header(store, checksum))
-                codes[reader.contains_rows(row_ids)] = EXCLUDED_ROW
+                codes[find_listed_rows(store, checksum, row_ids)] = EXCLUDED_ROW
         counts = np.diff(offsets).tolist()
         files = [IndexedFile(path, 0, n, 0) for path, n in zip(rows.paths, counts, strict=True)]
         codes[~select_subset(files, subset).contains_rows(row_ids)] = OUTSIDE_SUBSET

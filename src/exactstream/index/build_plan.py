@@ -1,0 +1,100 @@
+"""The work of one build, and the list of its files that the scan results give."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+from exactstream.errors import DataError
+from exactstream.formats.registry import TOKEN_FORMATS
+from exactstream.index.file_identity import PreviousFiles, identify_files
+from exactstream.index.file_table import IndexedFile, ScanOptions
+from exactstream.index.listing import DataFile
+from exactstream.index.previous_build import DigestTask, PreviousBuild
+from exactstream.index.scan import ScannedFile, ScanTask, iterate_task_results
+from exactstream.storage import Store
+
+_MAX_LISTED_DAMAGED_FILES = 20
+
+
+class BuildPlan(NamedTuple):
+    """The work of one build.
+
+    Attributes:
+        key: The same on all ranks that see the same files and options.
+        digest_tasks: They finish before any of `tasks` starts.
+        kept_files: By path, the summaries of the files whose copy is kept, and which have no task.
+    """
+
+    key: str
+    data_location: str
+    files: Sequence[DataFile]
+    tasks: Sequence[ScanTask]
+    options: ScanOptions
+    allow_damaged: bool
+    previous_build: PreviousBuild | None
+    digest_tasks: Sequence[DigestTask]
+    kept_files: Mapping[str, ScannedFile]
+
+
+def iterate_scanned_files(plan: BuildPlan, store: Store) -> Iterator[tuple[DataFile, ScannedFile]]:
+    """Yield each file with its scan result. Only a few results are in memory at once."""
+    linked_paths = {file.source_path for file in plan.files if file.source_path != file.path}
+    linked_results: dict[str, ScannedFile] = {}
+    results = iterate_task_results(plan.tasks, store, list[ScannedFile])
+    for file in plan.files:
+        if (scanned := plan.kept_files.get(file.path)) is None:
+            scanned = linked_results.get(file.source_path) or next(results)
+            if file.source_path in linked_paths:
+                linked_results[file.source_path] = scanned
+        yield file, scanned
+
+
+def collect_files(
+    plan: BuildPlan, previous_files: PreviousFiles, store: Store
+) -> tuple[list[IndexedFile], list[ScannedFile]]:
+    """Return the entries of the file table, and the summary of each file's scan result.
+
+    Raises:
+        DataError: A file is damaged, no file has rows, or only some files are token files.
+    """
+    summaries = [scanned.get_summary() for _, scanned in iterate_scanned_files(plan, store)]
+    files = [
+        IndexedFile(
+            file.path,
+            file.size,
+            scanned.row_count,
+            scanned.checksum,
+            scanned.damage,
+            digest=scanned.digest,
+            head_digests=scanned.head_digests,
+            version_key=file.compute_version_key(plan.data_location),
+        )
+        for file, scanned in zip(plan.files, summaries, strict=True)
+    ]
+    _check_damage(files, plan, store)
+    if not any(file.row_count for file in files):
+        raise DataError(f"the data files under {plan.data_location} have no rows")
+    if len({s.format_name in TOKEN_FORMATS for s in summaries if s.row_count}) > 1:
+        raise DataError(
+            f"the files under {plan.data_location} mix token files with other formats. Index each "
+            "kind separately with pattern (--pattern), and mix the indexes as sources"
+        )
+    prefix_digests = [summary.prefix_digests for summary in summaries]
+    return identify_files(files, prefix_digests, plan.data_location, previous_files), summaries
+
+
+def _check_damage(files: Sequence[IndexedFile], plan: BuildPlan, store: Store) -> None:
+    reasons = {file.path: file.damage for file in files if file.damage}
+    if reasons and not plan.allow_damaged:
+        store.delete_objects(  # A repaired file may have the same size.
+            task.name for task in plan.tasks if any(file.path in reasons for file in task.files)
+        )
+        lines = [f"  {path}: {reason}" for path, reason in reasons.items()]
+        if (omitted_count := len(lines) - _MAX_LISTED_DAMAGED_FILES) > 0:
+            lines[_MAX_LISTED_DAMAGED_FILES:] = [f"  and {omitted_count} more"]
+        raise DataError(
+            f"{len(reasons)} of {len(files)} files under {plan.data_location} are damaged. Repair "
+            "them, leave them out with exclude (--exclude), or keep their complete rows with "
+            "allow_damaged (--allow-damaged):\n" + "\n".join(lines)
+        )

@@ -1,0 +1,176 @@
+"""One rank's part in a build: its tasks of each phase, and on rank 0 the steps between them."""
+
+import os
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from exactstream.index import distributed
+from exactstream.index.build_plan import BuildPlan, collect_files
+from exactstream.index.file_identity import PreviousFiles
+from exactstream.index.layout import encode_object
+from exactstream.index.previous_build import read_previous_files
+from exactstream.index.publish import publish_index
+from exactstream.index.reader import open_index
+from exactstream.index.scan import (
+    SCAN_DIRECTORY,
+    ScannedFile,
+    Task,
+    TaskContext,
+    TaskInputs,
+    compute_key,
+    read_task_results,
+    run_task,
+)
+from exactstream.index.scan_pool import run_tasks_in_processes
+from exactstream.index.shuffled.groups import plan_copy
+from exactstream.index.shuffled.writer import CopyTask, GroupInput
+from exactstream.index.sidecars import delete_unused_sidecars
+from exactstream.storage import Store
+
+_MIN_TASK_COUNT_FOR_PROCESSES = 4  # Fewer tasks finish sooner than a process starts.
+
+ReportProgress = Callable[[int, int], object]
+
+
+@dataclass
+class RankBuilder:
+    """Runs the phases of `plan`: the previous build's digests, the scan, and the shuffled copy.
+
+    Attributes:
+        finished_names: The tasks that had finished before the plan was made.
+    """
+
+    plan: BuildPlan
+    inputs: TaskInputs
+    data_store: Store
+    index_store: Store
+    finished_names: set[str]
+    rank: int
+    world_size: int
+    timeout_seconds: float
+    process_count: int | None
+    report_progress: ReportProgress | None
+
+    def run_build(self) -> None:
+        """Return once rank 0 has published the index."""
+        plan, store = self.plan, self.index_store
+        if self.world_size > 1 and self._is_published():
+            return
+        self._run_own_tasks(plan.digest_tasks)
+        # Rank 0 cannot publish, and so cannot delete a result, while this rank has a file to scan.
+        previous_files = PreviousFiles()
+        if self.rank == 0 or self._list_pending_tasks(plan.tasks):
+            self._wait_for_tasks(plan.digest_tasks)
+            previous_files = read_previous_files(plan.previous_build, plan.digest_tasks, store)
+            row_counts = previous_files.map_digests_to_row_counts()
+            self.inputs = self.inputs._replace(previous_row_counts=row_counts)
+        self._run_own_tasks(plan.tasks)
+        if self.rank == 0:
+            self._wait_for_tasks(plan.tasks)
+            with distributed.share_data_errors(plan, store, self.world_size):
+                self._copy_and_publish(previous_files)
+        else:
+            self._run_own_tasks(copy_tasks := _list_copy_tasks(self._receive_groups()))
+            self._wait_until(self._is_published, copy_tasks)
+
+    @property
+    def _groups_name(self) -> str:
+        """The object through which rank 0 passes the groups to copy to the other ranks."""
+        task_names = [task.name for task in self.plan.tasks]
+        return f"{SCAN_DIRECTORY}/{compute_key(self.plan.key, task_names)}"
+
+    def _copy_and_publish(self, previous_files: PreviousFiles) -> None:
+        plan, store, layout = self.plan, self.index_store, None
+        files, summaries = collect_files(plan, previous_files, store)
+        if self._needs_copy(summaries):
+            layout, groups = plan_copy(plan, files, summaries)
+            if self.world_size > 1:
+                store.write_object(self._groups_name, encode_object(groups))
+            self._run_own_tasks(tasks := _list_copy_tasks(groups))
+            self._wait_for_tasks(tasks)
+        publish_index(plan, files, summaries, layout, store)
+        store.delete_objects(distributed.list_scan_results(store))
+        if layout:
+            pairs = zip(files, summaries, strict=True)
+            names = {file.path: s.sidecar_name for file, s in pairs if s.sidecar_name}
+            location, options = self.inputs.index_location, self.inputs.storage_options
+            with open_index(location, storage_options=options) as index:
+                delete_unused_sidecars(index, names)
+
+    def _needs_copy(self, summaries: Sequence[ScannedFile]) -> bool:
+        """A copy saves requests on an object store. Elsewhere it replaces the seekable copies."""
+        options = self.plan.options
+        if options.always_copy or options.prefer_in_place:
+            return options.always_copy
+        if self.plan.kept_files or (self.data_store.is_remote and self.index_store.is_remote):
+            return True
+        sidecar_sizes = {summary.sidecar_name: summary.sidecar_byte_count for summary in summaries}
+        return 2 * sum(sidecar_sizes.values()) > sum(s.stored_byte_count for s in summaries)
+
+    def _receive_groups(self) -> list[GroupInput]:
+        """Return the groups that rank 0 has planned, or none once it has published the index."""
+        groups: list[GroupInput] = []
+
+        def read_groups() -> bool:
+            try:
+                name = self._groups_name
+                groups.extend(read_task_results(name, self.index_store, list[GroupInput]))
+            except FileNotFoundError:
+                return self._is_published()
+            return True
+
+        self._wait_until(read_groups, self.plan.tasks)
+        return groups
+
+    def _is_published(self) -> bool:
+        return distributed.is_published(self.plan, self.index_store)
+
+    def _wait_for_tasks(self, tasks: Sequence[Task]) -> None:
+        if names := {task.name for task in tasks}:
+            store = self.index_store
+            self._wait_until(lambda: names <= distributed.list_finished_tasks(store), tasks)
+
+    def _wait_until(self, is_done: Callable[[], bool], tasks: Sequence[Task]) -> None:
+        if self.world_size > 1:
+            distributed.wait_for_ranks(
+                is_done, self.plan, tasks, self.index_store, self.world_size, self.timeout_seconds
+            )
+
+    def _list_pending_tasks(self, tasks: Sequence[Task]) -> list[Task]:
+        own_tasks = distributed.assign_tasks(tasks, self.world_size)[self.rank]
+        return [task for task in own_tasks if task.name not in self.finished_names]
+
+    def _run_own_tasks(self, all_tasks: Sequence[Task]) -> None:
+        if not all_tasks:
+            return
+        tasks = distributed.assign_tasks(all_tasks, self.world_size)[self.rank]
+        pending_tasks = self._list_pending_tasks(all_tasks)
+        total_byte_count = sum(task.byte_count for task in tasks)
+        scanned_byte_count = 0
+
+        def report_bytes(byte_count: int) -> None:
+            nonlocal scanned_byte_count
+            scanned_byte_count += byte_count
+            if self.report_progress:
+                self.report_progress(scanned_byte_count, total_byte_count)
+
+        report_bytes(total_byte_count - sum(task.byte_count for task in pending_tasks))
+        is_small = len(pending_tasks) < _MIN_TASK_COUNT_FOR_PROCESSES
+        process_count = self.process_count or (1 if is_small else _count_available_cores())
+        if (process_count := min(process_count, len(pending_tasks))) > 1:
+            run_tasks_in_processes(pending_tasks, self.inputs, process_count, report_bytes)
+            return
+        for task in pending_tasks:
+            run_task(
+                task, TaskContext(self.inputs, self.data_store, self.index_store, report_bytes)
+            )
+
+
+def _count_available_cores() -> int:
+    if hasattr(os, "sched_getaffinity"):
+        return len(os.sched_getaffinity(0))
+    return os.cpu_count() or 1
+
+
+def _list_copy_tasks(groups: Sequence[GroupInput]) -> list[CopyTask]:
+    return [CopyTask(source, n) for source in groups for n in range(source.group.object_count)]

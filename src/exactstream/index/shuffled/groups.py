@@ -1,0 +1,181 @@
+"""Assigns files to groups, sizes each group's parts, and keeps a previous copy's intact groups."""
+
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
+
+import zstandard
+from xxhash import xxh3_64_intdigest
+
+from exactstream.index.build_plan import BuildPlan
+from exactstream.index.file_table import IndexedFile, ScanOptions
+from exactstream.index.layout import CopyGroup, CopyLayout, pack_integers, unpack_integers
+from exactstream.index.listing import DataFile
+from exactstream.index.previous_build import PreviousBuild
+from exactstream.index.scan import ScannedFile, compute_key
+from exactstream.index.shuffled.objects import list_block_table_names
+from exactstream.index.shuffled.writer import MAX_BATCH_BYTES, ROW_OVERHEAD_BYTES, GroupInput
+from exactstream.index.subsets import compute_subset_chunks
+from exactstream.order.shuffle import group_indices
+
+GROUP_FILE_COUNT = 64  # Gives the validation loss of a full permutation.
+# Small files form larger groups, so that a bucket is a small share of a subset's range.
+MAX_GROUP_FILE_COUNT = 1024
+_PREFERRED_GROUP_BYTES = 512 << 20
+_MIN_KEPT_GROUP_FILE_COUNT = 16  # A smaller group is merged with the new files of the next build.
+# These divide 1,000, so that a subset with round bounds consists of whole buckets.
+_BUCKET_COUNTS = (1, 2, 5, 10, 20, 50, 100, 200, 500, 1000)
+_MIN_BUCKET_ROW_COUNT = 512
+_MIN_BUCKET_BLOCK_COUNT = 4
+_MAX_OBJECT_COUNT = 64  # Per group. Each object's task reads the scan results of the whole group.
+_PREFERRED_BLOCK_ROW_COUNT = 32  # Each split keeps a block open, so short rows get small blocks.
+
+
+class CopyPlan(NamedTuple):
+    """The layout of a copy, and the groups that may lack objects."""
+
+    layout: CopyLayout
+    inputs: list[GroupInput]
+
+
+def find_kept_files(
+    previous: PreviousBuild | None,
+    data_location: str,
+    files: Sequence[DataFile],
+    options: ScanOptions,
+    finished_names: Collection[str],
+) -> dict[str, ScannedFile]:
+    """Return a scan summary for each file of the previous copy's groups that need no work."""
+    if not (previous and (layout := previous.root.copy) and previous.table.options == options):
+        return {}
+    version_keys = {file.path: file.compute_version_key(data_location) for file in files}
+    format_ids, kept_files = unpack_integers(layout.file_formats), {}
+    for group, members in _list_previous_groups(previous):
+        if all(name in finished_names for name in list_block_table_names(group)) and all(
+            file.version_key and file.version_key == version_keys.get(file.path)
+            for file in members.values()
+        ):
+            for index, file in members.items():
+                kept_files[file.path] = _summarize_file(file, *layout.formats[format_ids[index]])
+    for path in _divide_paths(previous, list(version_keys))[1]:
+        kept_files.pop(path, None)
+    return kept_files
+
+
+def _summarize_file(file: IndexedFile, format_name: str, context: bytes) -> ScannedFile:
+    return ScannedFile(
+        format_name,
+        context=context,
+        row_count=file.row_count,
+        checksum=file.checksum,
+        damage=file.damage,
+        digest=file.digest,
+        head_digests=file.head_digests,
+        prefix_digests=[file.digest] * (file.row_count > 0),
+    )
+
+
+def _list_previous_groups(
+    previous: PreviousBuild | None,
+) -> list[tuple[CopyGroup, dict[int, IndexedFile]]]:
+    """Return each group with its files by index."""
+    if not (previous and (layout := previous.root.copy)):
+        return []
+    parts = group_indices(unpack_integers(layout.file_groups))
+    members = [{i: previous.table.files[i] for i in part.tolist()} for part in parts]
+    return list(zip(layout.groups, members, strict=True))
+
+
+def _divide_paths(
+    previous: PreviousBuild | None, paths: Sequence[str]
+) -> tuple[list[list[str]], list[str]]:
+    """Return the paths that remain in each previous group, and those that need a new group."""
+    path_set = set(paths)
+    groups = [
+        [file.path for file in members.values() if file.path in path_set]
+        for _, members in _list_previous_groups(previous)
+    ]
+    min_length = _MIN_KEPT_GROUP_FILE_COUNT if path_set.difference(*groups) else 1
+    groups = [group for group in groups if len(group) >= min_length]
+    return groups, list(path_set.difference(*groups))
+
+
+def _group_paths(plan: BuildPlan) -> list[list[str]]:
+    groups, paths = _divide_paths(plan.previous_build, [file.path for file in plan.files])
+    paths.sort(key=lambda path: (xxh3_64_intdigest(path.encode()), path))
+    length = _PREFERRED_GROUP_BYTES * len(plan.files) // max(1, sum(f.size for f in plan.files))
+    length = max(GROUP_FILE_COUNT, min(length, MAX_GROUP_FILE_COUNT))
+    count = max(bool(paths), round(len(paths) / length))
+    return groups + [sorted(paths[start::count]) for start in range(count)]
+
+
+def plan_copy(
+    plan: BuildPlan, files: Sequence[IndexedFile], summaries: Sequence[ScannedFile]
+) -> CopyPlan:
+    """Lay out the copy of a scanned corpus. The other arguments come from `collect_files`."""
+    file_indices = {file.path: index for index, file in enumerate(files)}
+    previous_groups = {
+        file.path: group
+        for group, members in _list_previous_groups(plan.previous_build)
+        for file in members.values()
+    }
+    results = {f.source_path: (t.name, i) for t in plan.tasks for i, f in enumerate(t.files)}
+    groups, inputs, file_groups = [], [], [0] * len(files)
+    for group_index, paths in enumerate(_group_paths(plan)):
+        indices = [file_indices[path] for path in paths]
+        for index in indices:
+            file_groups[index] = group_index
+        if paths[0] in plan.kept_files:
+            groups.append(previous_groups[paths[0]])
+            continue
+        decoded_bytes = sum(summaries[index].decoded_byte_count for index in indices)
+        scan_results = [results[plan.files[index].source_path] for index in indices]
+        members = [files[index] for index in indices]
+        inputs.append(_plan_group(members, scan_results, decoded_bytes, plan.options))
+        groups.append(inputs[-1].group)
+    return CopyPlan(_create_layout(files, summaries, groups, file_groups), inputs)
+
+
+def _plan_group(
+    files: list[IndexedFile],
+    scan_results: list[tuple[str, int]],
+    decoded_bytes: int,
+    options: ScanOptions,
+) -> GroupInput:
+    row_count = sum(file.row_count for file in files)
+    byte_count = decoded_bytes + ROW_OVERHEAD_BYTES * row_count
+    block_bytes = _PREFERRED_BLOCK_ROW_COUNT * decoded_bytes // max(1, row_count)
+    block_bytes = max(options.block_bytes, min(block_bytes, options.max_copy_block_bytes))
+    min_count = -(-byte_count // MAX_BATCH_BYTES)
+    max_count = min(
+        row_count // _MIN_BUCKET_ROW_COUNT, decoded_bytes // block_bytes // _MIN_BUCKET_BLOCK_COUNT
+    )
+    counts = [count for count in _BUCKET_COUNTS if count >= min_count]
+    counts = counts or [min_count + -min_count % _BUCKET_COUNTS[-1]]
+    bucket_count = max((count for count in counts if count <= max_count), default=counts[0])
+    contents = [(f.path, f.row_count, f.checksum, f.subset_parts) for f in files]
+    key = compute_key(options, contents)
+    group = CopyGroup(key, bucket_count, min(min_count, _MAX_OBJECT_COUNT))
+    return GroupInput(group, files, scan_results, byte_count, block_bytes)
+
+
+def _create_layout(
+    files: Sequence[IndexedFile],
+    summaries: Sequence[ScannedFile],
+    groups: list[CopyGroup],
+    file_groups: list[int],
+) -> CopyLayout:
+    format_ids: dict[tuple[str, bytes], int] = {}
+    formats = [(summary.format_name, summary.context) for summary in summaries]
+    file_formats = [format_ids.setdefault(pair, len(format_ids)) for pair in formats]
+    paths, chunks = [file.path.encode() for file in files], compute_subset_chunks(files)
+    return CopyLayout(
+        groups=groups,
+        formats=list(format_ids),
+        file_row_counts=pack_integers([file.row_count for file in files]),
+        file_groups=pack_integers(file_groups),
+        file_formats=pack_integers(file_formats),
+        path_sizes=pack_integers(list(map(len, paths))),
+        paths=zstandard.compress(b"".join(paths)),
+        chunk_lengths=pack_integers(chunks.lengths),
+        chunk_rotations=pack_integers(chunks.rotations),
+    )

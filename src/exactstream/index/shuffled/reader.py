@@ -1,0 +1,148 @@
+"""Reads, opens and decodes the blocks of a shuffled copy."""
+
+from bisect import bisect_right
+from collections.abc import Sequence
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+import zstandard
+
+from exactstream.errors import ConfigurationError, DataError
+from exactstream.formats.base import (
+    Block,
+    BlockRows,
+    DecodeCopiedRow,
+    FileRecord,
+    IntArray,
+    Payload,
+)
+from exactstream.formats.compressed import thread_state
+from exactstream.formats.registry import Decoders
+from exactstream.formats.row_table import (
+    DecodedRows,
+    FetchedBlocks,
+    RowTable,
+    StoreBuffer,
+    open_table_rows,
+    select_store,
+)
+from exactstream.index.layout import CopyLayout, unpack_integers
+from exactstream.index.shuffled.blocks import TABLE_BYTES_PER_ROW, compute_block_seed, extract_frame
+from exactstream.index.shuffled.row_map import ShuffledRowMap
+from exactstream.order.shuffle import compute_offsets
+from exactstream.storage import ObjectChangedError, Store
+
+ROW_ID_COLUMN = 3  # Of a row's record, after its start, its stop and its file's index.
+_READ_ATTEMPT_COUNT = 2
+
+
+class CopiedFiles(dict[int, DecodeCopiedRow]):
+    """The files of a copy. As a mapping, it gives the row decoder for a file's index."""
+
+    def __init__(self, layout: CopyLayout, decoders: Decoders) -> None:
+        self._layout = layout
+        self._decoders = decoders
+
+    def __missing__(self, file_index: int) -> DecodeCopiedRow:
+        file = self.get_record(file_index)
+        decode_row = self._decoders[file.format_name].create_row_decoder(file)
+        return self.setdefault(file_index, decode_row)
+
+    def get_record(self, file_index: int) -> FileRecord:
+        text, offsets, format_ids = self._columns
+        path = text[offsets[file_index] : offsets[file_index + 1]].decode()
+        format_name, context = self._layout.formats[format_ids[file_index]]
+        return FileRecord(path, 0, format_name, "", context)
+
+    @cached_property
+    def _columns(self) -> tuple[bytes, IntArray, IntArray]:
+        layout = self._layout
+        offsets = compute_offsets(unpack_integers(layout.path_sizes))
+        return zstandard.decompress(layout.paths), offsets, unpack_integers(layout.file_formats)
+
+
+class CopyReader:
+    """Fetches a copy's blocks, and is their `RowCodec`. Every method is thread-safe."""
+
+    def __init__(self, layout: CopyLayout, store: Store, decoders: Decoders) -> None:
+        self.row_map = row_map = ShuffledRowMap(layout)
+        self.files = CopiedFiles(layout, decoders)
+        self._store = store
+        self._group_positions: list[int] = row_map.group_positions.tolist()
+        # The indices of the first group's files, then those of the second, and so on.
+        self._grouped_files = row_map.file_groups.argsort(kind="stable")
+        self._group_file_offsets = compute_offsets(np.bincount(row_map.file_groups))
+
+    def locate_row(self, row_id: int) -> tuple[FileRecord, int]:
+        """Return the row's data file, and its index in that file."""
+        offsets = self.row_map.file_row_offsets
+        file_index = int(offsets.searchsorted(row_id, "right")) - 1
+        return self.files.get_record(file_index), row_id - offsets.item(file_index)
+
+    def fetch_blocks(self, blocks: Sequence[Block]) -> list[Payload]:
+        """Read consecutive blocks of one object with one request."""
+        name, starts = blocks[0].path, [block.extents[0].start for block in blocks]
+        group_position = self._group_positions[self._find_group(blocks[0])]
+        seeds = [
+            compute_block_seed(name, block.stored_position - group_position, block.row_count)
+            for block in blocks
+        ]
+        for _ in range(_READ_ATTEMPT_COUNT):
+            try:
+                data = self._store.read_range(name, starts[0], blocks[-1].extents[0].stop)
+            except (FileNotFoundError, ObjectChangedError) as error:
+                raise self._create_damage_error(name, "it is missing or truncated") from error
+            pairs = zip(starts, seeds, strict=True)
+            frames = [extract_frame(data, start - starts[0], seed) for start, seed in pairs]
+            if None not in frames:
+                return [[frame] for frame in frames]
+        reason = f"the block at byte {starts[frames.index(None)]} fails its checksum"
+        raise self._create_damage_error(name, reason)
+
+    def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> BlockRows:
+        return open_table_rows(self.open_tables, block, payload, row_order)
+
+    def open_tables(self, blocks: FetchedBlocks, store_buffer: StoreBuffer) -> list[RowTable]:
+        decompress, opened = thread_state.zstd_decompressor.decompress, []
+        for key, block, payload in blocks:
+            body, row_count = decompress(payload[0]), block.row_count
+            table_size = TABLE_BYTES_PER_ROW * row_count
+            table = np.frombuffer(body[:table_size], "<u4").reshape(3, row_count)
+            content, offset = select_store(block, store_buffer)(key, memoryview(body)[table_size:])
+            opened.append(
+                (key, content, row_count, len(body), table, offset, self._find_group(block))
+            )
+        keys, contents, row_counts, byte_counts, tables, offsets, groups = zip(*opened, strict=True)
+        counts = np.array(row_counts)
+        file_numbers, row_indices, sizes = np.concatenate(tables, axis=1, dtype=np.int64)
+        starts = compute_offsets(sizes)[:-1]
+        starts += (offsets - starts[counts.cumsum() - counts]).repeat(counts)
+        file_offsets = self._group_file_offsets[list(groups)].repeat(counts)
+        files = self._grouped_files[file_offsets + file_numbers]
+        row_ids = self.row_map.file_row_offsets[files] + row_indices
+        records = np.stack([starts, starts + sizes, files, row_ids], axis=1)
+        return [RowTable(self, keys, contents, row_counts, byte_counts, records)]
+
+    def decode_rows(self, contents: Sequence[Any], records: IntArray) -> DecodedRows:
+        decoders, rows = self.files, []
+        errors: dict[int, Exception] = {}
+        for content, start, stop, file in zip(contents, *records.T[:3].tolist(), strict=True):
+            try:
+                rows.append(decoders[file](content[start:stop]))
+            except ConfigurationError:
+                raise
+            except (ValueError, ArithmeticError) as error:
+                error.__context__ = None  # Frames would keep the block alive in a cycle.
+                errors[len(rows)] = error.with_traceback(None)
+                rows.append(None)
+        return rows, errors
+
+    def _find_group(self, block: Block) -> int:
+        return bisect_right(self._group_positions, block.stored_position) - 1
+
+    def _create_damage_error(self, name: str, reason: str) -> DataError:
+        return DataError(
+            f"the index object {self._store.location}/{name} is damaged: {reason}; delete it and "
+            "build the index again"
+        )
