@@ -1,5 +1,6 @@
 """Exclusions, filters and subsets together with resizes, replicas and token files."""
 
+import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain, islice
@@ -95,9 +96,11 @@ def test_token_files_need_no_transform_beside_a_source_with_one(tmp_path):
     np.save(tmp_path / "tokens/part.npy", token_ids * (token_ids % 10 > 0))
     options, index_location = TokenFileOptions(eos_token_id=0), tmp_path / "token-index"
     build_index(tmp_path / "tokens", index_location, token_files=options)
+    copy_directory = shutil.copytree(tmp_path / "tokens", tmp_path / "copy")
+    build_index(copy_directory, tmp_path / "copy-index", token_files=options)
     sources = {
         "filtered": Source(index_location, filter=lambda row: row["token_ids"][0] < 1000),
-        "plain": Source(index_location, excluded_row_ids=range(100)),
+        "plain": Source(tmp_path / "copy-index", excluded_row_ids=range(100)),
         "text": Source(create_corpus(tmp_path, 50), transform=lambda row: [5000 + row["id"]]),
     }
     job = {"packing": PackingOptions(16, 0), "checkpoint_location": tmp_path / "checkpoints"}

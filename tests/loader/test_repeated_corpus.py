@@ -12,7 +12,7 @@ from exactstream import Loader, Source, build_index
 from exactstream.checkpoint.corpora import check_corpora
 from exactstream.errors import ConfigurationError
 from exactstream.index import open_index
-from exactstream.index.overlap import list_shared_files
+from exactstream.index.overlap import BuildFiles, FileMatcher
 from exactstream.order.resume import create_initial_state
 from exactstream.storage import open_store
 from tests.coordination.commit_log import JOB, create_state
@@ -87,7 +87,9 @@ def test_renamed_files_of_a_version_1_index_are_found(tmp_path, corpus_name):
         shutil.copy(path, tmp_path / "data" / f"renamed-{path.name}")
     build_index(tmp_path / "data", tmp_path / "index", pattern="*", process_count=1)
     with open_index(corpus / "index") as old, open_index(tmp_path / "index") as new:
-        assert list_shared_files(new.stores[1], old.encode_file_table(), new.encode_file_table())
+        new_files = BuildFiles(new.encode_file_table(), new)
+        matcher = FileMatcher(BuildFiles(old.encode_file_table()), new_files)
+        assert any(matcher.find_match(index) == index for index in range(old.file_count))
 
 
 def test_other_rows_in_files_of_equal_names_and_sizes_are_accepted(arguments, tmp_path):

@@ -109,12 +109,18 @@ class Workload:
 
     def describe_corpora(self):
         """Return what `RunLog` needs to extend a job's exclusions."""
-        files = CorpusFiles(bytes, str, lambda *_: [], None, self._extend_exclusions)
+        files = CorpusFiles(
+            bytes, str, lambda *_: [], None, self._extend_exclusions, self._get_exclusions
+        )
         return dict.fromkeys(self.lengths, files) if self._has_row_changes else {}
 
-    def _extend_exclusions(self, source, recorded):
+    def _get_exclusions(self, source, exclusions, *_):
+        """The simulated sources share no row."""
+        return exclusions.get(source.name, Exclusions(source.fingerprint))
+
+    def _extend_exclusions(self, source, exclusions, _):
         """The level of `RowVariant` travels as the checksum of an empty compiled list."""
-        level = max(source.exclusion_key, get_exclusion_level(recorded))
+        level = max(source.exclusion_key, get_exclusion_level(exclusions.get(source.name)))
         variant, lengths = RowVariant(exclusion_level=int(level)), self.lengths[source.name][0]
         row_ids = np.flatnonzero(
             [variant.is_excluded(i) and type(n) is not FixedLength for i, n in enumerate(lengths)]

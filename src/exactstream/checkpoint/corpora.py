@@ -1,7 +1,7 @@
 """Compares a run's corpora with those of the checkpoint that it resumes."""
 
 from collections.abc import Callable, Mapping
-from functools import cache, partial
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -12,6 +12,12 @@ from exactstream.order.state import Exclusions, JobSettings, JobState, SourceSet
 from exactstream.storage import Store
 from exactstream.threads import map_requests
 
+JobExclusions = dict[str, Exclusions]
+"""By source name. Those of a build that the source no longer reads are under `get_inactive_key`."""
+
+FindTable = Callable[[str], bytes | None]
+"""Takes a fingerprint, and returns that file table if the checkpoint location has it."""
+
 
 class CorpusFiles(NamedTuple):
     """Access to the file table of a source's index, whose format this package does not know.
@@ -19,18 +25,24 @@ class CorpusFiles(NamedTuple):
     Attributes:
         encode_table: Reads the table from the index.
         describe_difference: Names the files in which the index differs from a stored table.
-        list_shared_files: Takes a stored table and the index's, and returns their common files.
+        find_shared_file: Takes the settings of this source and of another. Returns the path of a
+            file that has a row in the subsets of both.
         pin_source: Takes the source's settings and a checkpoint's. Returns the former with the
             checkpoint's index, if a later build in the same location has replaced it.
-        extend_exclusions: Takes the pinned settings and the recorded exclusions, if any. Returns
-            them together with those of the loader's arguments.
+        extend_exclusions: Takes the pinned settings and the job's exclusions. Returns the source's
+            together with those of the loader's arguments.
+        inherit_exclusions: Takes the same, and the job's exclusions when the source last ran.
+            Returns the source's, with its rows that the other entries have gained since.
     """
 
     encode_table: Callable[[], bytes]
     describe_difference: Callable[[bytes], str]
-    list_shared_files: Callable[[bytes, bytes], list[str]]
+    find_shared_file: Callable[[SourceSettings, SourceSettings, FindTable], str | None]
     pin_source: Callable[[SourceSettings, SourceSettings], SourceSettings]
-    extend_exclusions: Callable[[SourceSettings, Exclusions | None], Exclusions]
+    extend_exclusions: Callable[[SourceSettings, JobExclusions, FindTable], Exclusions]
+    inherit_exclusions: Callable[
+        [SourceSettings, JobExclusions, JobExclusions, FindTable], Exclusions
+    ]
 
 
 def pin_sources(
@@ -77,7 +89,7 @@ def check_corpora(
 
     It reads file tables only for a source that is changed, new or active for the first time.
     """
-    find_table = cache(partial(_find_file_table, store))
+    find_table = partial(find_file_table, store)
     saved = {source.settings.name: source.settings for source in state.phase.sources}
     consumed = {
         source.settings.name: source.settings
@@ -101,17 +113,16 @@ def check_corpora(
             and source.name not in accepted_names
             and not source.allow_repeated_rows
         ):
-            others = [other for other in consumed.values() if _do_subsets_overlap(source, other)]
-            _check_repeated_rows(source, others, files, find_table)
+            _check_repeated_rows(source, list(consumed.values()), files, find_table)
 
 
 def _is_used(source: SourceSettings) -> bool:
     return bool(source.weight or source.weight_changes)
 
 
-def _find_file_table(store: Store, fingerprint: str) -> bytes | None:
+def find_file_table(store: Store | None, fingerprint: str) -> bytes | None:
     try:
-        return store.read_object(get_file_table_name(fingerprint))
+        return store.read_object(get_file_table_name(fingerprint)) if store else None
     except FileNotFoundError:
         return None
 
@@ -124,18 +135,15 @@ def _check_repeated_rows(
     source: SourceSettings,
     consumed: list[SourceSettings],
     files: CorpusFiles | None,
-    find_table: Callable[[str], bytes | None],
+    find_table: FindTable,
 ) -> None:
-    table = files.encode_table() if files and consumed else b""
     for other in consumed:
         if other.fingerprint == source.fingerprint:
+            if not _do_subsets_overlap(source, other):
+                continue
             relation = "is"
-        elif (
-            files
-            and (stored := find_table(other.fingerprint))
-            and (paths := files.list_shared_files(stored, table))
-        ):
-            relation = f"shares {len(paths)} of its files, such as {paths[0]!r}, with"
+        elif files and (path := files.find_shared_file(source, other, find_table)):
+            relation = f"shares rows of files such as {path!r} with"
         else:
             continue
         raise ConfigurationError(

@@ -1,26 +1,33 @@
 """Keeps a job's exclusions in its commit log, where rollbacks and forks cannot lose them.
 
-Every log record refers to one object with all exclusions that any run has started with.
+Every log record refers to one object with all exclusions that any run has started with. They
+identify rows by file and row index, so they apply to every source and build that has those rows.
 """
 
 from collections.abc import Mapping
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
 
-from exactstream.checkpoint.corpora import CorpusFiles
+from exactstream.checkpoint.corpora import CorpusFiles, JobExclusions, find_file_table
 from exactstream.checkpoint.encoding import (
     ObjectReference,
     compute_checksum,
     encode_object,
     read_referenced_object,
 )
+from exactstream.checkpoint.manifest import Manifest
 from exactstream.checkpoint.names import EXCLUSION_DIRECTORY
 from exactstream.checkpoint.records import LogRecord
+from exactstream.errors import ConfigurationError
 from exactstream.order.state import Exclusions, JobSettings
 from exactstream.storage import Store
 
-JobExclusions = dict[str, Exclusions]  # By source name.
+
+def get_inactive_key(source_name: str, fingerprint: str) -> str:
+    """Return the key in `JobExclusions` for a build that a source has read, but does not now."""
+    return f"{source_name} (index {fingerprint})"
 
 
 def read_exclusions(
@@ -48,20 +55,43 @@ def write_exclusions(
 
 
 def extend_exclusions(
-    settings: JobSettings, recorded: JobExclusions, corpora: Mapping[str, CorpusFiles]
+    store: Store | None,
+    settings: JobSettings,
+    recorded: JobExclusions,
+    corpora: Mapping[str, CorpusFiles],
+    manifest: Manifest | None = None,
 ) -> tuple[JobSettings, JobExclusions]:
     """Add the loader's exclusions to `recorded`. Also return `settings` with the keys of all.
 
+    A source that ran up to `manifest` inherits only what the job has excluded since. An ordinary
+    resume therefore reads no file table, and the sources of a format 2 checkpoint keep their rows.
+
     Raises:
-        ConfigurationError: A path or a row ID is not in its source's index.
+        ConfigurationError: A path or a row ID is not in its source's index, an exclusion cannot be
+            converted to a source's build, or a source has no row left.
     """
-    exclusions, sources = dict(recorded), []
-    for source in settings.sources:
-        name = source.name
-        if name in corpora and (source.exclusion_key or name in recorded):
-            exclusions[name] = corpora[name].extend_exclusions(source, recorded.get(name))
-            source = replace(source, exclusion_key=compute_exclusion_key(exclusions[name]))
-        sources.append(source)
+    exclusions, find_table = dict(recorded), partial(find_file_table, store)
+    saved_sources = manifest.settings_changes[-1].settings.sources if manifest else ()
+    settled = {source.name: manifest.state.exclusions for source in saved_sources if manifest}
+    sources = list(settings.sources)
+    try:
+        for source in sources:
+            if (name := source.name) in corpora:
+                _activate_build(exclusions, name, source.fingerprint)
+                if source.exclusion_key or name in exclusions:
+                    exclusions[name] = corpora[name].extend_exclusions(
+                        source, exclusions, find_table
+                    )
+        requested = dict(exclusions)
+        for index, source in enumerate(sources):
+            if (name := source.name) in corpora and requested:
+                inherit_exclusions = corpora[name].inherit_exclusions
+                entry = inherit_exclusions(source, requested, settled.get(name, {}), find_table)
+                if name in exclusions or entry != Exclusions(source.fingerprint):
+                    exclusions[name] = entry
+                    sources[index] = replace(source, exclusion_key=compute_exclusion_key(entry))
+    except ConfigurationError as error:
+        raise ConfigurationError(f"source {name!r}: {error}") from None
     return replace(settings, sources=tuple(sources)), dict(sorted(exclusions.items()))
 
 
@@ -69,6 +99,14 @@ def list_extended_sources(recorded: JobExclusions, exclusions: JobExclusions) ->
     """Return the sources of which `exclusions` has rows that `recorded` lacks."""
     keys = {name: compute_exclusion_key(value) for name, value in exclusions.items()}
     return [name for name, key in keys.items() if key != compute_exclusion_key(recorded.get(name))]
+
+
+def _activate_build(exclusions: JobExclusions, source_name: str, fingerprint: str) -> None:
+    """Make the entry under `source_name` that of `fingerprint`, and keep that of another build."""
+    if (entry := exclusions.get(source_name)) and entry.fingerprint != fingerprint:
+        exclusions[get_inactive_key(source_name, entry.fingerprint)] = exclusions.pop(source_name)
+    if entry := exclusions.pop(get_inactive_key(source_name, fingerprint), None):
+        exclusions[source_name] = entry
 
 
 def compute_exclusion_key(exclusions: Exclusions | None) -> str:

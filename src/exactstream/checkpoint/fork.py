@@ -95,7 +95,9 @@ def _copy_checkpoint(
     manifest = replace(manifest, settings_changes=read_settings_changes(source, manifest))
     reference, _ = add_manifest(objects, object_id, manifest)
     objects.write_objects(target)
-    for fingerprint in {phase.settings.fingerprint for phase in manifest.state.phase.sources}:
+    fingerprints = {phase.settings.fingerprint for phase in manifest.state.phase.sources}
+    exclusions = read_exclusions(source, read_last_record(source), manifest.state.exclusions)
+    for fingerprint in fingerprints.union(entry.fingerprint for entry in exclusions.values()):
         name = names.get_file_table_name(fingerprint)
         with suppress(FileNotFoundError):
             target.write_object(name, source.read_object(name))

@@ -12,13 +12,13 @@ from msgspec.structs import replace
 from exactstream.checkpoint.bad_rows import BadRowChunk
 from exactstream.checkpoint.corpora import (
     CorpusFiles,
+    JobExclusions,
     check_corpora,
     pin_sources,
     write_file_tables,
 )
 from exactstream.checkpoint.encoding import ObjectReference, PendingObjects, encode_object
 from exactstream.checkpoint.exclusions import (
-    JobExclusions,
     extend_exclusions,
     list_extended_sources,
     read_exclusions,
@@ -310,7 +310,7 @@ class RunLog:
                 return ResumePoint(entry, self._resume_manifest(entry, manifest))
         recorded = read_exclusions(self.store, self._last)
         settings, self._exclusions = extend_exclusions(
-            self._run.settings, recorded, self._run.corpora
+            self.store, self._run.settings, recorded, self._run.corpora
         )
         self._changes = [SettingsChange(0, settings)]
         return ResumePoint(
@@ -330,7 +330,9 @@ class RunLog:
         settings = pin_sources(settings, manifest.state, self._run.corpora)
         check_corpora(self.store, settings, saved, manifest.state, self._run.corpora)
         recorded = read_exclusions(self.store, self._last, manifest.state.exclusions)
-        settings, self._exclusions = extend_exclusions(settings, recorded, self._run.corpora)
+        settings, self._exclusions = extend_exclusions(
+            self.store, settings, recorded, self._run.corpora, manifest
+        )
         check_added_exclusions(entry, list_extended_sources(recorded, self._exclusions))
         check_pending_skips(entry, saved, settings)
         self._changes = manifest.settings_changes

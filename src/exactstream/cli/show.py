@@ -13,6 +13,7 @@ from exactstream.cli.arguments import (
     parse_index,
     parse_step_range,
 )
+from exactstream.cli.build_selection import select_build
 from exactstream.cli.checkpoint_location import open_location
 from exactstream.cli.loader_arguments import add_transform_arguments
 from exactstream.cli.output import add_json_option, print_json, print_line, print_table
@@ -44,13 +45,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="one source of a mixture; repeatable with --step",
     )
     add("--data-location", metavar="LOCATION", help="if the data moved after indexing")
+    add("--checkpoint-location", metavar="LOCATION", help="the job whose row or steps to show")
     add_json_option(parser)
     add = parser.add_argument_group("with --row").add_argument
+    add("--fingerprint", help="the index build, instead of that of --checkpoint-location")
     add("--columns", type=parse_columns, metavar="NAME,...")
     add("--seed", type=int, default=0, help="for --transform-with-context")
     add("--epoch", type=parse_index, default=0, help="for --transform-with-context")
     add = parser.add_argument_group("with --step").add_argument
-    add("--checkpoint-location", metavar="LOCATION")
     add(
         "--read-data",
         action="store_true",
@@ -131,6 +133,7 @@ def _show_row(
 ) -> None:
     ((source, location),) = locations.items()
     index = resources.enter_context(_open_index(arguments, location, arguments.columns))
+    index = select_build(arguments, index, source)
     context = create_row_context(arguments.seed, source, arguments.epoch, arguments.row)
     row = inspect_row(
         index,

@@ -99,7 +99,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _describe_data(location: str, arguments: argparse.Namespace) -> DataFiles:
-    options, row_limits, row_counts = create_storage_options(arguments), {}, {}
+    options, row_limits, files = create_storage_options(arguments), {}, []
     for index_location in arguments.index + arguments.allow_damaged:
         with (
             open_index(index_location, storage_options=options) as index,
@@ -107,7 +107,6 @@ def _describe_data(location: str, arguments: argparse.Namespace) -> DataFiles:
         ):
             if not arguments.source or index.data_location == store.location:
                 files = index.list_files()
-                row_counts = {file.path: file.row_count for file in files}
                 if index_location in arguments.allow_damaged:
                     row_limits = {file.path: file.row_count for file in files if file.damage}
     return DataFiles(
@@ -117,8 +116,7 @@ def _describe_data(location: str, arguments: argparse.Namespace) -> DataFiles:
         options,
         arguments.exclude,
         create_token_options(arguments),
-        row_counts,
-    )
+    ).add_indexed_files(files)
 
 
 def print_report(report: VerificationReport, *, with_timing: bool) -> None:

@@ -1,7 +1,7 @@
 """Resolves `excluded_paths` and `excluded_row_ids` against an index, and compiles long lists."""
 
 import os
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from contextlib import closing
 from typing import NamedTuple
 
@@ -128,19 +128,18 @@ class ExclusionRequest(NamedTuple):
         fields = (self.paths, self.row_ranges.encode(), self.list_location is not None)
         return xxh3_128_hexdigest(msgspec.msgpack.encode(fields)) if any(fields) else ""
 
-    def extend_exclusions(self, index: Index, recorded: Exclusions | None) -> Exclusions:
+    def extend_exclusions(
+        self, index: Index, recorded: Exclusions | None, job_list_checksums: Container[str]
+    ) -> Exclusions:
         """Return the union of this request and `recorded`. Only a new path reads the file list.
+
+        A compiled list of another build is ignored if it is one of `job_list_checksums`.
 
         Raises:
             ConfigurationError: A path, a row ID or the compiled list does not fit `index`.
         """
-        paths = set(self.paths)
-        if recorded and recorded.fingerprint != index.fingerprint:
-            # The job starts anew on another index, in which the old row IDs mean other rows.
-            paths.update({file.path for file in index.list_files()}.intersection(recorded.paths))
-            recorded = None
         recorded = recorded or Exclusions(index.fingerprint)
-        new_paths = sorted(paths.difference(recorded.paths))
+        new_paths = sorted(set(self.paths).difference(recorded.paths))
         file_rows = find_file_rows(index, new_paths) if new_paths else {}
         file_bounds = np.array([(r.start, r.stop) for r in file_rows.values()], np.int64)
         bounds = self.row_ranges.bounds
@@ -152,7 +151,8 @@ class ExclusionRequest(NamedTuple):
                 self.row_ranges,
             ]
         )
-        headers = {h.checksum: h for h in (*recorded.compiled_lists, *self._read_headers(index))}
+        new_headers = self._read_headers(index, job_list_checksums)
+        headers = {h.checksum: h for h in (*recorded.compiled_lists, *new_headers)}
         return Exclusions(
             index.fingerprint,
             tuple(sorted({*recorded.paths, *file_rows})),
@@ -161,11 +161,15 @@ class ExclusionRequest(NamedTuple):
             tuple(headers.values()),
         )
 
-    def _read_headers(self, index: Index) -> list[CompiledRowIds]:
+    def _read_headers(
+        self, index: Index, job_list_checksums: Container[str]
+    ) -> list[CompiledRowIds]:
         if self.list_location is None:
             return []
         header = read_list_header(index.open_location(self.list_location))
         if header.fingerprint != index.fingerprint:
+            if header.checksum in job_list_checksums:
+                return []
             raise ConfigurationError(
                 f"excluded_row_ids: {header.location} was compiled for the index with fingerprint "
                 f"{header.fingerprint}, but the job reads {index.fingerprint}; compile that "

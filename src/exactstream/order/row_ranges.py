@@ -68,6 +68,18 @@ class RowRanges:
         is_kept = self.contains_rows(bounds[:-1]) & ~other.contains_rows(bounds[:-1])
         return RowRanges(bounds[:-1][is_kept], bounds[1:][is_kept])
 
+    def is_subset(self, other: "RowRanges") -> bool:
+        return self._count_shared_rows(other) == self.row_count
+
+    def is_disjoint(self, other: "RowRanges") -> bool:
+        return not self._count_shared_rows(other)
+
+    def slice_rows(self, start: int, stop: int) -> "RowRanges":
+        """Return the row IDs from `start` up to `stop`, each less `start`."""
+        first, last = self.bounds.searchsorted([start, stop]).tolist()
+        bounds = self.bounds[first - first % 2 : last + last % 2].clip(start, stop) - start
+        return RowRanges(bounds[::2], bounds[1::2])
+
     def contains_rows(self, row_ids: IntArray) -> NDArray[np.bool_]:
         return (self.bounds.searchsorted(row_ids, "right") & 1).astype(bool)
 
@@ -82,6 +94,9 @@ class RowRanges:
         indices = self._first_numbers.searchsorted(numbers, "right") - 1
         row_ids: IntArray = self.bounds[2 * indices] + numbers - self._first_numbers[indices]
         return row_ids
+
+    def _count_shared_rows(self, other: "RowRanges") -> int:
+        return int(np.diff(other.count_rows_before(self.bounds))[::2].sum())
 
     @cached_property
     def _first_numbers(self) -> IntArray:

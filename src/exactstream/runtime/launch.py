@@ -6,11 +6,9 @@ import time
 from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from functools import partial
 
 import xxhash
 
-from exactstream.checkpoint.corpora import CorpusFiles
 from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.coordination.messages import RunSettings
 from exactstream.coordination.transport import early_start
@@ -21,17 +19,14 @@ from exactstream.coordination.transport.rendezvous import (
     StoreRendezvous,
 )
 from exactstream.errors import ConfigurationError
-from exactstream.index import describe_corpus_difference
 from exactstream.index.exclusions import ExclusionRequest
-from exactstream.index.overlap import list_shared_files
 from exactstream.options import LoaderOptions
 from exactstream.pipeline.launcher import PipelineLauncher
 from exactstream.pipeline.prefetcher import PipelineSettings
 from exactstream.runtime.configuration import Topology
+from exactstream.runtime.corpora import describe_corpora
 from exactstream.runtime.environment import detect_launch_id
-from exactstream.runtime.exclusions import extend_source_exclusions
 from exactstream.runtime.process_group import find_process_group_rendezvous
-from exactstream.runtime.replaced_indexes import pin_source
 from exactstream.storage import Store, open_store
 
 # Tells apart the loaders without checkpoints that a worker opens for the same corpus.
@@ -120,16 +115,7 @@ def _compute_key(identity: str) -> str:
 def create_run_log(resources: LoaderResources, settings: RunSettings) -> RunLog | None:
     if resources.checkpoint_store is None or resources.topology.worker:
         return None
-    corpora = {
-        name: CorpusFiles(
-            index.encode_file_table,
-            partial(describe_corpus_difference, index=index),
-            partial(list_shared_files, index.stores[1]),
-            partial(pin_source, index),
-            partial(extend_source_exclusions, index, resources.exclusion_requests[name]),
-        )
-        for name, index in resources.pipeline.indexes.items()
-    }
+    corpora = describe_corpora(resources.pipeline.indexes, resources.exclusion_requests)
     log_settings = RunLogSettings(
         settings.job,
         settings.world_size,

@@ -33,6 +33,10 @@ class OriginalCheck(threading.Thread):
         self._fail_run = fail_run
         self.is_cancelled = False
 
+    def start_once(self) -> None:
+        if self.ident is None:
+            self.start()
+
     def run(self) -> None:
         for index in self._indexes:
             try:

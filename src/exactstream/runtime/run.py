@@ -27,6 +27,7 @@ from exactstream.runtime.launch import (
     create_run_log,
     release_subkey,
 )
+from exactstream.runtime.original_check import OriginalCheck
 from exactstream.runtime.replaced_indexes import select_indexes
 from exactstream.runtime.saver import CheckpointSaver
 from exactstream.runtime.skip_filter import SkipFilter
@@ -85,6 +86,7 @@ class Run:
         self.saver = CheckpointSaver(self._send_report, timeouts.commit_after_seconds)
         self._resources = resources
         self._skip_filter = SkipFilter()
+        self._original_check: OriginalCheck | None = None
         self._process_id = os.getpid()
         self._create_time = time.monotonic()
         self._wait_start_time: float | None = None
@@ -159,6 +161,11 @@ class Run:
                 entry = self._skip_filter.take_step(self._take_prefetched_step, self.boundary)
             if entry:
                 self.row_count += entry.item_count
+            if self._original_check and not (entry and self.has_iterated):
+                self._original_check.start_once()
+                if not entry:
+                    self._original_check.join()
+                    self.check_usable()
             return entry
         finally:
             self._wait_start_time = None
@@ -194,6 +201,8 @@ class Run:
             if not self._enter_state(RunState.CLOSED):
                 return
             self._network.announce_closing()
+            if self._original_check:
+                self._original_check.is_cancelled = True
             try:
                 timeout_seconds = self._choose_checkpoint_timeout(active_error, is_exiting)
                 checkpoint_error = self.saver.wait_for_outcomes(timeout_seconds)
@@ -284,6 +293,12 @@ class Run:
             self.prefetcher.close()
         send_event = partial(self._send_event, generation)
         pipeline = select_indexes(self._resources.pipeline, state)
+        if self._resources.topology.worker == 0 and any(
+            i.has_copies for i in pipeline.indexes.values()
+        ):
+            self._original_check = OriginalCheck(
+                pipeline.job, pipeline.indexes, state, self._fail_run
+            )
         self.prefetcher, self.call_monitors = self._resources.launcher.start_pipeline(
             pipeline, state, self._network.session.token, send_event, self._fail_run
         )

@@ -15,6 +15,7 @@ from exactstream.errors import ConfigurationError
 from exactstream.formats.registry import TOKEN_FORMATS
 from exactstream.formats.token_options import TokenFileOptions
 from exactstream.importing import import_transform
+from exactstream.index.file_table import IndexedFile, SubsetParts
 from exactstream.storage import Location, ObjectInfo, StorageOptions, open_store
 from exactstream.testing.digests import compute_row_digest, compute_token_digest
 from exactstream.testing.events import LoggedSettings, LoggedSource
@@ -42,6 +43,7 @@ class DataFiles:
     Attributes:
         row_limits: The rows to read of each damaged file.
         indexed_row_counts: By path, if known. Files of `excluded_paths` are then not read.
+        subset_parts: By path, the `IndexedFile.subset_parts` that an earlier build passed on.
     """
 
     location: Location
@@ -51,6 +53,16 @@ class DataFiles:
     exclusions: Sequence[str] = ()
     token_files: TokenFileOptions | None = None
     indexed_row_counts: Mapping[str, int] = field(default_factory=dict)
+    subset_parts: Mapping[str, SubsetParts] = field(default_factory=dict)
+
+    def add_indexed_files(self, files: Collection[IndexedFile]) -> "DataFiles":
+        """Return this description with the facts that only the index has."""
+        return replace(
+            self,
+            indexed_row_counts={file.path: file.row_count for file in files},
+            subset_parts={file.path: file.subset_parts for file in files if file.subset_parts},
+        )
+
     excluded_paths: Collection[str] = ()
 
     def convert_paths(self, paths: Collection[str]) -> set[str]:
@@ -81,7 +93,9 @@ def read_expected_rows(
         files = list_data_files(store, data.pattern, data.exclusions, data.token_files)
     counts = data.indexed_row_counts
     data = replace(
-        data, indexed_row_counts={p: counts[p] for p in data.excluded_paths if p in counts}
+        data,
+        subset_parts={},
+        indexed_row_counts={p: counts[p] for p in data.excluded_paths if p in counts},
     )
     for path in set(data.excluded_paths).difference(file.name for file in files):
         if path not in counts:

@@ -49,7 +49,7 @@ class RowVariants:
                 f"the logs have the sources {sorted(names)}, but data locations were given for "
                 f"{sorted(data)}; pass --source NAME LOCATION for each, or --data for 'default'"
             )
-        self._data = {name: _add_excluded_paths(data[name], name, runs) for name in names}
+        self._data = {name: _add_excluded_paths(data, name, runs) for name in names}
         self._function_names = {None, *function_names}
         self._process_count = process_count
         # The loader requires equal results from all runs with one transform_version.
@@ -59,7 +59,7 @@ class RowVariants:
             (run, source.name): select_rows(
                 _describe_functions(last_settings[run.settings.transform_version], source),
                 source.subset,
-                run.exclusions.get(source.name),
+                _merge_exclusions(run, source.name, data),
             )
             for run in runs
             for source in run.settings.sources
@@ -91,13 +91,13 @@ class RowVariants:
         self,
         settings: LoggedSettings,
         subset: tuple[float, float],
-        exclusions: LoggedExclusions | None,
+        exclusions: LoggedExclusions,
     ) -> ExpectedRows:
         rows, data = self._read_rows_once(settings), self._data[settings.sources[0].name]
-        if subset == LoggedSource().subset and exclusions is None:
+        if subset == LoggedSource().subset and not any(exclusions):
             return rows
         codes, offsets = rows.stage_codes.copy(), rows.file_offsets
-        row_ids, exclusions = np.arange(len(codes)), exclusions or LoggedExclusions()
+        row_ids = np.arange(len(codes))
         paths = data.convert_paths(exclusions.paths)
         codes[np.repeat([path in paths for path in rows.paths], np.diff(offsets))] = EXCLUDED_ROW
         codes[np.isin(row_ids, list(exclusions.row_ids))] = EXCLUDED_ROW
@@ -105,29 +105,41 @@ class RowVariants:
             with closing(open_store(location, data.storage_options)) as store:
                 codes[find_listed_rows(store, checksum, row_ids)] = EXCLUDED_ROW
         counts = np.diff(offsets).tolist()
-        files = [IndexedFile(path, 0, n, 0) for path, n in zip(rows.paths, counts, strict=True)]
+        files = [
+            IndexedFile(path, 0, n, 0, subset_parts=data.subset_parts.get(path, ()))
+            for path, n in zip(rows.paths, counts, strict=True)
+        ]
         codes[~select_subset(files, subset).contains_rows(row_ids)] = OUTSIDE_SUBSET
         unit_counts = rows.unit_counts * (codes == rows.stage_codes)
         return rows._replace(stage_codes=codes, unit_counts=unit_counts)
 
 
-def read_indexed_row_counts(
+def read_indexed_files(
     checkpoint_location: Location, options: StorageOptions | None
-) -> dict[str, dict[str, int]]:
-    """Return the row count of each file of the latest checkpoint, by source name and path."""
-    counts: dict[str, dict[str, int]] = {}
+) -> dict[str, dict[str, IndexedFile]]:
+    """Return each file of the latest checkpoint, by source name and path."""
+    indexed_files: dict[str, dict[str, IndexedFile]] = {}
     with closing(open_store(checkpoint_location, options)) as store:
         if (last := read_last_record(store)) and last.latest:
             for source in read_manifest(store, last.latest).state.phase.sources:
                 name = get_file_table_name(source.settings.fingerprint)
                 files = decode_file_table(store.read_object(name), name).files
-                counts[source.settings.name] = {file.path: file.row_count for file in files}
-    return counts
+                indexed_files[source.settings.name] = {file.path: file for file in files}
+    return indexed_files
 
 
-def _add_excluded_paths(data: DataFiles, name: str, runs: Sequence[LoggedRun]) -> DataFiles:
-    paths = {path for run in runs for path in run.exclusions.get(name, LoggedExclusions()).paths}
-    return replace(data, excluded_paths=data.convert_paths(paths)) if paths else data
+def _merge_exclusions(run: LoggedRun, name: str, data: Mapping[str, DataFiles]) -> LoggedExclusions:
+    """Return the union of the run's exclusions of all sources that have the files of `name`."""
+    entries = [entry for other, entry in run.exclusions.items() if data[other] == data[name]]
+    return LoggedExclusions(*(frozenset().union(*values) for values in zip(*entries, strict=True)))
+
+
+def _add_excluded_paths(
+    data: Mapping[str, DataFiles], name: str, runs: Sequence[LoggedRun]
+) -> DataFiles:
+    paths = {path for run in runs for path in _merge_exclusions(run, name, data).paths}
+    files = data[name]
+    return replace(files, excluded_paths=files.convert_paths(paths)) if paths else files
 
 
 def _describe_functions(settings: LoggedSettings, source: LoggedSource) -> LoggedSettings:

@@ -1,11 +1,12 @@
 """Runs every check on the logs of one job."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 
 from exactstream.checkpoint.history import iterate_bad_rows
 from exactstream.errors import ConfigurationError
+from exactstream.order.state import WHOLE_SUBSET
 from exactstream.storage import Location, StorageOptions
 from exactstream.testing.events import CheckpointFinished, ErrorRaised, ProcessFinished
 from exactstream.testing.verification.bad_row_checks import check_bad_row_list
@@ -31,7 +32,7 @@ from exactstream.testing.verification.report import (
     create_violations,
 )
 from exactstream.testing.verification.row_checks import check_lineage
-from exactstream.testing.verification.row_variants import RowVariants, read_indexed_row_counts
+from exactstream.testing.verification.row_variants import RowVariants, read_indexed_files
 from exactstream.testing.verification.runs import LoggedRun, group_runs
 from exactstream.testing.verification.step_checks import check_run
 from exactstream.testing.verification.timing import compute_timing
@@ -123,10 +124,11 @@ def _read_sources(
             f"{options.transform!r}"
         )
     has_paths = any(excluded.paths for run in runs for excluded in run.exclusions.values())
-    if has_paths and (location := options.checkpoint_location) is not None:
-        counts = read_indexed_row_counts(location, options.storage_options)
+    has_subsets = any(s.subset != WHOLE_SUBSET for run in runs for s in run.settings.sources)
+    if (has_paths or has_subsets) and (location := options.checkpoint_location) is not None:
+        indexed = read_indexed_files(location, options.storage_options)
         data = {
-            name: replace(files, indexed_row_counts=counts.get(name, files.indexed_row_counts))
+            name: files.add_indexed_files(indexed[name].values()) if name in indexed else files
             for name, files in data.items()
         }
     return RowVariants(runs, data, function_names, options.process_count)

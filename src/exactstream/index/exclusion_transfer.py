@@ -1,0 +1,124 @@
+"""Converts the exclusions of one index build to the row IDs of another."""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from exactstream.errors import ConfigurationError
+from exactstream.index.exclusions import MAX_UNCOMPILED_RANGE_COUNT
+from exactstream.index.overlap import BuildFiles, FileMatcher
+from exactstream.order.row_ranges import RowRanges
+from exactstream.order.state import CompiledRowIds, Exclusions
+
+
+@dataclass
+class ExclusionTransfer:
+    """Collects what other exclusions add to `target`, in the row IDs of its build.
+
+    Attributes:
+        edited_paths: The files that may hold excluded rows at unknown indices.
+    """
+
+    target: Exclusions
+    paths: set[str] = field(default_factory=set)
+    edited_paths: set[str] = field(default_factory=set)
+    ranges: RowRanges = field(default_factory=RowRanges)
+    lists: dict[str, CompiledRowIds] = field(default_factory=dict)  # By checksum.
+
+    def add_same_build(self, exclusions: Exclusions) -> None:
+        self.paths.update(exclusions.paths)
+        self.ranges = RowRanges.from_union([self.ranges, RowRanges.decode(exclusions.row_ranges)])
+        self.lists |= {header.checksum: header for header in exclusions.compiled_lists}
+
+    def add_other_build(
+        self, exclusions: Exclusions, old: BuildFiles, new: BuildFiles, *, is_same_corpus: bool
+    ) -> None:
+        """Add `exclusions` of the build `old`. `new` is the build of `target`.
+
+        Raises:
+            ConfigurationError: A compiled list would add too many ranges.
+        """
+        matcher, parts, range_count = FileMatcher(old, new), [self.ranges], 0
+        old_rows, new_rows = _FileRowReader(exclusions, old), _FileRowReader(self.target, new)
+        old_paths = set(exclusions.paths)
+        range_row_counts = np.diff(old_rows.ranges.count_rows_before(np.array(old.row_offsets)))
+        for index, file in enumerate(old.files):
+            if not (range_row_counts[index] or (file.row_count and exclusions.compiled_lists)):
+                continue
+            if (new_index := matcher.find_match(index)) is not None:
+                new_file = new.files[new_index]
+            elif similar_file := matcher.find_similar_file(index, is_same_corpus=is_same_corpus):
+                new_file = similar_file
+            else:
+                continue
+            if file.path in old_paths:
+                self.paths.add(new_file.path)
+            elif not (rows := old_rows.read_rows(index)).row_count:
+                continue
+            elif new_index is None:
+                self.edited_paths.add(new_file.path)
+            else:
+                rows = rows.subtract_rows(new_rows.read_rows(new_index))
+                bounds = rows.slice_rows(0, new_file.row_count).bounds + new.row_offsets[new_index]
+                parts.append(RowRanges(bounds[::2], bounds[1::2]))
+                range_count += len(bounds) // 2
+                if exclusions.compiled_lists and range_count > MAX_UNCOMPILED_RANGE_COUNT:
+                    raise self._create_long_list_error(exclusions)
+        self.ranges = RowRanges.from_union([*parts, new.select_file_rows(self.paths)])
+
+    def subtract_transfer(self, other: "ExclusionTransfer") -> None:
+        self.paths -= other.paths
+        self.edited_paths -= other.edited_paths
+        self.ranges = self.ranges.subtract_rows(other.ranges)
+        self.lists = {key: header for key, header in self.lists.items() if key not in other.lists}
+
+    def extend_target(self) -> Exclusions:
+        """Return the union with `target`. Raises `ConfigurationError` for an edited file."""
+        target, paths = self.target, self.paths.union(self.target.paths)
+        if edited_paths := sorted(self.edited_paths - paths):
+            raise ConfigurationError(
+                f"the job excludes rows of {len(edited_paths)} files that have since been edited, "
+                f"so their row IDs in the index {target.fingerprint} are unknown. Add "
+                f"{edited_paths[:10]} to excluded_paths, or start in a new checkpoint_location"
+            )
+        ranges = RowRanges.from_union([self.ranges, RowRanges.decode(target.row_ranges)])
+        checksums = {header.checksum for header in target.compiled_lists}
+        lists = target.compiled_lists + tuple(
+            h for c, h in self.lists.items() if c not in checksums
+        )
+        return Exclusions(
+            target.fingerprint, tuple(sorted(paths)), ranges.encode(), ranges.row_count, lists
+        )
+
+    def _create_long_list_error(self, exclusions: Exclusions) -> ConfigurationError:
+        return ConfigurationError(
+            f"the job's compiled list {exclusions.compiled_lists[-1].location} is for the index "
+            f"{exclusions.fingerprint}, and has more than {MAX_UNCOMPILED_RANGE_COUNT} ranges of "
+            f"rows that are also in the index {self.target.fingerprint}. Compile their row IDs for "
+            "that index, and pass the result as excluded_row_ids"
+        )
+
+
+class _FileRowReader:
+    """Reads the excluded row indices of single files of `build`."""
+
+    def __init__(self, exclusions: Exclusions, build: BuildFiles) -> None:
+        self.ranges = RowRanges.decode(exclusions.row_ranges)
+        self._exclusions = exclusions
+        self._row_offsets = build.row_offsets
+        self._rows = (
+            build.index.exclude_rows(exclusions).selection.excluded if build.index else None
+        )
+
+    def read_rows(self, file_index: int) -> RowRanges:
+        start, stop = self._row_offsets[file_index : file_index + 2]
+        if not (lists := self._exclusions.compiled_lists):
+            return self.ranges.slice_rows(start, stop)
+        if self._rows is None:
+            raise ConfigurationError(
+                f"it shares files with the index {self._exclusions.fingerprint}, which is needed "
+                f"to read the job's compiled list {lists[-1].location}; add that index to the "
+                "mixture with weight=0"
+            )
+        indices = self._rows.contains_rows(np.arange(start, stop)).nonzero()[0]
+        return RowRanges(indices, indices + 1)

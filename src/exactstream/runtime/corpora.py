@@ -1,0 +1,192 @@
+"""Implements `CorpusFiles`, through which the commit log compares and restricts a job's indexes."""
+
+import logging
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from functools import cache, partial
+
+from exactstream.checkpoint.corpora import CorpusFiles, FindTable, JobExclusions
+from exactstream.checkpoint.exclusions import get_inactive_key
+from exactstream.errors import ConfigurationError
+from exactstream.index import Index, describe_corpus_difference
+from exactstream.index.exclusion_transfer import ExclusionTransfer
+from exactstream.index.exclusions import ExclusionRequest
+from exactstream.index.overlap import BuildFiles, find_shared_file
+from exactstream.order.row_ranges import RowRanges
+from exactstream.order.state import Exclusions, SourceSettings
+from exactstream.runtime.replaced_indexes import pin_source
+
+logger = logging.getLogger(__name__)
+
+
+def describe_corpora(
+    indexes: Mapping[str, Index], requests: Mapping[str, ExclusionRequest]
+) -> dict[str, CorpusFiles]:
+    """Return each source's `CorpusFiles`, without I/O. `indexes` are the latest builds."""
+    corpora, read_files = {}, cache(lambda index: BuildFiles(index.encode_file_table(), index))
+    for name, index in indexes.items():
+        corpus = _Corpus(indexes, requests[name], read_files)
+        corpora[name] = CorpusFiles(
+            index.encode_file_table,
+            partial(describe_corpus_difference, index=index),
+            corpus.find_shared_file,
+            partial(pin_source, index),
+            corpus.extend_exclusions,
+            corpus.inherit_exclusions,
+        )
+    return corpora
+
+
+@dataclass
+class _Corpus:
+    """One source's view of the job's indexes. `CorpusFiles` describes the public methods."""
+
+    _latest_indexes: Mapping[str, Index]
+    _request: ExclusionRequest
+    _read_files: Callable[[Index], BuildFiles]
+
+    def find_shared_file(
+        self, source: SourceSettings, other: SourceSettings, find_table: FindTable
+    ) -> str | None:
+        if not (old := self._find_files(source, other.name, other.fingerprint, find_table)):
+            return None
+        new = self._read_files(self._get_build(source))
+        return find_shared_file(old, other.subset, new, source.subset)
+
+    def extend_exclusions(
+        self, source: SourceSettings, exclusions: JobExclusions, find_table: FindTable
+    ) -> Exclusions:
+        request, index = self._request, self._get_build(source)
+        earlier = {
+            key: entry
+            for key, entry in exclusions.items()
+            if key == get_inactive_key(source.name, entry.fingerprint)
+        }
+        if request.row_ranges.row_count and self._has_earlier_row_ids(source, earlier, find_table):
+            request = request._replace(row_ranges=RowRanges())
+        checksums = {h.checksum for entry in exclusions.values() for h in entry.compiled_lists}
+        if earlier_paths := {path for entry in earlier.values() for path in entry.paths}:
+            # An unchanged argument may name a file that this build no longer has.
+            earlier_paths -= {file.path for file in self._read_files(index).files}
+            prefix = f"{index.data_location}/"
+            paths = [
+                path for path in request.paths if path.removeprefix(prefix) not in earlier_paths
+            ]
+            request = request._replace(paths=tuple(paths))
+        return request.extend_exclusions(index, exclusions.get(source.name), checksums)
+
+    def inherit_exclusions(
+        self,
+        source: SourceSettings,
+        exclusions: JobExclusions,
+        settled: JobExclusions,
+        find_table: FindTable,
+    ) -> Exclusions:
+        own = result = exclusions.get(source.name) or Exclusions(source.fingerprint)
+        others = {k: e for k, e in exclusions.items() if k != source.name and e != settled.get(k)}
+        if others:
+            transfer = self._transfer_exclusions(source, own, others, find_table)
+            if transfer.ranges.row_count or transfer.lists or transfer.edited_paths:
+                transfer.subtract_transfer(
+                    self._transfer_exclusions(source, own, settled, find_table)
+                )
+            if (result := transfer.extend_target()) != own:
+                logger.warning(
+                    "source %r now also excludes the rows that the job has excluded in another "
+                    "source or index build",
+                    source.name,
+                )
+        rows = self._get_build(source).selection.rows
+        is_used = source.weight or source.weight_changes
+        if is_used and rows.is_subset(RowRanges.decode(result.row_ranges)):
+            raise ConfigurationError(
+                "excluded_paths and excluded_row_ids leave no row; omit the source from the "
+                "mixture, or give it weight=0. Exclusions apply to all sources of a job"
+            )
+        return result
+
+    def _get_build(self, source: SourceSettings) -> Index:
+        latest_index = self._latest_indexes[source.name]
+        return latest_index.find_build(source.fingerprint) or latest_index
+
+    def _find_build(self, source: SourceSettings, name: str, fingerprint: str) -> Index | None:
+        """Search the locations of source `name` and of `source`, and then all latest builds."""
+        indexes = self._latest_indexes
+        builds = (
+            indexes[key].find_build(fingerprint) for key in (name, source.name) if key in indexes
+        )
+        latest_builds = (index for index in indexes.values() if index.fingerprint == fingerprint)
+        return next(filter(None, builds), None) or next(latest_builds, None)
+
+    def _find_files(
+        self, source: SourceSettings, name: str, fingerprint: str, find_table: FindTable
+    ) -> BuildFiles | None:
+        if index := self._find_build(source, name, fingerprint):
+            return self._read_files(index)
+        return BuildFiles(table) if (table := find_table(fingerprint)) else None
+
+    def _may_share_files(self, first: Index, second: Index) -> bool:
+        """Return False for independent indexes of separate directories, even with equal files."""
+        outer, inner = sorted(f"{index.data_location}/" for index in (first, second))
+        return (
+            inner.startswith(outer)
+            or first.location == second.location
+            or any(self._read_files(index).has_previous_index for index in (first, second))
+        )
+
+    def _transfer_exclusions(
+        self, source: SourceSettings, own: Exclusions, others: JobExclusions, find_table: FindTable
+    ) -> ExclusionTransfer:
+        transfer, index = ExclusionTransfer(own), self._get_build(source)
+        for key, entry in others.items():
+            name = key.removesuffix(get_inactive_key("", entry.fingerprint))
+            other_index = self._find_build(source, name, entry.fingerprint)
+            is_same_source = name == source.name
+            if other_index and not (is_same_source or self._may_share_files(index, other_index)):
+                continue
+            if entry.fingerprint == source.fingerprint:
+                transfer.add_same_build(entry)
+            elif old := self._find_files(source, name, entry.fingerprint, find_table):
+                new = self._read_files(index)
+                transfer.add_other_build(entry, old, new, is_same_corpus=is_same_source)
+            elif is_same_source:
+                raise ConfigurationError(
+                    f"the job excludes rows of the index {entry.fingerprint}, whose file table no "
+                    "longer exists; restore that index, or start in a new checkpoint_location"
+                )
+        return transfer
+
+    def _has_earlier_row_ids(
+        self, source: SourceSettings, earlier: JobExclusions, find_table: FindTable
+    ) -> bool:
+        """Return whether `excluded_row_ids` is what the source had on an earlier build.
+
+        Raises:
+            ConfigurationError: It is a part or an extension of that, and the rows have moved.
+        """
+        requested, ambiguous_fingerprint = self._request.row_ranges, None
+        for key, entry in earlier.items():
+            whole_files, name = RowRanges(), source.name
+            if old := self._find_files(source, name, entry.fingerprint, find_table):
+                whole_files = old.select_file_rows(set(entry.paths))
+            recorded = RowRanges.decode(entry.row_ranges)
+            row_ids = recorded.subtract_rows(whole_files)
+            if requested.is_disjoint(row_ids):
+                continue
+            is_part, is_extension = requested.is_subset(recorded), row_ids.is_subset(requested)
+            if is_part and is_extension:
+                return True
+            if is_part or is_extension:
+                empty = Exclusions(source.fingerprint)
+                moved = self._transfer_exclusions(source, empty, {key: entry}, find_table).ranges
+                if not (requested if is_part else row_ids).is_subset(moved):
+                    ambiguous_fingerprint = entry.fingerprint
+        if ambiguous_fingerprint:
+            raise ConfigurationError(
+                f"excluded_row_ids repeats IDs that the job has for the index "
+                f"{ambiguous_fingerprint}, which are other rows in its current index "
+                f"{source.fingerprint}. The earlier rows "
+                "stay excluded, so omit their IDs. To exclude the current rows with those IDs, "
+                "pass the output of compile_excluded_row_ids"
+            )
+        return False

@@ -1,0 +1,28 @@
+"""`show --row` in an index location with several builds."""
+
+from exactstream import Loader, Source, build_index
+from tests.support.jsonl_files import encode_rows, write_files
+
+
+def test_row_id_refers_to_the_selected_build(tmp_path, cli):
+    def add_file(name):
+        write_files(tmp_path / "data", {f"{name}.jsonl": encode_rows([{"name": name}] * 10)})
+        return build_index(tmp_path / "data", index).fingerprint
+
+    def show_name(*arguments):
+        return cli.get_json("show", *arguments, "--row", 3)["row"]["name"]
+
+    index, job = tmp_path / "index", ["--checkpoint-location", tmp_path / "job"]
+    first_fingerprint = add_file("m")
+    with Loader({"web": Source(index)}, global_batch_size=2, checkpoint_location=job[1]) as loader:
+        next(loader)
+        loader.save_checkpoint().result()
+    add_file("z")
+    assert show_name(index) == "m"
+    latest_fingerprint = add_file("a")
+    assert latest_fingerprint in cli.get_error("show", index, "--row", 3)
+    assert show_name(index, *job) == show_name("--source", "web", index, *job) == "m"
+    assert show_name(index, "--fingerprint", first_fingerprint) == "m"
+    assert show_name(index, "--fingerprint", latest_fingerprint) == "a"
+    assert "source 'code'" in cli.get_error("show", "--source", "code", index, "--row", 3, *job)
+    assert "no index with" in cli.get_error("show", index, "--row", 3, "--fingerprint", "0" * 32)

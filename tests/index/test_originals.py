@@ -1,0 +1,51 @@
+"""The check that the originals of copied files still exist."""
+
+from contextlib import closing
+
+import pytest
+
+from exactstream import Loader, Source, build_index, compile_excluded_row_ids
+from exactstream.errors import DataError
+from exactstream.index import open_index
+from exactstream.index.originals import check_original_files
+from exactstream.storage import open_store
+from tests.support.jsonl_files import compress_gzip, encode_rows, generate_rows
+
+
+def create_index(location):
+    with closing(open_store(f"{location}/data")) as store:
+        for seed in range(8):
+            content = compress_gzip(encode_rows(generate_rows(50, seed=seed)))
+            store.write_object(f"{seed}.jsonl.gz", content)
+    build_index(f"{location}/data", f"{location}/index", always_copy=True)
+    return f"{location}/index"
+
+
+def count_rows(sources):
+    with Loader(sources, global_batch_size=64) as loader:
+        return sum(len(batch.rows) for batch in loader)
+
+
+@pytest.mark.parametrize("is_remote", [False, True])
+@pytest.mark.parametrize("problem", ["does not exist", "has changed"])
+def test_job_fails_unless_it_excludes_the_file(request, tmp_path, is_remote, problem):
+    location = request.getfixturevalue("bucket").url if is_remote else tmp_path
+    index = create_index(location)
+    with closing(open_store(f"{location}/data")) as store:
+        store.delete_objects(["1.jsonl.gz"])
+        if problem == "has changed":
+            store.write_object("1.jsonl.gz", compress_gzip(b"{}"))
+    for options in {"subset": (0.4, 0.5)}, {"excluded_row_ids": range(99)}, {"epoch_count": None}:
+        with pytest.raises(DataError, match=rf"1\.jsonl\.gz {problem}.*excluded_paths"):
+            count_rows(Source(index, **options))
+    compile_excluded_row_ids(index, range(50, 100), tmp_path / "list")
+    for options in {"excluded_paths": ["1.jsonl.gz"]}, {"excluded_row_ids": tmp_path / "list"}:
+        assert count_rows(Source(index, **options)) == 350
+    other = Source(create_index(tmp_path / "other"))
+    assert count_rows({"paused": Source(index, 0), "other": other}) == 400
+
+
+def test_object_store_is_listed_once(bucket):
+    with open_index(create_index(bucket.url)) as index:
+        check_original_files(index)
+        assert index.data_store.statistics.request_count == 1
