@@ -46,6 +46,8 @@ class TokenReader:
         self._separator_token_id = separator_token_id
         self._is_token_source = np.zeros(max(indexes) + 1, bool)
         self._is_token_source[list(indexes)] = [index.has_token_rows for index in indexes.values()]
+        self._has_token_blocks = self._is_token_source.copy()
+        self._has_token_blocks[[i for i, index in indexes.items() if index.copy_reader]] = False
         # By entry ID. A row count is 0 until the block is loaded, or `_HAS_BAD_ROWS`.
         self._row_counts = self._first_rows = EMPTY_INTEGERS
         self._buffers: Any = np.empty(0, object)
@@ -57,13 +59,13 @@ class TokenReader:
     ) -> tuple[LocatedTokens, IntArray]:
         """Locate the rows at `offsets`. Call this for every task, after opening its blocks.
 
-        Also returns the offsets that must be decoded instead: those of other formats, of divided
-        rows, and of blocks that are closed or have bad rows.
+        Also returns the offsets that must be decoded instead: those of other formats, of shuffled
+        copies, of divided rows, and of blocks that are closed or have bad rows.
         """
         self._forget_blocks(task.unopened_ids)
         entry_ids = task.entry_ids[offsets]
         is_located = self._cache.states[entry_ids] == OPEN
-        is_located &= self._is_token_source[row_sources[offsets]]
+        is_located &= self._has_token_blocks[row_sources[offsets]]
         if len(task.divided_offsets):
             is_located &= ~np.isin(offsets, task.divided_offsets)
         if len(new_ids := entry_ids[is_located & (self._row_counts[entry_ids] == 0)]):
