@@ -9,13 +9,13 @@ from exactstream.integrations.megatron_samples import SampleOptions
 
 # By attribute of Megatron's arguments or dataset configuration: the flag and its replacement.
 _UNSUPPORTED_FLAGS = {
+    "fim_extra_tokens": ("--fim-data", "reorder the tokens in the transform"),
+    "use_varlen_dataset": ("--use-varlen-dataset", "use PackingOptions(split_documents=False)"),
     "blend": ("--data-path or --data-args-path", "give create_loader a Source for each path"),
     "blend_per_split": ("--{train,valid,test}-data-path", "give each loader its own sources"),
     "mock_data": ("--mock-data", "use Megatron's own dataset provider"),
     "split": ("--split", "use Source(subset=...)"),
     "phase_transition_iterations": ("--phase-transition-iterations", "schedule Source.weight"),
-    "fim_extra_tokens": ("--fim-data", "reorder the tokens in the transform"),
-    "use_varlen_dataset": ("--use-varlen-dataset", "use PackingOptions(split_documents=False)"),
     "dynamic_context_parallel": ("--dynamic-context-parallel", "use --context-parallel-size"),
     "sequence_packing_scheduler": ("--sequence-packing-scheduler", "use PackingOptions"),
     "allow_ambiguous_pad_tokens": ("--allow-ambiguous-pad-tokens", "return a loss_mask field"),

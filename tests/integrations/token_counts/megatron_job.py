@@ -35,7 +35,7 @@ training.set_jit_fusion_options = training.warmup_training_kernels = lambda *_, 
 initialize._compile_dependencies = lambda: None  # It builds the helpers of Megatron's datasets.
 
 _ARGUMENTS = f"""
-    --dataloader-type external --no-create-attention-mask-in-dataloader --calculate-per-token-loss
+    --dataloader-type external --calculate-per-token-loss
     --micro-batch-size {MICROBATCH_SIZE} --global-batch-size {GLOBAL_BATCH_SIZE}
     --seq-length {SEQUENCE_LENGTH} --max-position-embeddings {SEQUENCE_LENGTH}
     --tensor-model-parallel-size {TENSOR_PARALLEL_SIZE} --distributed-backend gloo
@@ -48,12 +48,30 @@ _ARGUMENTS = f"""
 """
 
 
-def train_model(launch, step_count, stage_count=1):
+def run_pretrain(provider, flags):
+    """Of two values for one flag, the later one applies."""
+    sys.argv[1:] = [*_ARGUMENTS.split(), *flags]
+    arguments = pretrain_gpt.parse_and_validate_args()
+    config = pretrain_gpt.pretrain_cfg_container_from_args(
+        arguments,
+        pretrain_gpt.gpt_config_from_args(arguments, vocab_size_from_tokenizer=True),
+        data_cfg=pretrain_gpt.gpt_data_config_from_args(arguments),
+    )
+    pretrain_gpt.set_run_config(config)
+    forward_step = partial(
+        pretrain_gpt.forward_step, loss_func=pretrain_gpt.build_loss_func(config)
+    )
+    training.pretrain(config, provider, pretrain_gpt.ModelType.encoder_or_decoder, forward_step)
+
+
+def train_model(
+    launch, step_count, stage_count=1, flags=("--no-create-attention-mask-in-dataloader",)
+):
     """Return the token counts, followed by a column of the embedding; zeros on later stages."""
     directory, embeddings = launch.directory / "model", []
-    sys.argv[1:] = [*_ARGUMENTS.split(), f"--save={directory}", f"--load={directory}"]
-    sys.argv += [f"--train-iters={step_count}", f"--pipeline-model-parallel-size={stage_count}"]
-    sys.argv += [f"--save-interval={launch.save_interval}"]
+    job_flags = [f"--save={directory}", f"--load={directory}"]
+    job_flags += [f"--train-iters={step_count}", f"--pipeline-model-parallel-size={stage_count}"]
+    job_flags += [f"--save-interval={launch.save_interval}"]
 
     def count_inputs(module, _, inputs):
         if module.training:
@@ -72,21 +90,11 @@ def train_model(launch, step_count, stage_count=1):
 
     torch.nn.modules.module.register_module_module_registration_hook(add_counter)
     training.train_step = start_step
-    arguments = pretrain_gpt.parse_and_validate_args()
-    config = pretrain_gpt.pretrain_cfg_container_from_args(
-        arguments,
-        pretrain_gpt.gpt_config_from_args(arguments, vocab_size_from_tokenizer=True),
-        data_cfg=pretrain_gpt.gpt_data_config_from_args(arguments),
-    )
-    pretrain_gpt.set_run_config(config)
-    forward_step = partial(
-        pretrain_gpt.forward_step, loss_func=pretrain_gpt.build_loss_func(config)
-    )
     create_validation_loader = partial(
         launch.create_loader, checkpoint_location=None, epoch_count=None
     )
     with DatasetProvider(launch.create_loader, create_validation_loader) as provider:
-        training.pretrain(config, provider, pretrain_gpt.ModelType.encoder_or_decoder, forward_step)
+        run_pretrain(provider, [*job_flags, *flags])
     if not embeddings:
         return torch.zeros(2 * VOCABULARY_SIZE)
     weights = embeddings[0].word_embeddings.weight.detach()[:, 0].contiguous()

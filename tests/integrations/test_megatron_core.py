@@ -1,0 +1,104 @@
+"""The batches of `MegatronLoader`, compared with those of Megatron Core's `GPTDataset`."""
+
+from functools import partial
+
+import numpy as np
+import pytest
+
+pytest.importorskip("megatron.core")
+
+from megatron.core import parallel_state
+from megatron.core.datasets.gpt_dataset import GPTDataset, GPTDatasetConfig
+from megatron.core.datasets.indexed_dataset import IndexedDataset
+from megatron.core.datasets.utils import Split
+from megatron.core.tokenizers.text.libraries import NullTokenizer
+from torch import distributed
+
+from exactstream import Loader, PackingOptions
+from exactstream.integrations.megatron import MegatronLoader, SampleOptions
+from tests.integrations.megatron_corpus import (
+    EOD_TOKEN_ID,
+    assert_batches_equal_samples,
+    create_documents,
+    index_in_dataset_order,
+    write_token_files,
+)
+from tests.support.loader_jobs import create_corpus
+
+
+@pytest.fixture(autouse=True)
+def initialize_megatron(monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    distributed.init_process_group("gloo", store=distributed.HashStore(), rank=0, world_size=1)
+    parallel_state.initialize_model_parallel()
+    yield
+    parallel_state.destroy_model_parallel()
+    distributed.destroy_process_group()
+
+
+@pytest.mark.parametrize("reset_position_ids", [False, True])
+@pytest.mark.parametrize("eod_mask_loss", [False, True])
+@pytest.mark.parametrize("attention_mask", ["none", "causal", "reset"])
+def test_batches_equal_those_of_gpt_dataset(
+    tmp_path, reset_position_ids, eod_mask_loss, attention_mask
+):
+    flags = {
+        "reset_position_ids": reset_position_ids,
+        "eod_mask_loss": eod_mask_loss,
+        "create_attention_mask": attention_mask != "none",
+        "reset_attention_mask": attention_mask == "reset",
+    }
+    tokenizer = NullTokenizer(32)
+    documents = [[tokenizer.eod if t == EOD_TOKEN_ID else t for t in d] for d in create_documents()]
+    prefix = write_token_files(tmp_path / "original", documents)
+    config = GPTDatasetConfig(
+        0, 8, blend=([prefix], None), split="1,0,0", tokenizer=tokenizer, **flags
+    )
+    document_ids = np.arange(len(documents), dtype=np.int32)
+    dataset = GPTDataset(IndexedDataset(prefix), prefix, document_ids, None, Split.train, config)
+    with MegatronLoader(
+        index_in_dataset_order(dataset, tmp_path, global_batch_size=6),
+        microbatch_size=3,
+        state=None,
+        sample_options=SampleOptions(eod_token_id=tokenizer.eod, **flags),
+    ) as loader:
+        assert_batches_equal_samples(loader.create_iterator(), dataset, 3)
+
+
+def tokenize_conversation(field_name, row):
+    """Return two turns. Prompt tokens are below 100, and the second response has weight 0.5."""
+    turns = [[10] * (1 + row["id"] % 3), [100 + row["id"]] * 2, [11, 12], [200 + row["id"]]]
+    tokens = np.concatenate(turns)
+    if field_name == "labels":
+        return {"input_ids": tokens, "labels": np.where(tokens < 100, -100, tokens)}
+    return {"input_ids": tokens, "loss_mask": np.array([0, 1, 0.5])[tokens // 100]}
+
+
+@pytest.mark.parametrize("field_name", ["labels", "loss_mask"])
+@pytest.mark.parametrize("eod_mask_loss", [False, True])
+@pytest.mark.parametrize("masks_documents", [False, True])
+def test_only_responses_are_targets(tmp_path, field_name, eod_mask_loss, masks_documents):
+    create_loader = partial(
+        Loader,
+        create_corpus(tmp_path, 13),
+        global_batch_size=4,
+        transform=partial(tokenize_conversation, field_name),
+        packing=PackingOptions(20, EOD_TOKEN_ID, split_documents=False),
+    )
+    with MegatronLoader(
+        create_loader,
+        microbatch_size=2,
+        state=None,
+        masks_documents=masks_documents,
+        sample_options=SampleOptions(eod_mask_loss=eod_mask_loss),
+    ) as loader:
+        batches = list(loader.create_iterator())
+    columns = [
+        np.concatenate([batch[name][batch["loss_mask"] > 0] for batch in batches])
+        for name in ("tokens", "labels", "loss_mask")
+    ]
+    weight, expected = 0.5 if field_name == "loss_mask" else 1, []
+    for first, second in zip(range(100, 113), range(200, 213), strict=True):
+        expected += [(10, first, 1), (first, first, 1)]
+        expected += [(12, second, weight), (second, EOD_TOKEN_ID, weight)]
+    assert sorted(zip(*columns, strict=True)) == sorted(expected)

@@ -1,0 +1,190 @@
+"""`DatasetProvider` inside Megatron-LM's `pretrain`, with flags that Megatron parses.
+
+These tests need a checkout of Megatron-LM on `PYTHONPATH`. See docs/megatron-and-torchtitan.md.
+"""
+
+from dataclasses import replace
+from functools import partial
+from importlib.util import find_spec
+
+import numpy as np
+import pytest
+
+if not find_spec("pretrain_gpt"):
+    pytest.skip("Megatron-LM is not on PYTHONPATH", allow_module_level=True)
+
+from tests.integrations.token_counts import megatron_job
+
+# isort: split
+from megatron.core.datasets.gpt_dataset import GPTDataset
+from megatron.core.datasets.indexed_dataset import IndexedDataset
+from megatron.core.datasets.utils import Split
+from megatron.training.config import DataloaderConfig
+from megatron.training.global_vars import get_run_config
+
+from exactstream.integrations.megatron_training import DatasetProvider
+from tests.integrations.jobs import WORKER_ENVIRONMENT
+from tests.integrations.megatron_corpus import (
+    EOD_TOKEN_ID,
+    PAD_TOKEN_ID,
+    assert_batches_equal_samples,
+    create_documents,
+    index_in_dataset_order,
+    write_token_files,
+)
+from tests.integrations.row_counts.__main__ import call_in_child
+from tests.integrations.token_counts.launch import (
+    GLOBAL_BATCH_SIZE,
+    MICROBATCH_SIZE,
+    SEQUENCE_LENGTH,
+    VOCABULARY_SIZE,
+    PackedLaunch,
+    create_token_corpus,
+)
+
+NO_MASK = "--no-create-attention-mask-in-dataloader"
+NO_FORWARD_PASS = "--iterations-to-skip 1 2"  # Attention with `cu_seqlens` needs a GPU.
+
+
+@pytest.fixture
+def run_job(tmp_path, monkeypatch):
+    """Return a function that runs `train_model` in one process, and returns its records."""
+    for name, value in (WORKER_ENVIRONMENT | {"TORCHDYNAMO_DISABLE": "1"}).items():
+        monkeypatch.setenv(name, value)
+    monkeypatch.chdir(tmp_path)
+    launch = PackedLaunch(
+        call_in_child(create_token_corpus, tmp_path / "corpus")[0], tmp_path, 0, 1
+    )
+
+    def run_job(train_model, flags, process_count=1, **arguments):
+        launch.process_count = process_count
+        flags = ["--tensor-model-parallel-size=1", *flags.split()]
+        exit_code, records = launch.run_workers(partial(train_model, flags=flags, **arguments))
+        print((tmp_path / "log").read_text()[-3000:])
+        assert bool(exit_code) == ("errors" in records)
+        return records
+
+    return run_job
+
+
+def compare_with_gpt_dataset(launch, flags):
+    """Read from the provider before Megatron trains on its next batch."""
+    prefix = write_token_files(launch.directory / "original", create_documents())
+
+    class ComparingProvider(DatasetProvider):
+        def __call__(self, sample_counts):
+            config = replace(get_run_config().data.dataset, blend=([prefix], None), split="1,0,0")
+            files = IndexedDataset(prefix)
+            document_ids = np.arange(len(files), dtype=np.int32)
+            dataset = GPTDataset(files, prefix, document_ids, None, Split.train, config)
+            create_loader = index_in_dataset_order(dataset, launch.directory, GLOBAL_BATCH_SIZE)
+            iterators = self.enter_context(DatasetProvider(create_loader))(sample_counts)
+            assert_batches_equal_samples(iterators[0], dataset, MICROBATCH_SIZE)
+            return iterators
+
+    with ComparingProvider(None) as provider:
+        megatron_job.run_pretrain(provider, [*flags, "--train-iters=1", "--eval-iters=0"])
+    return np.array(megatron_job.get_train_state().iteration)
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [
+        "",
+        NO_MASK,
+        "--eod-mask-loss",
+        "--reset-position-ids",
+        "--reset-attention-mask",
+        "--reset-position-ids --reset-attention-mask --eod-mask-loss",
+        f"--reset-position-ids --reset-attention-mask {NO_MASK}",
+        f"--dataloader-inter-document-masking {NO_FORWARD_PASS}",
+        f"--dataloader-inter-document-masking --reset-position-ids {NO_FORWARD_PASS}",
+        f"--dataloader-inter-document-masking --eod-mask-loss {NO_FORWARD_PASS}",
+        f"--null-tokenizer-pad-id={PAD_TOKEN_ID}",
+        f"--null-tokenizer-pad-id={EOD_TOKEN_ID}",
+    ],
+)
+def test_batches_equal_those_of_gpt_dataset(run_job, flags):
+    records = run_job(compare_with_gpt_dataset, f"--null-tokenizer-eod-id={EOD_TOKEN_ID} {flags}")
+    assert records == {"counts": [1]}
+
+
+def train_two_steps(launch, flags):
+    with DatasetProvider(launch.create_loader) as provider:
+        flags += [f"--train-samples={2 * GLOBAL_BATCH_SIZE}", "--eval-iters=0"]
+        megatron_job.run_pretrain(provider, flags)
+    return np.array(megatron_job.get_train_state().iteration)
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [
+        "--reset-attention-mask",
+        f"--dataloader-inter-document-masking {NO_FORWARD_PASS}",
+        f"--sft {NO_MASK} {NO_FORWARD_PASS}",
+    ],
+)
+def test_megatron_broadcasts_the_batch_to_tensor_parallel_ranks(run_job, flags):
+    flags += " --tensor-model-parallel-size=2"
+    assert run_job(train_two_steps, flags, process_count=2) == {"counts": [2, 2]}
+
+
+@pytest.mark.parametrize(
+    ("flags", "message"),
+    [
+        ("--data-path text --split 9,1,0", "cannot apply --data-path"),
+        ("--train-data-path text", "cannot apply --{train,valid,test}-data-path"),
+        ("--mock-data", "cannot apply --mock-data"),
+        ("--split 9,1,0", "cannot apply --split"),
+        ("--phase-transition-iterations 1", "cannot apply --phase-transition-iterations"),
+        ("--fim-data --data-path text --split 9,1,0", "cannot apply --fim-data"),
+        (
+            f"--use-varlen-dataset --varlen-sbhd-validation --data-path text --split 1 {NO_MASK}",
+            "cannot apply --use-varlen-dataset",
+        ),
+        ("--strict-dataloader-state-load", "cannot apply --strict-dataloader-state-load"),
+        (
+            "--sequence-packing-scheduler dp_balanced --max-seqlen-per-dp-cp-rank 8",
+            "cannot apply --sequence-packing-scheduler",
+        ),
+        ("--allow-ambiguous-pad-tokens", "cannot apply --allow-ambiguous-pad-tokens"),
+        ("--full-validation --micro-batch-size=1", "cannot apply --full-validation"),
+        ("--multiple-validation-sets", "cannot apply --multiple-validation-sets"),
+        ("--dataloader-type cyclic", "--dataloader-type must be external"),
+        ("--seq-length 4", "the loader has 8, --seq-length is 4"),
+        ("--global-batch-size 6", "global_batch_size mismatch"),
+    ],
+)
+def test_unsupported_flag_is_refused(run_job, flags, message):
+    if "--strict" in flags and not hasattr(DataloaderConfig, "strict_dataloader_state_load"):
+        pytest.skip(f"Megatron-LM 0.21 has no {flags}")
+    (error,) = run_job(train_two_steps, flags)["errors"]
+    assert error.startswith("ConfigurationError") and message in error
+
+
+def test_sft_with_context_parallelism_is_refused(run_job):
+    flags = f"--sft {NO_MASK} --context-parallel-size=2"
+    assert "padded to a multiple of 4" in run_job(train_two_steps, flags, 2)["errors"][0]
+
+
+@pytest.mark.parametrize(
+    ("first_flags", "second_flags", "state_directory"),
+    [
+        ("", "", "model/exactstream"),
+        ("", "--save other", "other/exactstream"),
+        ("--dataloader-save first", "--dataloader-save first", "first"),
+        ("--dataloader-save first", "--dataloader-load first", "model/exactstream"),
+    ],
+)
+def test_loader_resumes_with_the_model(
+    run_job, tmp_path, first_flags, second_flags, state_directory
+):
+    if first_flags and not hasattr(DataloaderConfig, "dataloader_save"):
+        pytest.skip("Megatron-LM 0.21 has no --dataloader-save")
+    run_job(megatron_job.train_model, f"--lr-decay-iters=4 {first_flags}", step_count=2)
+    second_flags += " --override-opt-param-scheduler"
+    records = run_job(megatron_job.train_model, second_flags, step_count=4)
+    assert records["steps"] == [2, 3]
+    token_counts = records["counts"][0][:VOCABULARY_SIZE]
+    assert sum(token_counts) == token_counts.count(1) == 4 * GLOBAL_BATCH_SIZE * SEQUENCE_LENGTH
+    assert list((tmp_path / state_directory).glob("iter_0000004/*/train_dataloader_*.pt"))

@@ -1,0 +1,127 @@
+"""The microbatches of `TorchtitanLoader`, compared with those of torchtitan's `GrainDataLoader`.
+
+torchtitan is not in the dev extra. docs/megatron-and-torchtitan.md says how to install it.
+"""
+
+from collections import Counter
+from contextlib import closing
+from functools import partial
+from itertools import pairwise
+from types import SimpleNamespace
+
+import pytest
+
+pytest.importorskip("torchtitan")
+
+from torchtitan.components.data.dataset import SingleDatasetConfig
+from torchtitan.components.data.loader import GrainDataLoader
+from torchtitan.components.data.packing import FirstFitPackingConfig
+from torchtitan.components.data.sources import IndexedJsonlSource
+from torchtitan.components.data.text_datasets import TextProcessor
+from torchtitan.models.common.attention.attention import create_varlen_metadata_for_document
+
+from exactstream import Loader, PackingOptions
+from exactstream.integrations.torchtitan import TorchtitanLoader
+from tests.support.loader_jobs import create_corpus
+
+SEQUENCE_LENGTH = 16
+ROW_COUNT = 50
+
+
+def create_row(row_id):
+    """Return a text of 2 to 16 token IDs that no other row has."""
+    return {"text": " ".join(str(100 * row_id + 1 + offset) for offset in range(2 + row_id % 15))}
+
+
+def encode_text(text, **_):
+    return [int(word) for word in text.split()]
+
+
+def tokenize_row(row):
+    return encode_text(row["text"])
+
+
+def read_microbatches(config):
+    loader = config.build(
+        dp_world_size=1,
+        dp_rank=0,
+        tokenizer=SimpleNamespace(encode=encode_text),
+        max_context_length=SEQUENCE_LENGTH,
+        num_tokens_per_microbatch=2 * SEQUENCE_LENGTH,
+    )
+    with closing(loader):
+        return list(loader)
+
+
+def read_adapter(directory, transform=tokenize_row, split_documents=False, **settings):
+    create_loader = partial(
+        Loader,
+        create_corpus(directory, ROW_COUNT, create_row=create_row),
+        global_batch_size=8,
+        transform=transform,
+        packing=PackingOptions(SEQUENCE_LENGTH, None, split_documents=split_documents),
+    )
+    return read_microbatches(TorchtitanLoader.Config(create_loader=create_loader, **settings))
+
+
+def read_grain(directory, **settings):
+    source = IndexedJsonlSource.Config(patterns=(f"{directory}/data/*.jsonl",))
+    documents = SingleDatasetConfig(source=source, processor=TextProcessor.Config())
+    dataset = FirstFitPackingConfig(dataset=documents)
+    return read_microbatches(GrainDataLoader.Config(dataset=dataset, repeat=False, **settings))
+
+
+def count_targets(microbatches, max_num_documents=None):
+    """Count each `(label, position, visible tokens)`, with torchtitan's attention boundaries."""
+    targets = Counter()
+    for batch in microbatches:
+        metadata = create_varlen_metadata_for_document(
+            batch.positions,
+            padding_mask=batch.padding_mask,
+            max_num_documents=max_num_documents,
+            max_context_length=SEQUENCE_LENGTH,
+        )
+        tokens, labels = batch.input.tolist(), batch.labels.tolist()
+        for start, stop in pairwise(metadata.cu_seq_q.tolist()):
+            targets.update(
+                (labels[index], batch.positions[index].item(), *tokens[start : index + 1])
+                for index in range(start, stop)
+                if labels[index] != -100
+            )
+    return targets
+
+
+@pytest.mark.parametrize("max_num_documents", [None, 16])
+@pytest.mark.parametrize("num_mtp_layers", [0, 2])
+def test_whole_documents_have_the_targets_of_grain(tmp_path, max_num_documents, num_mtp_layers):
+    settings = {"max_num_documents": max_num_documents, "num_mtp_layers": num_mtp_layers}
+    actual, expected = read_adapter(tmp_path, **settings), read_grain(tmp_path, **settings)
+    targets = count_targets(actual, max_num_documents)
+    assert targets == count_targets(expected, max_num_documents)
+    assert targets.total() == sum(1 + row_id % 15 for row_id in range(ROW_COUNT))
+    actual_counts, expected_counts = (
+        sum(batch.loss_token_counts for batch in batches).tolist() for batches in (actual, expected)
+    )
+    assert actual_counts == expected_counts
+
+
+def test_split_documents_lack_only_the_target_after_each_split(tmp_path):
+    microbatches = read_adapter(tmp_path, split_documents=True)
+    targets = count_targets(microbatches)
+    for label, position, *context in targets:
+        assert context == list(range(label - position - 1, label))
+    first_tokens = {t for batch in microbatches for t in batch.input[batch.positions == 0].tolist()}
+    expected_labels = {target[0] for target in count_targets(read_grain(tmp_path))}
+    assert sorted(t[0] for t in targets.elements()) == sorted(expected_labels - first_tokens)
+    assert 0 < len(expected_labels & first_tokens) < 2 * len(microbatches)
+
+
+def test_loss_mask_selects_the_targets(tmp_path):
+    def mask_prompt(row):
+        tokens = tokenize_row(row)
+        return {"input_ids": tokens, "loss_mask": [index >= 3 for index in range(len(tokens))]}
+
+    microbatches = read_adapter(tmp_path, mask_prompt)
+    expected = Counter(target for target in count_targets(read_grain(tmp_path)) if target[1] >= 2)
+    assert count_targets(microbatches) == expected
+    assert not any(batch.model_kwargs for batch in microbatches)
