@@ -19,9 +19,11 @@ from tests.integrations.token_counts import megatron_job
 from megatron.core.datasets.gpt_dataset import GPTDataset
 from megatron.core.datasets.indexed_dataset import IndexedDataset
 from megatron.core.datasets.utils import Split
+from megatron.training.argument_utils import gpt_data_config_from_args
 from megatron.training.config import DataloaderConfig
 from megatron.training.global_vars import get_run_config
 
+from exactstream.integrations.megatron_flags import convert_flags
 from exactstream.integrations.megatron_training import DatasetProvider
 from tests.integrations.jobs import WORKER_ENVIRONMENT
 from tests.integrations.megatron_corpus import (
@@ -143,10 +145,6 @@ def test_megatron_broadcasts_the_batch_to_tensor_parallel_ranks(run_job, flags):
             "cannot apply --use-varlen-dataset",
         ),
         ("--strict-dataloader-state-load", "cannot apply --strict-dataloader-state-load"),
-        (
-            "--sequence-packing-scheduler dp_balanced --max-seqlen-per-dp-cp-rank 8",
-            "cannot apply --sequence-packing-scheduler",
-        ),
         ("--allow-ambiguous-pad-tokens", "cannot apply --allow-ambiguous-pad-tokens"),
         ("--full-validation --micro-batch-size=1", "cannot apply --full-validation"),
         ("--multiple-validation-sets", "cannot apply --multiple-validation-sets"),
@@ -162,9 +160,19 @@ def test_unsupported_flag_is_refused(run_job, flags, message):
     assert error.startswith("ConfigurationError") and message in error
 
 
-def test_sft_with_context_parallelism_is_refused(run_job):
-    flags = f"--sft {NO_MASK} --context-parallel-size=2"
-    assert "padded to a multiple of 4" in run_job(train_two_steps, flags, 2)["errors"][0]
+@pytest.mark.parametrize(
+    ("flags", "message"),
+    [
+        ("--sft --context-parallel-size=2", "padded to a multiple of 4"),
+        ("--sequence-packing-scheduler dp_balanced", "cannot apply --sequence-packing-scheduler"),
+    ],
+)
+def test_flag_whose_model_needs_transformer_engine_is_refused(run_job, flags, message):
+    def convert_without_model(launch, flags):
+        arguments = megatron_job.parse_flags([*flags, NO_MASK, "--max-seqlen-per-dp-cp-rank=8"])
+        convert_flags(vars(arguments), gpt_data_config_from_args(arguments))
+
+    assert message in run_job(convert_without_model, flags, process_count=2)["errors"][0]
 
 
 @pytest.mark.parametrize(

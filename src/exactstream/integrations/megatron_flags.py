@@ -16,7 +16,6 @@ _UNSUPPORTED_FLAGS = {
     "mock_data": ("--mock-data", "use Megatron's own dataset provider"),
     "split": ("--split", "use Source(subset=...)"),
     "phase_transition_iterations": ("--phase-transition-iterations", "schedule Source.weight"),
-    "dynamic_context_parallel": ("--dynamic-context-parallel", "use --context-parallel-size"),
     "sequence_packing_scheduler": ("--sequence-packing-scheduler", "use PackingOptions"),
     "allow_ambiguous_pad_tokens": ("--allow-ambiguous-pad-tokens", "return a loss_mask field"),
     "full_validation": ("--full-validation", "use --eval-iters"),

@@ -48,10 +48,14 @@ _ARGUMENTS = f"""
 """
 
 
-def run_pretrain(provider, flags):
+def parse_flags(flags):
     """Of two values for one flag, the later one applies."""
     sys.argv[1:] = [*_ARGUMENTS.split(), *flags]
-    arguments = pretrain_gpt.parse_and_validate_args()
+    return pretrain_gpt.parse_and_validate_args()
+
+
+def run_pretrain(provider, flags):
+    arguments = parse_flags(flags)
     config = pretrain_gpt.pretrain_cfg_container_from_args(
         arguments,
         pretrain_gpt.gpt_config_from_args(arguments, vocab_size_from_tokenizer=True),
