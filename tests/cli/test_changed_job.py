@@ -152,6 +152,17 @@ def test_status_and_bad_rows_describe_the_changes(job, cli):
     assert ("rest dropped: TokensChanged" in dropped) == job.is_packed
 
 
+def test_verify_accepts_inherited_subset_values_and_exclusions(tmp_path):
+    job = ConsumeJob(tmp_path).generate_source("web")
+    for path in list(job.data_locations["web"].iterdir()):
+        path.rename(path.with_name(f"renamed-{path.name}"))
+    job.index_source(job.data_locations["web"], "web")
+    job.index_source(job.data_locations["web"], "annealing")
+    options = "--source-subset web 0:0.5 --source-excluded-row-ids web 1,2,3,400"
+    job.run_threads(2, options, {"web": 1, "annealing": 1})
+    assert job.verify_logs().violations == []
+
+
 def test_compile_exclusions_reads_arrays_and_names_bad_input(tmp_path, cli):
     index_location = ConsumeJob(tmp_path).generate_source().index_locations["default"]
     np.save(tmp_path / "ids.npy", np.array([9, 3, 9], np.uint32))

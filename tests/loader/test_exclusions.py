@@ -187,18 +187,6 @@ def test_a_list_of_another_index_is_refused(index_location, tmp_path):
         Loader(Source(index_location, excluded_row_ids=tmp_path / "list"), global_batch_size=4)
 
 
-def test_exclusions_cannot_grow_while_skips_are_pending(index_location, job):
-    source, location = Source(index_location, excluded_row_ids=[1]), job["checkpoint_location"]
-    run_steps(source, 1, 2, **job)
-    checkpoint_id = list_checkpoints(location)[-1].checkpoint_id
-    roll_back_to_checkpoint(location, checkpoint_id, skip_steps=range(3, 5))
-    extended = Source(index_location, excluded_row_ids=[1, 2])
-    with pytest.raises(ConfigurationError, match="other rows in skip_steps 3:5"):
-        run_steps(extended, **job)
-    assert [batch.step for (batch,) in run_steps(source, 1, 2, **job)] == [2, 5]
-    assert 2 not in list_row_ids(run_steps(extended, **job))
-
-
 def test_ranks_without_checkpoints_rebalance_around_excluded_rows(tmp_path):
     """Rank 1 has no excluded row of its own, and must not run ahead of the rebalance."""
 

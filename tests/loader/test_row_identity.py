@@ -4,6 +4,7 @@ import json
 import random
 import shutil
 from collections import Counter
+from functools import partial
 from itertools import islice
 from pathlib import Path
 
@@ -24,9 +25,10 @@ from exactstream.index import Index, open_index
 STORED_CORPORA = Path(__file__).parents[1] / "compatibility"
 
 
-@pytest.fixture(autouse=True)
-def change_directory(tmp_path, monkeypatch):
+@pytest.fixture(autouse=True, params=[False, True], ids=["in_place", "copied"])
+def configure_builds(request, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
+    monkeypatch.setitem(globals(), "build_index", partial(build_index, always_copy=request.param))
 
 
 def list_keys(marker, *bounds):
