@@ -52,8 +52,8 @@ class DataFiles:
     storage_options: StorageOptions | None = None
     exclusions: Sequence[str] = ()
     token_files: TokenFileOptions | None = None
-    indexed_row_counts: Mapping[str, int] = field(default_factory=dict)
-    subset_parts: Mapping[str, SubsetParts] = field(default_factory=dict)
+    indexed_row_counts: Mapping[str, int] = field(default_factory=dict, compare=False)
+    subset_parts: Mapping[str, SubsetParts] = field(default_factory=dict, compare=False)
 
     def add_indexed_files(self, files: Collection[IndexedFile]) -> "DataFiles":
         """Return this description with the facts that only the index has."""
