@@ -4,6 +4,7 @@ import enum
 import gc
 import importlib
 import os
+import resource
 import signal
 import subprocess
 import sys
@@ -18,8 +19,9 @@ import numpy as np
 import psutil
 import pytest
 
-from exactstream import Loader, LoaderOptions, PackingOptions, TransformOptions
+from exactstream import Loader, LoaderOptions, PackingOptions, TransformFactory, TransformOptions
 from exactstream.errors import CheckpointOutcomeUnknownError, ConfigurationError, TransformError
+from tests.support.call_log import CallLog
 from tests.support.loader_jobs import run_ranks, start_ranks, wait_until
 from tests.support.worker_processes import is_running
 
@@ -61,11 +63,12 @@ class ProcessBound:
         (ProcessBound, {"thread_count": 2}, True),
     ],
 )
-def test_a_closure_runs_in_a_child_if_it_can(arguments, create_state, options, runs_here):
+def test_a_closure_runs_in_a_child_if_it_can(arguments, tmp_path, create_state, options, runs_here):
     state = create_state()
-    rows = read_rows(arguments, lambda row: (row["id"], os.getpid(), id(state)), 2, **options)
+    log = CallLog(tmp_path, lambda row: (row["id"], bool(state)))
+    rows = read_rows(arguments, log, 2, **options)
     assert all(row[0] == row_id for row_id, row in rows.items())
-    assert {row[1] == os.getpid() for row in rows.values()} == {runs_here}
+    assert {process_id == os.getpid() for process_id in log.list_process_ids()} == {runs_here}
 
 
 def test_packing_works_with_a_transform_that_the_child_cannot_unpickle(arguments):
@@ -234,7 +237,8 @@ def test_a_failed_constructor_leaves_no_process(tmp_path):
 
 def test_the_child_survives_signals_and_the_thread_that_created_the_loader(arguments):
     with ThreadPoolExecutor(1) as executor:
-        future = executor.submit(Loader, **arguments, transform=lambda _: os.getpid())
+        transform = TransformFactory(lambda: lambda _: os.getpid())
+        future = executor.submit(Loader, **arguments, transform=transform)
     with future.result() as loader:
         child_id = next(loader).rows[0]
         assert child_id != os.getpid()
@@ -303,8 +307,10 @@ def test_a_memory_map_is_opened_again_instead_of_copied(arguments, tmp_path):
         file.write(np.arange(-1, 600).tobytes())
         file.truncate(1 << 30)
     table = np.memmap(path, np.int64, "r", offset=8)
-    rows = read_rows(arguments, lambda row: (int(table[row["id"]]), os.getppid()))
-    assert rows == {row_id: (row_id, os.getpid()) for row_id in GOOD_IDS}
+    log = CallLog(tmp_path, lambda row: int(table[row["id"]]))
+    assert read_rows(arguments, log) == {row_id: row_id for row_id in GOOD_IDS}
+    [process_id] = log.list_process_ids()
+    assert process_id != os.getpid()
 
 
 def test_a_crash_ends_every_rank_and_its_pending_checkpoint(arguments):
@@ -336,3 +342,39 @@ def test_a_fork_after_a_closed_loader_prints_nothing(index_location):
     )
     command = [sys.executable, "-Wignore", "-c", program, index_location]
     assert subprocess.run(command, capture_output=True, check=True).stderr.endswith(b"closed\n")
+
+
+def signal_subprocess(signal_number):
+    with subprocess.Popen(["sleep", "20"]) as process:
+        process.send_signal(signal_number)
+    return process.returncode
+
+
+def signal_fork(signal_number):
+    if not (process_id := os.fork()):
+        time.sleep(20)
+        os._exit(0)
+    os.kill(process_id, signal_number)
+    return os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
+
+
+@pytest.mark.parametrize("process_count", [None, 2])
+@pytest.mark.parametrize("signal_child", [signal_subprocess, signal_fork])
+def test_signals_end_the_children_of_a_transform(arguments, signal_child, process_count):
+    numbers = [signal.SIGTERM, signal.SIGINT, signal.SIGUSR1]
+    factory = TransformFactory(call_at_row_213, lambda: list(map(signal_child, numbers)))
+    assert read_rows(arguments, factory, process_count=process_count)[213] == [-n for n in numbers]
+
+
+@pytest.mark.parametrize("is_first_step", [True, False])
+def test_a_step_buffer_that_cannot_grow_raises(arguments, is_first_step):
+    def create_transform():
+        from exactstream.ipc import shared_queue
+
+        if not is_first_step:
+            shared_queue._MIN_FILE_BYTES = 1 << 20
+        resource.setrlimit(resource.RLIMIT_FSIZE, (2 << 20, 2 << 20))
+        return call_at_row_213(lambda: bytes(4 << 20))
+
+    with pytest.raises(MemoryError, match=r"cannot enlarge its shared memory.*ulimit -f"):
+        read_rows(arguments, TransformFactory(create_transform))

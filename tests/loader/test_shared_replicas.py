@@ -7,26 +7,34 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from itertools import islice
 
 import psutil
 import pytest
 
-from exactstream import Loader, LoaderOptions, TimeoutOptions
-from exactstream.errors import CoordinationError
+from exactstream import Loader, LoaderOptions, TimeoutOptions, TransformFactory
+from exactstream.errors import CoordinationError, TransformError
+from tests.support.call_log import CallLog
 from tests.support.loader_jobs import wait_until
+from tests.support.transform_jobs import TransformJob
 from tests.support.worker_processes import is_running
 
 GOOD_IDS = [row_id for row_id in range(600) if row_id % 50]
 OPTIONS = LoaderOptions(timeouts=TimeoutOptions(peer_seconds=8, reconnect_seconds=1))
 
 
-def describe_call(row):
-    return row["id"], os.getpid()
+def create_transform():
+    return lambda row: (row["id"], os.getpid())
 
 
 def open_replica(arguments, replica_index, replica_count=2, **changes):
-    defaults = {"rank": 0, "world_size": 1, "transform": describe_call, "options": OPTIONS}
+    defaults = {
+        "rank": 0,
+        "world_size": 1,
+        "transform": TransformFactory(create_transform),
+        "options": OPTIONS,
+    }
     position = {"replica_index": replica_index, "replica_count": replica_count}
     return Loader(**arguments | defaults | position | changes)
 
@@ -124,3 +132,29 @@ def test_the_loss_of_the_replica_that_started_the_process(arguments, signal_numb
         with pytest.raises(CoordinationError):  # The end of the epoch needs every worker.
             list(loader)
     wait_until(lambda: not is_running(child), 20)
+
+
+def create_reader(field_name):
+    class FieldReader:
+        def __call__(self, row):
+            return row.get(field_name)
+
+    return FieldReader()
+
+
+@pytest.mark.parametrize(
+    "describe_reader", [create_reader, partial(TransformFactory, create_reader)]
+)
+def test_replicas_with_other_arguments_are_refused(arguments, describe_reader):
+    job = TransformJob(arguments)
+    workers = [{"transform": describe_reader(field_name)} for field_name in ("id", "text")]
+    with pytest.raises(TransformError, match="Replicas need identical batches"):
+        job.run_workers(workers, replica_count=2)
+    assert job.get_committed_step() == 0
+
+
+def test_replicas_that_define_equal_classes_share_a_process(arguments, tmp_path):
+    logs = [CallLog(tmp_path, create_reader("id")) for _ in range(2)]
+    TransformJob(arguments).run_workers([{"transform": log} for log in logs], replica_count=2)
+    [process_id] = logs[0].list_process_ids()
+    assert process_id != os.getpid()

@@ -22,6 +22,11 @@ from multiprocessing.connection import Connection, Pipe
 from typing import Protocol, Self
 
 _PR_SET_PDEATHSIG = 1
+# These cannot be caught, report a crash, or do not end a Python process.
+_UNHANDLED_SIGNAL_NAMES = {
+    *("KILL", "STOP", "ABRT", "BUS", "FPE", "ILL", "SEGV", "SYS", "TRAP"),
+    *("CHLD", "CONT", "PIPE", "TTIN", "TTOU", "URG", "WINCH", "XFSZ"),
+}
 _CREDENTIALS = struct.Struct("iII")
 # With -P, no file in the working directory can replace a module before the path is set.
 _PROGRAM = (
@@ -70,6 +75,38 @@ def start_process(
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
     return process, connection
+
+
+def discard_signals() -> None:
+    """Replace the mask of `blocks_signals` with empty handlers. Call it before starting a thread.
+
+    A process that runs the user's code needs this: its subprocesses would inherit the mask, or
+    `SIG_IGN`, whereas `exec` resets a handler. A fork gets the default handlers too.
+    """
+    numbers = {
+        number
+        for number in signal.valid_signals()
+        if getattr(number, "name", "").removeprefix("SIG") not in _UNHANDLED_SIGNAL_NAMES
+    }
+    for number in numbers:
+        signal.signal(number, lambda *_: None)
+        signal.siginterrupt(number, False)
+    signal.pthread_sigmask(signal.SIG_SETMASK, ())
+
+    def unblock_signals() -> None:
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, numbers)
+
+    def reset_handlers() -> None:
+        for number in numbers:
+            signal.signal(number, signal.SIG_DFL)
+        unblock_signals()
+        numbers.clear()  # The fork's own forks keep the handlers that it installs.
+
+    os.register_at_fork(  # A signal that precedes `reset_handlers` must stay pending.
+        before=lambda: signal.pthread_sigmask(signal.SIG_BLOCK, numbers),
+        after_in_parent=unblock_signals,
+        after_in_child=reset_handlers,
+    )
 
 
 def describe_exit(return_code: int) -> str:

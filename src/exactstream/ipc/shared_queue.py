@@ -154,7 +154,15 @@ class RecordWriter:
         ranges = self._free_ranges
         index = next(i for i, (start, stop) in enumerate(ranges) if stop - start > byte_count)
         start, stop = ranges[index]
-        ranges[index] = (start + byte_count, stop)
         if start + byte_count > self._memory.byte_count:
-            self._memory.resize(max(_MIN_FILE_BYTES, 2 * (start + byte_count)))
+            file_bytes = max(_MIN_FILE_BYTES, 2 * (start + byte_count))
+            try:
+                self._memory.resize(file_bytes)
+            except OSError as error:
+                raise MemoryError(
+                    f"the pipeline process cannot enlarge its shared memory to {file_bytes} bytes "
+                    f"({error.strerror}). Raise `ulimit -v` and `ulimit -f`, or set "
+                    "TransformOptions(process_count=0)"
+                ) from None
+        ranges[index] = (start + byte_count, stop)
         return start

@@ -11,12 +11,14 @@ from msgspec.structs import replace
 from exactstream import errors
 from exactstream.errors import TooManyBadRowsError, TransformError
 from exactstream.order.events import (
+    AcceptedRow,
     AuditEvent,
     BadRowSurge,
     CauseReport,
     ProbeFailure,
     ProbeReport,
     ProbeRequest,
+    RowContent,
 )
 from exactstream.order.failure_rate import RateTest
 from exactstream.order.state import CHANGED_TRANSFORM_REMEDY, JobSettings, JobState, RowOutcome
@@ -29,6 +31,13 @@ _WORKER_REMEDY = "Give all workers the same transform, environment, files and li
 class _SampleResult(NamedTuple):
     origin: str  # For example, "on rank 3".
     outcomes: list[RowOutcome]
+
+
+def list_sampled_sources(settings: JobSettings, state: JobState) -> list[str]:
+    """Return the sources for which every worker of a run with a transform receives a sample."""
+    used_names = {s.name for s in settings.sources if s.weight or s.weight_changes}
+    names = (source.settings.name for source in state.phase.sources if not source.is_finished)
+    return [name for name in names if name in used_names]
 
 
 class TransformAuditor:
@@ -60,7 +69,10 @@ class TransformAuditor:
         self._pending: dict[int, tuple[int, Callable[[ProbeReport], None]]] = {}
         self._joined_workers: set[int] = set()
         self._unsent_requests: defaultdict[int, list[ProbeRequest]] = defaultdict(list)
-        self._has_requested_samples = False
+        self._unrequested_samples = list_sampled_sources(settings, state)
+        # A sample without an accepted row compares no results, so it gets one from `AcceptedRow`.
+        self._incomplete_samples: dict[str, ProbeRequest] = {}
+        self._accepted_row_ids: dict[str, int] = {}
         # By source, the epochs whose rate test waits for the comparison with a checkpoint's sample,
         # which names a changed transform as the cause.
         self._deferred_rate_tests: dict[str, list[int]] = {}
@@ -101,8 +113,10 @@ class TransformAuditor:
             self._surging_workers[event.source].add(worker % self._world_size)
             if len(self._surging_workers[event.source]) >= self._min_surge_count:
                 self._start_rate_test(event.source, event.epoch)
-        elif not self._has_requested_samples:
-            self._has_requested_samples = True
+        elif isinstance(event, AcceptedRow):
+            self._accepted_row_ids.setdefault(event.source, event.row_id)
+            self._complete_sample(event.source)
+        else:
             self._request_samples()
 
     def check_bad_row_count(self, source: str, epoch: int, bad_row_count: int) -> None:
@@ -147,16 +161,18 @@ class TransformAuditor:
 
     def _request_samples(self) -> None:
         needs_digests = bool(self._settings.packing) or self._worker_count > self._world_size
-        used_names = {s.name for s in self._settings.sources if s.weight or s.weight_changes}
-        for name, source in self._sources.items():
-            if name in used_names and not source.is_finished:
-                row_ids = [outcome.row_id for outcome in self.samples.get(name, ())]
-                if row_ids:
-                    self._deferred_rate_tests[name] = []
-                request = ProbeRequest(
-                    name, 0, row_ids, is_sample=True, needs_digests=needs_digests
-                )
-                self._request_sample(request)
+        names, self._unrequested_samples = self._unrequested_samples, []
+        for name in names:
+            row_ids = [outcome.row_id for outcome in self.samples.get(name, ())]
+            if row_ids:
+                self._deferred_rate_tests[name] = []
+            request = ProbeRequest(name, 0, row_ids, is_sample=True, needs_digests=needs_digests)
+            self._request_sample(request)
+
+    def _complete_sample(self, source: str) -> None:
+        if source in self._incomplete_samples and source in self._accepted_row_ids:
+            request = self._incomplete_samples.pop(source)
+            self._request_sample(replace(request, row_ids=[self._accepted_row_ids.pop(source)]))
 
     def _request_sample(self, request: ProbeRequest) -> None:
         first_request = replace(request, needs_content=self._worker_count > 1)
@@ -167,19 +183,24 @@ class TransformAuditor:
         if request.row_ids and not report.outcomes:  # All rows of the stored sample are excluded.
             self._request_sample(replace(request, row_ids=[]))
             return
-        if not request.row_ids:
-            has_tokens = self._settings.packing is not None
-            outcomes = [o if has_tokens else replace(o, digest=0) for o in report.outcomes]
-            self.samples = {**self.samples, request.source: outcomes}
-        origin = "in the run that saved the checkpoint" if request.row_ids else "on rank 0"
+        stored = {o.row_id: o for o in self.samples[request.source]} if request.row_ids else {}
+        has_tokens = self._settings.packing is not None
+        outcomes = {o.row_id: o if has_tokens else replace(o, digest=0) for o in report.outcomes}
+        is_stored = bool(outcomes.keys() & stored.keys())
+        outcomes |= stored
+        self.samples = {**self.samples, request.source: [outcomes[i] for i in sorted(outcomes)]}
+        origin = "in the run that saved the checkpoint" if is_stored else "on rank 0"
         check_sample = partial(self._check_sample, request.source, origin)
         check_sample(0, report)
         for epoch in self._deferred_rate_tests.pop(request.source, [])[-1:]:
             self._start_rate_test(request.source, epoch)
         row_ids = [outcome.row_id for outcome in report.outcomes]
         request = replace(request, row_ids=row_ids, content=report.content)
-        for worker in range(1, self._worker_count if row_ids else 0):
+        for worker in range(1, self._worker_count):
             self._request_probe(worker, request, partial(check_sample, worker))
+        if all(outcome.error_type or outcome.is_filtered for outcome in report.outcomes):
+            self._incomplete_samples[request.source] = replace(request, content=RowContent())
+            self._complete_sample(request.source)
 
     def _check_sample(self, source: str, origin: str, worker: int, report: ProbeReport) -> None:
         actual = _SampleResult(f"on {self._describe_worker(worker)}", report.outcomes)

@@ -51,6 +51,13 @@ class TransformNotice(Message, frozen=True):
     """The first event of a worker that has a transform, or resumes a job that had one."""
 
 
+class AcceptedRow(Message, frozen=True):
+    """The first row of a source that has passed a worker's filter and transform."""
+
+    source: str
+    row_id: int
+
+
 class CauseReport(Message, frozen=True):
     """A row that failed in the transform, for a second worker to confirm."""
 
@@ -122,6 +129,6 @@ class PhaseChange(Message, frozen=True):
         return replace(self.phase, sources=previous.sources).replace_sources(self.sources)
 
 
-AuditEvent = TransformNotice | CauseReport | BadRowSurge | ProbeReport | ProbeFailure
+AuditEvent = TransformNotice | AcceptedRow | CauseReport | BadRowSurge | ProbeReport | ProbeFailure
 SequencerEvent = Progress | SummaryReport | AuditEvent
 PlannerEvent = Confirmation | SummaryRequest | PhaseChange | ProbeRequest

@@ -8,7 +8,7 @@ import socket
 import traceback
 from multiprocessing.connection import Connection
 
-from exactstream.ipc.child_process import SharedMemory
+from exactstream.ipc.child_process import SharedMemory, discard_signals
 
 
 def _exit_with_trainers(pipe_descriptor: int) -> None:
@@ -29,6 +29,7 @@ def _exit_with_trainers(pipe_descriptor: int) -> None:
 def run_pipeline(connection: Connection, *descriptors: int) -> None:
     pipe_descriptor, replica_descriptor, steps_descriptor, calls_descriptor = descriptors
     _exit_with_trainers(pipe_descriptor)
+    discard_signals()
     for descriptor in (connection.fileno(), *descriptors):
         os.set_inheritable(descriptor, False)
     gc.disable()

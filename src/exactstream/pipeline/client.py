@@ -1,8 +1,9 @@
 """The trainer's side of a `Prefetcher` that runs in a pipeline process."""
 
-import threading
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
+from typing import Any
 
 from exactstream.errors import TransformError
 from exactstream.ipc.child_process import handle_log_record
@@ -11,19 +12,18 @@ from exactstream.order.events import PlannerEvent, ProbeFailure, ProbeRequest, S
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.state import JobState
 from exactstream.order.steps import Step
-from exactstream.pipeline.fallback import ResultKey, TrainerTasks
 from exactstream.pipeline.handle import PipelineHandle
 from exactstream.pipeline.prefetcher import PipelineSettings, PrefetchedStep
 from exactstream.pipeline.records import decode_record, describe_error
 from exactstream.pipeline.step_queue import ReceivedStep, StepQueue
+from exactstream.pipeline.trainer_pool import TrainerPool
+from exactstream.reading.source_rows import SourceRow
 from exactstream.storage import StorageOptions
+from exactstream.threads import map_requests
 from exactstream.transform.call_monitor import CallMonitor
-from exactstream.transform.caller import TransformCaller
 from exactstream.transform.executor import TransformTask
-from exactstream.transform.isolation import isolate_tokenizers
-from exactstream.transform.results import Definitions, thread_definitions
-
-_MISSING_RESULT = ResultKey(-1, 0)
+from exactstream.transform.failure_classifier import VerdictResolver
+from exactstream.transform.results import Definitions, MissingResult, thread_definitions
 
 
 def send_start_message(
@@ -43,6 +43,7 @@ class PipelineClient:
     Has the public methods of `Prefetcher`. The link's thread calls the second group.
 
     Args:
+        pool: Has the original of the transform.
         definitions: Those of the pickled transform.
         monitor: That of `handle.calls`.
         fail_run: Receives the error if the process ends unexpectedly.
@@ -53,6 +54,7 @@ class PipelineClient:
         handle: PipelineHandle,
         settings: PipelineSettings,
         state: JobState,
+        pool: TrainerPool | None,
         definitions: Definitions,
         monitor: CallMonitor,
         send_event: Callable[[SequencerEvent], None],
@@ -67,8 +69,7 @@ class PipelineClient:
         self._settings = settings
         self._definitions = definitions
         self._monitor = monitor
-        self._tasks: TrainerTasks | None = None
-        self._tasks_lock = threading.Lock()
+        self._pool = pool
         self._main_cause: str | None = None
         self._required_round = self._event_count = 0
         self._is_closed = False
@@ -122,9 +123,6 @@ class PipelineClient:
         self._is_closed = True
         self._queue.close()
         self._handle.close()
-        if self._tasks:
-            self._tasks.pool.close()
-            self._tasks = None
 
     # The messages of the process, besides the callables that the constructor assigns.
 
@@ -134,8 +132,10 @@ class PipelineClient:
     def set_main_cause(self, cause: str | None) -> None:
         self._main_cause = cause
 
-    def run_task(self, task_id: int, task: TransformTask, released_ids: list[int]) -> None:
-        self._get_tasks().run_task(task_id, task, released_ids)
+    def run_task(self, task_id: int, task: TransformTask) -> None:
+        assert self._pool
+        send_reply = partial(self._handle.link.send_message, "handle_reply", task_id)
+        self._pool.answer_task(task, self._settings.indexes, self._definitions, send_reply)
 
     def _handle_link_error(self, error: Exception) -> None:
         if self._is_closed:
@@ -150,34 +150,31 @@ class PipelineClient:
         # Otherwise, checkpoints would wait for this rank's probes and progress until their timeout.
         self.send_event(ProbeFailure(TransformError.__name__, message))
 
-    def _get_tasks(self) -> TrainerTasks:
-        with self._tasks_lock:
-            if self._tasks is None:
-                settings, pool = self._settings, self._settings.transform_pool
-                assert pool
-                assert isinstance(pool.caller, TransformCaller)
-                caller, send = isolate_tokenizers(pool.caller), self._handle.link.send_message
-                self._tasks = TrainerTasks(caller, pool, settings.job, settings.indexes, send)
-            return self._tasks
-
     def _decode_record(self, record: memoryview) -> ReceivedStep | None:
         thread_definitions.set(self._definitions)
         if (decoded := decode_record(record)) is None:
             return None
-        step, required_round, problem = decoded
-        if problem:
-            self._recompute_rows(step, problem)
-        elif isinstance(step.rows, list) and ResultKey in map(type, step.rows):
-            step.rows = self._get_tasks().resolve_rows(step, step.rows)
+        step, required_round = decoded
+        if isinstance(step.rows, list) and MissingResult in map(type, step.rows):
+            self._recompute_rows(step, step.rows)
         item_count, collate_step = len(step.items), self._settings.collate_step
         collated = collate_step(step) if collate_step else None
         return ReceivedStep(PrefetchedStep(step, collated, len(record), item_count), required_round)
 
-    def _recompute_rows(self, step: Step, problem: str) -> None:
-        """Read and transform the rows of a step whose results did not arrive."""
-        if self._settings.transform_pool:
-            self._handle.link.send_message("move_transform", problem)
-            step.rows = self._get_tasks().resolve_rows(step, [_MISSING_RESULT] * len(step.row_ids))
-        else:
-            keys = zip(step.source_names, step.row_ids, strict=True)
-            step.rows = [self._settings.indexes[name].read_row(row_id) for name, row_id in keys]
+    def _recompute_rows(self, step: Step, results: list[Any]) -> None:
+        """Replace each `MissingResult` by reading and transforming its row again."""
+        offsets = [i for i, result in enumerate(results) if type(result) is MissingResult]
+        names, epochs, row_ids = step.source_names, step.source_epochs, step.row_ids
+        indexes = self._settings.indexes
+        rows = map_requests(
+            lambda offset: indexes[names[offset]].read_row(row_ids[offset]),
+            offsets,
+            is_concurrent=any(index.has_high_latency for index in indexes.values()),
+        )
+        for offset, row in zip(offsets, rows, strict=True):
+            problem, results[offset] = results[offset].problem, row
+            if self._pool:
+                index = indexes[names[offset]]
+                resolver = VerdictResolver(self._pool, self._settings.job, names[offset], index, ())
+                source_row = SourceRow(index, row_ids[offset], epochs[offset], row)
+                results[offset] = self._pool.recompute_result(resolver, source_row, problem)

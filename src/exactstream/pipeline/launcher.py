@@ -5,18 +5,20 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
+import xxhash
 
 from exactstream.errors import ConfigurationError
 from exactstream.options import LoaderOptions
 from exactstream.order.events import SequencerEvent
 from exactstream.order.state import JobState
+from exactstream.pipeline.child_pool import log_fallback
 from exactstream.pipeline.client import PipelineClient, send_start_message
-from exactstream.pipeline.fallback import log_fallback
 from exactstream.pipeline.handle import PipelineHandle, start_pipeline_process
 from exactstream.pipeline.prefetcher import PipelineSettings, Prefetcher
 from exactstream.pipeline.records import describe_error
+from exactstream.pipeline.trainer_pool import TrainerPool
 from exactstream.transform.call_monitor import CallMonitor
-from exactstream.transform.caller import TransformCaller
+from exactstream.transform.caller import TransformCaller, is_plain_callable
 from exactstream.transform.executor import TransformPool
 from exactstream.transform.isolation import isolate_tokenizers
 from exactstream.transform.results import Definitions
@@ -41,6 +43,7 @@ class PipelineLauncher:
 
     Raises:
         ConfigurationError: `process_count` is positive and the transform is unpicklable.
+        TransformError: A `TransformFactory` fails in this process.
     """
 
     def __init__(
@@ -53,10 +56,10 @@ class PipelineLauncher:
         self.pool: TransformPool | None = None
         self._options = options
         self._replica_count = replica_count
-        self._pickled_caller = b""
+        self._caller = caller
+        self._pickled_caller = b""  # It can be large, so each `start_pipeline` discards it.
         self._definitions: Definitions = {}
         self._unused_handle: PipelineHandle | None = None
-        self._transform_name = _describe_functions(caller) if caller else None
         process_count = options.transform.process_count
         is_supported = sys.platform == "linux" and process_count != 0
         self._uses_process = is_supported and (caller is not None or replica_count > 1)
@@ -69,9 +72,12 @@ class PipelineLauncher:
         if self._unused_handle:
             self._send_transform(self._unused_handle)
         if self._uses_process:
-            self.pool = TransformPool(caller, options.transform)
+            self.pool = TrainerPool(caller, options.transform)
+        elif process_count:
+            self.pool = TransformPool(self._pickled_caller, options.transform)
         else:
-            local_caller = self._pickled_caller or isolate_tokenizers(caller)
+            local_caller = isolate_tokenizers(caller)
+            local_caller.call_factories()
             self.pool = TransformPool(local_caller, options.transform)
 
     def start_pipeline(
@@ -82,15 +88,20 @@ class PipelineLauncher:
         send_event: Callable[[SequencerEvent], None],
         fail_run: Callable[[Exception], None],
     ) -> StartedPipeline:
-        """Start prefetching from `state`. Replicas with the same `run_token` share a process."""
+        """Start prefetching from `state`.
+
+        Replicas share a process if they have the same `run_token` and the same pickled transform.
+        """
         options, indexes = self._options.transform, settings.indexes
         monitors = [CallMonitor(self.pool.calls, options, indexes, fail_run)] if self.pool else []
+        if self._uses_process and self._caller and not self._pickled_caller:
+            self._pickle_transform(self._caller)
         if not self._uses_process:
             return StartedPipeline(Prefetcher(settings, state, send_event), monitors)
         if self._replica_count > 1:
             from exactstream.pipeline.replicas import share_pipeline_process
 
-            row_form = (self._transform_name, settings.lists_as_numpy)
+            row_form = (xxhash.xxh3_128_digest(self._pickled_caller), settings.lists_as_numpy)
             key = msgspec.msgpack.encode((run_token, settings.rank, row_form, state))
             handle = share_pipeline_process(
                 key,
@@ -102,11 +113,13 @@ class PipelineLauncher:
             self._close_unused_process()
         else:
             handle = self._start_process(False)
+        self._pickled_caller = b""
         if handle.process:
             send_start_message(handle, settings, self._options.storage, state)
         monitor = CallMonitor(handle.calls, options, indexes, fail_run)
+        assert isinstance(self.pool, TrainerPool | None)
         client = PipelineClient(
-            handle, settings, state, self._definitions, monitor, send_event, fail_run
+            handle, settings, state, self.pool, self._definitions, monitor, send_event, fail_run
         )
         return StartedPipeline(client, [*monitors, monitor])
 
@@ -126,7 +139,7 @@ class PipelineLauncher:
         except Exception as error:
             if not self._options.transform.process_count:
                 self._uses_process = False
-                self.close()
+                self._close_unused_process()
                 log_fallback(f"it cannot be pickled ({describe_error(error)})")
                 return
         try:
@@ -150,14 +163,7 @@ class PipelineLauncher:
             handle.close()
 
     def _send_transform(self, handle: PipelineHandle) -> None:
-        if pickled_caller := self._pickled_caller:
-            handle.link.send_message("load_transform", pickled_caller, self._options.transform)
-
-
-def _describe_functions(caller: TransformCaller) -> str:
-    functions = [caller.function, *(f for pair in caller.source_functions.values() for f in pair)]
-    return " ".join(map(_get_name, functions))
-
-
-def _get_name(function: object) -> str:
-    return str(getattr(function, "__qualname__", type(function).__qualname__))
+        if self._caller:
+            has_plain_callable = any(map(is_plain_callable, self._caller.list_functions()))
+            arguments = (self._pickled_caller, has_plain_callable, self._options.transform)
+            handle.link.send_message("load_transform", *arguments)

@@ -84,6 +84,8 @@ class Prefetcher:
         self._recorder = BadRowRecorder(job, send_event, settings.lists_as_numpy)
         self._processor = RowProcessor(self._scheduler, pool, job, state, indexes, self._recorder)
         self._probes = ProbeQueue(
+            job,
+            state,
             indexes,
             self._processor.resolvers,
             settings.lists_as_numpy,
@@ -188,7 +190,8 @@ class Prefetcher:
                 wait_seconds = self._advance_scheduler()
                 # Samples must not delay the first step.
                 includes_samples = self._queued_step_count > 0 or self._is_waiting_for_planner
-                self._probes.answer_requests(includes_samples=includes_samples)
+                if self._probes.answer_requests(includes_samples=includes_samples):
+                    wait_seconds = 0.0
             self._buffered_item_count = self._buffered_byte_count = 0
             self._outbox.put(None)
         except BaseException as error:
@@ -224,10 +227,12 @@ class Prefetcher:
         self._seen_step_count, now = self._taken_step_count, time.monotonic()
         scheduler.advance_rounds(self._seen_step_count, self._taken_global_item_count, now)
         self._queue_steps()
-        has_capacity = processor.has_capacity
+        has_capacity = processor.has_capacity and not self._probes.is_blocking
         task = scheduler.take_task() if has_capacity else None
         is_busy = self._start_reads(now) or bool(task) or (has_capacity and scheduler.can_advance)
-        self._is_waiting_for_planner = not is_busy and scheduler.is_waiting_for_planner
+        self._is_waiting_for_planner = not is_busy and (
+            scheduler.is_waiting_for_planner or self._probes.is_waiting_for_request
+        )
         if not is_busy or now >= self._counter_time:
             self._counter_time = now + _COUNTER_SECONDS
             self._buffered_item_count, byte_count = scheduler.measure_prefetch()

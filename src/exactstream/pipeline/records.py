@@ -1,25 +1,24 @@
 """Encodes a step, the end of the data or an error as a record of the step buffer."""
 
 import pickle
-from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 from exactstream.errors import ExactStreamError, format_message
-from exactstream.index import Index
 from exactstream.order.steps import Step
-from exactstream.transform.call_monitor import RowKeys, describe_task_row
 from exactstream.transform.failures import format_traceback
-from exactstream.transform.results import pickle_results
+from exactstream.transform.results import (
+    PickledResult,
+    describe_missing_result,
+    pickle_result,
+    pickle_results,
+)
 
 _LENGTH_BYTES = 8
 
 
 class StepRecord(NamedTuple):
-    """A decoded step. If `problem` is set, it says why the step's rows could not be transferred."""
-
-    step: Step
+    step: Step  # A row whose result could not be transferred is a `MissingResult`.
     required_round: int
-    problem: str = ""
 
 
 def describe_error(error: BaseException) -> str:
@@ -31,28 +30,20 @@ def _encode_header(value: object) -> list[Any]:
     return [sum(map(len, parts)).to_bytes(_LENGTH_BYTES), *parts]
 
 
-def encode_step(step: Step, required_round: int) -> tuple[list[Any], str]:
-    """Return a record's parts and its `problem`. The user's objects follow as a second pickle."""
-    rows, row_parts, problem = step.rows, [], ""
+def encode_step(step: Step, required_round: int) -> list[Any]:
+    """Return a record's parts. The user's objects follow the step as a second pickle."""
+    rows, row_parts = step.rows, []
     if isinstance(rows, list):
         step.rows = []
         try:
             row_parts = pickle_results(rows)
-        except Exception as error:
-            problem = f"a result cannot be pickled ({describe_error(error)})"
-    parts = _encode_header((step, required_round, problem))
-    step.rows = rows
-    return parts + row_parts, problem
-
-
-def describe_unpicklable_row(step: Step, indexes: Mapping[str, Index]) -> str:
-    keys = RowKeys(step.source_names, range(len(step.rows)), step.row_ids)
-    for row_index, row in enumerate(step.items):
-        try:
-            pickle_results(row)
         except Exception:
-            return describe_task_row(indexes, keys, row_index)
-    return f"step {step.step}"
+            row_parts = pickle_results(
+                [r if type(r) is PickledResult else PickledResult(pickle_result(r)) for r in rows]
+            )
+    parts = _encode_header((step, required_round))
+    step.rows = rows
+    return parts + row_parts
 
 
 def encode_end(error: BaseException | None) -> list[Any]:
@@ -76,10 +67,13 @@ def decode_record(record: memoryview) -> StepRecord | None:
         return None
     if isinstance(value, BaseException):
         raise value
-    step, required_round, problem = value
+    step, required_round = value
     if rows_offset < len(record):
         try:
-            step.rows = pickle.loads(record[rows_offset:])
+            rows = pickle.loads(record[rows_offset:])
         except Exception as error:
-            problem = f"a result cannot be unpickled ({describe_error(error)})"
-    return StepRecord(step, required_round, problem)
+            rows = [describe_missing_result("unpickled", error)] * len(step.row_ids)
+        if PickledResult in map(type, rows):
+            rows = [row.load_value() if type(row) is PickledResult else row for row in rows]
+        step.rows = rows
+    return StepRecord(step, required_round)

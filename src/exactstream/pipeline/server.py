@@ -14,7 +14,6 @@ from multiprocessing.connection import Connection
 from queue import Empty
 from types import SimpleNamespace
 
-from exactstream.errors import TransformError
 from exactstream.index.reader import IndexSnapshot
 from exactstream.ipc.child_process import SharedMemory
 from exactstream.ipc.link import Link
@@ -30,12 +29,13 @@ from exactstream.order.events import (
 )
 from exactstream.order.state import JobState
 from exactstream.order.steps import Step
-from exactstream.pipeline.fallback import MovablePool, TaskReply
+from exactstream.pipeline.child_pool import ChildPool
 from exactstream.pipeline.prefetcher import PipelineSettings, Prefetcher
-from exactstream.pipeline.records import describe_unpicklable_row, encode_end, encode_step
+from exactstream.pipeline.records import encode_end, encode_step
 from exactstream.reading.statistics import sum_statistics
 from exactstream.storage import StorageOptions
 from exactstream.transform.call_monitor import CallTable
+from exactstream.transform.caller import TransformResult
 
 _MIN_POLL_SECONDS = 0.005
 _WAITING_POLL_SECONDS = 0.02
@@ -68,11 +68,7 @@ class _Trainer:
     def wait_for_record(self, record_number: int) -> None:
         self._server.wait_for_record(self, record_number)
 
-    def move_transform(self, problem: str) -> None:
-        if self._server.pool:
-            self._server.pool.move_to_trainers(problem)
-
-    def handle_reply(self, task_id: int, reply: TaskReply | Exception) -> None:
+    def handle_reply(self, task_id: int, reply: TransformResult | Exception) -> None:
         if self._server.pool:
             self._server.pool.handle_reply(task_id, reply)
 
@@ -85,7 +81,7 @@ class PipelineServer:
     """
 
     def __init__(self, step_memory: SharedMemory, call_memory: SharedMemory) -> None:
-        self.pool: MovablePool | None = None
+        self.pool: ChildPool | None = None
         self._buffer = StepBuffer(step_memory)
         self._writer = RecordWriter(step_memory)
         self._call_memory = call_memory
@@ -115,7 +111,7 @@ class PipelineServer:
             self._wakeup.wait(poll_seconds)
             self._wakeup.clear()
             with self._lock:
-                self._follow_trainers()
+                self._release_consumed_steps()
                 self._write_status()
             # Poll about 8 times while the trainers consume the written steps.
             is_fast = 8 * (self._taken_step_count - previous_count) > len(self._item_counts)
@@ -124,9 +120,13 @@ class PipelineServer:
             poll_seconds *= 0.5 if is_fast else 1.5
             poll_seconds = min(max(poll_seconds, _MIN_POLL_SECONDS), max_seconds)
 
-    def load_transform(self, pickled_caller: bytes, options: TransformOptions) -> None:
+    def load_transform(
+        self, pickled_caller: bytes, has_plain_callable: bool, options: TransformOptions
+    ) -> None:
         calls = CallTable(options, self._call_memory)
-        self.pool = MovablePool(pickled_caller, options, calls, self._send_to_trainers)
+        self.pool = ChildPool(
+            pickled_caller, has_plain_callable, options, calls, self._send_to_trainers
+        )
 
     def start_prefetch(
         self,
@@ -166,7 +166,7 @@ class PipelineServer:
         with self._lock:
             trainer.awaited_record = record_number
             self._wake_readers()
-            self._follow_trainers()
+            self._release_consumed_steps()
 
     def _add_trainer(self, connection: Connection, reader_index: int) -> None:
         with self._lock:
@@ -175,6 +175,8 @@ class PipelineServer:
                 trainer.link.send_message("send_event", event)
             trainer.link.send_message("set_main_cause", self._main_cause)
             self._trainers += (trainer,)
+            for task_id, task in list(self.pool.unanswered_tasks.items()) if self.pool else ():
+                trainer.link.send_message("run_task", task_id, task)
         trainer.link.start_receiving(trainer, lambda error: self._remove_trainer(trainer, error))
 
     def _remove_trainer(self, trainer: _Trainer, error: Exception) -> None:
@@ -205,7 +207,7 @@ class PipelineServer:
         with self._lock:
             self._send_main_cause()
             if isinstance(event, ProbeFailure):  # An earlier prefetch error must arrive first.
-                self._follow_trainers()
+                self._release_consumed_steps()
             recipients = self._trainers
             if isinstance(event, ProbeReport):
                 recipients = tuple(t for t in recipients if event.request_id in t.probe_ids)
@@ -227,25 +229,26 @@ class PipelineServer:
         with self._lock:  # `start_prefetch` holds it until `_prefetcher` is set.
             assert self._prefetcher
             required_round = self._prefetcher.get_required_round(step.boundary)
-        (record, problem), item_count = encode_step(step, required_round), len(step.rows)
-        if problem and self.pool:
-            if self.pool.options.process_count and self._settings:
-                row = describe_unpicklable_row(step, self._settings.indexes)
-                raise TransformError(f"process_count is set, but {problem}, at {row}")
-            self.pool.move_to_trainers(problem)
-        if not (self.pool and self.pool.is_moved):  # References keep the trainers' results alive.
-            step.rows = []
+        record, item_count = encode_step(step, required_round), len(step.rows)
+        step.rows = []
         with self._lock:
             self._item_counts.append(item_count)
-            if not self._writer.record_count or step.is_last_in_epoch:
-                self._write_status()
-            self._writer.write_record(record)
+            try:
+                if not self._writer.record_count or step.is_last_in_epoch:
+                    self._write_status()
+                self._writer.write_record(record)
+            except BaseException:
+                self._item_counts.pop()  # No trainer will consume it, and the error must follow.
+                raise
             self._wake_readers()
 
     def _write_end(self, error: BaseException | None) -> None:
         self._has_ended = True
         self._write_status()
-        self._writer.write_record(encode_end(error))
+        try:
+            self._writer.write_record(encode_end(error))
+        except MemoryError as buffer_error:
+            self._send_to_trainers("fail_run", buffer_error)
         self._wake_readers()
 
     def _wake_readers(self) -> None:
@@ -255,7 +258,7 @@ class PipelineServer:
                 trainer.awaited_record = None
                 trainer.link.send_message("wake_reader")
 
-    def _follow_trainers(self) -> None:
+    def _release_consumed_steps(self) -> None:
         """Take the steps that the fastest trainer has consumed, and free those of the slowest."""
         counts = [self._buffer.taken_counts[trainer.reader_index] for trainer in self._trainers]
         if not counts and not self._accepts_replicas:

@@ -1,10 +1,11 @@
 """Calls the user's transform. This also runs in child processes."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from exactstream.errors import TransformError
+from exactstream.transform.factory import TransformFactory
 from exactstream.transform.failures import (
     FILTERED,
     Failure,
@@ -64,6 +65,22 @@ class TransformCaller:
         default_factory=dict
     )
     _tracebacks: dict[str, str] = field(default_factory=dict)  # By cause: formatting is slow.
+    _created_functions: dict[TransformFactory, RowFunction] = field(default_factory=dict)
+
+    def list_functions(self) -> list[RowFunction]:
+        """Return every filter and transform, as the user has passed it."""
+        functions = [self.function, *(f for pair in self.source_functions.values() for f in pair)]
+        return [function for function in functions if function is not None]
+
+    def find_plain_callables(self, source_name: str) -> tuple[bool, bool]:
+        """Return whether the source has a filter, and a transform, that is no factory."""
+        predicate, function = self._get_functions(source_name)
+        return is_plain_callable(predicate), is_plain_callable(function)
+
+    def call_factories(self) -> None:
+        """Create all functions now. Otherwise the first row that needs one creates it."""
+        for function in self.list_functions():
+            self._resolve_function(function)
 
     def transform_rows(
         self,
@@ -71,6 +88,8 @@ class TransformCaller:
         contexts: list[RowContext] | None,
         is_unbatched: bool,
         source_runs: SourceRuns,
+        is_filter_only: bool,
+        unfiltered_sources: Collection[str],
         progress: memoryview,
     ) -> TransformResult:
         """Return a value per row, and the failures by index. `progress[0]` is the current index."""
@@ -80,12 +99,24 @@ class TransformCaller:
             return call.values, call.failures
         start = 0
         for source_name, row_count in source_runs:
-            predicate, function = self.source_functions.get(source_name, (None, None))
+            predicate, function = self._get_functions(source_name)
             indices: Sequence[int] = range(start, start := start + row_count)
-            if predicate is not None:
-                indices = self._call_filter(predicate, call, indices)
-            self._call_transform(self.function if function is None else function, call, indices)
+            if predicate is not None and source_name not in unfiltered_sources:
+                indices = self._call_filter(self._resolve_function(predicate), call, indices)
+            if not is_filter_only:
+                self._call_transform(function, call, indices)
         return call.values, call.failures
+
+    def _get_functions(self, source_name: str) -> tuple[RowFunction | None, RowFunction | None]:
+        predicate, function = self.source_functions.get(source_name, (None, None))
+        return predicate, self.function if function is None else function
+
+    def _resolve_function(self, function: RowFunction) -> RowFunction:
+        if not isinstance(function, TransformFactory):
+            return function
+        if function not in self._created_functions:
+            self._created_functions[function] = function.create_transform()
+        return self._created_functions[function]
 
     def _call_filter(
         self, predicate: RowFunction, call: _Call, indices: Sequence[int]
@@ -101,7 +132,7 @@ class TransformCaller:
                 else:
                     failures[index] = FILTERED
             except BaseException as error:
-                failures[index] = self._describe_error(error)
+                failures[index] = self._describe_error(error)._replace(is_in_filter=True)
         return kept_indices
 
     def _call_transform(
@@ -111,9 +142,10 @@ class TransformCaller:
         if function is None:
             function = _get_token_ids if self.convert_result else _get_row
         elif self.batch_size:
-            self._call_batches(function, call, indices, 1 if is_unbatched else self.batch_size)
+            size = 1 if is_unbatched else self.batch_size
+            self._call_batches(self._resolve_function(function), call, indices, size)
             return
-        convert_result = self.convert_result
+        function, convert_result = self._resolve_function(function), self.convert_result
         for index in indices:
             progress[0], row = index, rows[index]
             try:
@@ -154,6 +186,10 @@ class TransformCaller:
         if len(self._tracebacks) < _MAX_TRACEBACK_COUNT:
             self._tracebacks[failure.cause] = text
         return failure._replace(traceback=text)
+
+
+def is_plain_callable(function: RowFunction | None) -> bool:
+    return not isinstance(function, TransformFactory | None)
 
 
 def _get_row(row: Any, _context: object = None) -> Any:

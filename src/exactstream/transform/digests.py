@@ -6,11 +6,30 @@ from typing import Any
 
 import xxhash
 
+from exactstream.transform.results import PickledResult
+
 _MAX_DEPTH = 12
 
 
 def compute_value_digest(value: Any, depth: int = 0) -> int:
     """Return a 32-bit digest. An object without public data contributes only its type's name."""
+    if type(value) is PickledResult:
+        return value.digest
+    try:
+        return _compute_digest(value, depth)
+    except Exception:  # For example, a lazily decoded image is truncated.
+        return xxhash.xxh32_intdigest(type(value).__name__.encode())
+
+
+def _list_tensor_parts(tensor: Any) -> list[Any]:
+    if tensor.is_nested:
+        return list(tensor.unbind())
+    dense = tensor.detach().to_dense().cpu()
+    values = dense.double() if dense.is_floating_point() else dense  # NumPy lacks bfloat16.
+    return [str(dense.dtype), tuple(dense.shape), values.numpy()]
+
+
+def _compute_digest(value: Any, depth: int) -> int:
     parts: Any = ()
     if isinstance(value, str | bytes | bytearray | Number):
         return xxhash.xxh32_intdigest(ascii(value).encode())
@@ -22,8 +41,8 @@ def compute_value_digest(value: Any, depth: int = 0) -> int:
         parts = value
     elif hasattr(value, "tobytes") and getattr(value, "dtype", None) != "O":  # Arrays and images.
         return xxhash.xxh32_intdigest(value.tobytes())
-    elif hasattr(value, "to_dense"):  # Tensors, of which sparse ones lack `tolist`.
-        parts = value.unbind() if value.is_nested else [repr(value.to_dense().tolist())]
+    elif hasattr(value, "to_dense"):
+        parts = _list_tensor_parts(value)
     else:
         names = [*getattr(value, "__dict__", ()), *getattr(value, "__slots__", ())]
         parts = [getattr(value, name, None) for name in sorted(names) if not name.startswith("_")]

@@ -1,7 +1,7 @@
 """Runs transform tasks in the calling thread, in a thread pool or in child processes."""
 
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from concurrent.futures import Future
 from functools import partial
 from typing import Any, NamedTuple
@@ -11,6 +11,7 @@ from exactstream.options import TransformOptions
 from exactstream.threads import DaemonThreadPool
 from exactstream.transform.call_monitor import CallRecord, CallTable, RowKeys
 from exactstream.transform.caller import RowContext, SourceRuns, TransformCaller, TransformResult
+from exactstream.transform.failures import Failure
 from exactstream.transform.pool_process import TransformProcess
 
 __all__ = ["RowKeys", "TransformPool", "TransformTask"]
@@ -23,6 +24,8 @@ class TransformTask(NamedTuple):
     is_unbatched: bool = False  # Whether a batched transform gets one row per call.
     row_keys: RowKeys | None = None
     source_runs: SourceRuns = ()
+    is_filter_only: bool = False  # Whether the rows that a filter keeps get the result None.
+    unfiltered_sources: Collection[str] = ()  # Their filters are not applied.
 
 
 class TransformPool:
@@ -34,6 +37,7 @@ class TransformPool:
 
     Attributes:
         size: The number of tasks that can run at once. With 0, `run_task` uses the calling thread.
+        needs_samples: Whether the first step must wait for `check_sample` of every source.
     """
 
     def __init__(
@@ -45,6 +49,7 @@ class TransformPool:
         self.caller = caller
         self.options = options
         self.size = options.pool_size
+        self.needs_samples = False
         self.calls = calls or CallTable(options)
         self._threads = DaemonThreadPool(self.size, "transform")
         self._unused_records = iter(self.calls.records)
@@ -56,6 +61,14 @@ class TransformPool:
 
     def run_task(self, task: TransformTask) -> TransformResult:
         return self.submit_task(task).result() if self.size else self._run_in_this_thread(task)
+
+    def check_sample(self, source_name: str, create_task: Callable[[], TransformTask]) -> None:
+        """A pool that runs a copy of the transform compares it with the original here."""
+
+    def check_failure(
+        self, source_name: str, create_task: Callable[[], TransformTask], failure: Failure
+    ) -> TransformResult | None:
+        """Return the original's result if the task's row fails only in a copy of the transform."""
 
     def close(self) -> None:
         self._threads.close()
@@ -70,14 +83,22 @@ class TransformPool:
             if isinstance(self.caller, bytes):
                 process = TransformProcess(self.caller, self.calls.memory, record.offset)
                 self._processes[record] = process
-        arguments = (task.rows, task.contexts, task.is_unbatched, task.source_runs)
+        arguments = (
+            task.rows,
+            task.contexts,
+            task.is_unbatched,
+            task.source_runs,
+            task.is_filter_only,
+            task.unfiltered_sources,
+        )
         record.start_task(task.row_keys)
         try:
             if isinstance(self.caller, bytes):
                 return self._processes[record].transform_rows(*arguments)
             return self.caller.transform_rows(*arguments, record.progress)
         except TransformError as error:
-            row_indices = range(record.progress[0], len(task.rows))[: self.options.batch_size or 1]
+            call_size = 1 if task.is_unbatched else self.options.batch_size or 1
+            row_indices = range(record.progress[0], len(task.rows))[:call_size]
             rows = " or ".join(map(task.describe_row, row_indices))
             raise TransformError(f"{error}, at {rows}") from None
         finally:

@@ -1,12 +1,16 @@
 """Decides whether a failed call of the transform is the fault of the row or of the host.
 
-A *control row* is a row that the transform has accepted. See journal/bad-row-verdicts.md.
+A *control row* is a row that the transform has accepted. For an exception of a source's filter,
+it is any row for which the filter has returned. See journal/bad-row-verdicts.md.
 """
 
 import math
 import time
 from collections import Counter, deque
 from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import Future
+from contextlib import suppress
+from functools import partial
 from itertools import chain, cycle, islice
 from typing import Any, NamedTuple
 
@@ -50,7 +54,11 @@ def create_row_context(seed: int, source: str, epoch: int, row_id: int) -> RowCo
 
 
 class VerdictResolver:
-    """Repeats the failed calls of one source's transform. Only the prefetch thread calls it."""
+    """Repeats the failed calls of one source's transform. Only the prefetch thread calls it.
+
+    Attributes:
+        first_accepted_id: Resolves with the first argument of `suggest_control`.
+    """
 
     def __init__(
         self,
@@ -61,7 +69,8 @@ class VerdictResolver:
         saved_sample: Iterable[RowOutcome],
     ) -> None:
         """`saved_sample` provides a control row from before the resume."""
-        self._pool = pool
+        self.first_accepted_id: Future[int] = Future()
+        self.pool = pool
         self._settings = settings
         self._source_name = source_name
         self._index = index
@@ -69,6 +78,7 @@ class VerdictResolver:
             o.row_id for o in saved_sample if not (o.error_type or o.is_filtered)
         ]
         self._controls: deque[SourceRow] = deque(maxlen=_MAX_CONTROL_COUNT)
+        self._filter_controls: deque[SourceRow] = deque()  # Used while `_controls` is empty.
         self._trial_counts: dict[str, int] = {}  # By cause.
         self._recovery_time = -math.inf
 
@@ -78,21 +88,37 @@ class VerdictResolver:
     def suggest_control(self, row_id: int) -> None:
         """Note a row that the transform has accepted. Behind a filter, a search can be long."""
         self._saved_control_ids = [row_id]
+        if not self.first_accepted_id.done():
+            self.first_accepted_id.set_result(row_id)
+
+    def check_sample(self, rows: Sequence[SourceRow]) -> None:
+        """Let the pool compare its copy of the transform with the original."""
+        with suppress(RecursionError):  # A row is nested too deeply to be pickled.
+            self.pool.check_sample(self._source_name, partial(self._create_task, rows))
 
     def transform_rows(self, rows: Sequence[SourceRow]) -> TransformResult:
         """Call the transform once per row, in order, in a single thread or process."""
+        values, failures = self.pool.run_task(self._create_task(rows))
+        return values, {i: _check_quotation(failure, rows[i]) for i, failure in failures.items()}
+
+    def _create_task(self, rows: Sequence[SourceRow]) -> TransformTask:
         contexts = None
-        if self._pool.options.with_context:
+        if self.pool.options.with_context:
             seed, name = self._settings.seed, self._source_name
             contexts = [create_row_context(seed, name, row.epoch, row.row_id) for row in rows]
         copies = [row.copy_row() for row in rows]
         keys = RowKeys([self._source_name], [0] * len(rows), [row.row_id for row in rows])
         runs = [(self._source_name, len(rows))]
-        task = TransformTask(
-            copies, contexts, lambda i: rows[i].describe_location(), True, keys, runs
+        unfiltered_sources = [s.name for s in self._settings.sources if not s.has_filter]
+        return TransformTask(
+            copies,
+            contexts,
+            lambda i: rows[i].describe_location(),
+            True,
+            keys,
+            runs,
+            unfiltered_sources=unfiltered_sources,
         )
-        values, failures = self._pool.run_task(task)
-        return values, {i: _check_quotation(failure, rows[i]) for i, failure in failures.items()}
 
     def resolve_failure(
         self, row: SourceRow, failure: Failure, nearby_rows: Iterable[SourceRow] = ()
@@ -115,11 +141,13 @@ class VerdictResolver:
             if failure.kind is FailureKind.BAD_ROW:
                 if (trial_count := trial_count + 1) > _MAX_TRIAL_COUNT:
                     raise _create_host_error(row, failure, "and intermittently on good rows")
-                if not self._controls:
-                    self._controls.append(self.find_good_row(row.epoch, nearby_rows))
-                self._controls.rotate(2)
+                is_for_filter = failure.is_in_filter and not self._controls
+                controls = self._filter_controls if is_for_filter else self._controls
+                if not controls:
+                    controls.append(self.find_good_row(row.epoch, is_for_filter, nearby_rows))
+                controls.rotate(2)
                 offsets = range(1, 4 - trial_count % 2)
-                calls = [self._controls[0], *[row] * len(offsets), self._controls[-1]]
+                calls = [controls[0], *[row] * len(offsets), controls[-1]]
             elif failure.kind is not FailureKind.BATCH:
                 self._check_retryable(row, failure, retry_count)
                 if not is_outdated:
@@ -133,6 +161,7 @@ class VerdictResolver:
                     self._record_recovery(failure)
                     return Verdict(values[offset], failures.get(offset))
             repeats = [failures.pop(offset) for offset in offsets]
+            failures = {offset: f for offset, f in failures.items() if f != FILTERED}
             row_failures += repeats
             failure = next((f for f in repeats if f.kind is not FailureKind.BAD_ROW), repeats[0])
             for offset, control_failure in failures.items():
@@ -143,32 +172,46 @@ class VerdictResolver:
                 passed_count = 0
         failure = _select_main_failure(row_failures)
         self._trial_counts.setdefault(failure.cause, 1)
+        create_task = partial(self._create_task, [row])
+        with suppress(RecursionError):  # As in `check_sample`.
+            if result := self.pool.check_failure(self._source_name, create_task, failure):
+                return Verdict(result[0][0], result[1].get(0))
         return Verdict(None, failure)
 
-    def find_good_row(self, epoch: int, nearby_rows: Iterable[SourceRow] = ()) -> SourceRow:
-        """Return a row that the transform accepts, or accepted before the resume."""
+    def find_good_row(
+        self, epoch: int, may_be_filtered: bool, nearby_rows: Iterable[SourceRow] = ()
+    ) -> SourceRow:
+        """Return a row that the transform accepts, or accepted before the resume.
+
+        With `may_be_filtered`, a row that the filter rejects also qualifies.
+        """
         saved_rows = read_rows(self._index, self._saved_control_ids, 0)
         failed_rows: deque[SourceRow] = deque(maxlen=_MAX_CONTROL_COUNT)
         good_fraction = max(1 - self._settings.max_bad_row_fraction, 1 / self._index.row_count)
         range_count = math.ceil(_EXPECTED_GOOD_RANGE_COUNT / good_fraction)
-        example, failed_range_count = "", 0
+        example, failed_row_count = "", 0
         for rows in chain([nearby_rows], self._iterate_search_ranges(epoch, range_count)):
-            failure_count, has_bad_row = 0, False
+            row_count = filtered_count = failure_count = 0
             for row in rows:
+                row_count += 1
                 if row.decode_error:
-                    has_bad_row = True
                     continue
-                if (failure := self.transform_rows([row])[1].get(0)) is None:
+                failure = self.transform_rows([row])[1].get(0)
+                if failure is None or (failure == FILTERED and may_be_filtered):
                     return row
-                if failure != FILTERED and (failure_count := failure_count + 1) <= 2:
+                if failure == FILTERED or (failure.is_in_filter and not may_be_filtered):
+                    filtered_count += 1
+                elif (failure_count := failure_count + 1) <= 2:
                     failed_rows.append(row)
                     example = example or f"{row.describe_location()}:\n{failure.traceback}"
             if saved_row := next(saved_rows, None):
                 return saved_row
-            failed_range_count += has_bad_row or failure_count > 0
-            if failed_range_count > range_count:  # A source within its limit has a good row by now.
-                break
-        for retry_count in range(self._pool.options.retry_count):
+            # A row that does not pass the filter is no evidence against the transform.
+            has_only_bad_rows = row_count and not filtered_count
+            failed_row_count += _SEARCH_RANGE_LENGTH if has_only_bad_rows else failure_count
+            if failed_row_count > range_count * _SEARCH_RANGE_LENGTH:
+                break  # A source within its limit has a good row by now.
+        for retry_count in range(self.pool.options.retry_count):
             _sleep_before_retry(retry_count)
             if failed_rows and (good_row := self._poll_rows(failed_rows)):
                 return good_row
@@ -194,7 +237,7 @@ class VerdictResolver:
 
     def _wait_for_recovery(self, control: SourceRow, failure: Failure) -> None:
         """Return once the transform accepts `control` again, or raise after the retries."""
-        for attempt in range(self._pool.options.retry_count + 1):
+        for attempt in range(self.pool.options.retry_count + 1):
             if attempt:
                 _sleep_before_retry(attempt - 1)
             if self._poll_rows([control]):
@@ -217,19 +260,20 @@ class VerdictResolver:
         for call_count in _RECOVERY_CALL_COUNTS:
             calls = list(islice(repeated_rows, min(call_count, max_call_count)))
             _, failures = self.transform_rows(calls)
-            if len(failures) < len(calls):
-                return next(row for offset, row in enumerate(calls) if offset not in failures)
+            for offset, row in enumerate(calls):
+                if failures.get(offset, FILTERED) == FILTERED:
+                    return row
             if time.monotonic() > deadline:
                 break
         return None
 
     def _check_retryable(self, row: SourceRow, failure: Failure, retry_count: int) -> None:
-        if failure.kind is FailureKind.EXIT or retry_count >= self._pool.options.retry_count:
+        if failure.kind is FailureKind.EXIT or retry_count >= self.pool.options.retry_count:
             raise TransformError(
                 f"the transform raised {failure.error_type} at {row.describe_location()} on "
                 f"attempt {retry_count + 1}. It is, or was caused by, an environment error such as "
-                "MemoryError, which never makes a row bad. To skip the row, use "
-                f"`raise ValueError(...) from None`.\n{failure.traceback}"
+                "MemoryError or a failed request, which never makes a row bad. To skip the row, "
+                f"use `raise ValueError(...) from None`.\n{failure.traceback}"
             )
 
 

@@ -7,6 +7,7 @@ from itertools import islice
 from typing import Any, NamedTuple
 
 from exactstream.errors import format_message, redact_secrets
+from exactstream.transform.request_errors import is_request_error
 
 # Libraries such as httpx and PyTorch derive these from neither OSError nor MemoryError.
 _ENVIRONMENT_CLASS_NAME = re.compile("Timeout|OutOfMemory|ConnectionError|NetworkError")
@@ -39,6 +40,7 @@ class Failure(NamedTuple):
     traceback: str = ""
     cause: str = ""  # The exception types and the instructions that raised them.
     memory_text: str = ""  # Set if only this part of a message makes the kind ENVIRONMENT.
+    is_in_filter: bool = False
 
 
 FILTERED = Failure(FailureKind.FILTERED)
@@ -99,8 +101,10 @@ def _has_environment_type(error: BaseException) -> bool:
         packages = {base.__module__.partition(".")[0] for base in subclasses}
         if isinstance(error.errno, int) or packages & _IO_PACKAGES:
             return True
-    return isinstance(error, MemoryError | ImportError) or any(
-        _ENVIRONMENT_CLASS_NAME.search(base.__name__) for base in bases
+    return (
+        isinstance(error, MemoryError | ImportError)
+        or any(_ENVIRONMENT_CLASS_NAME.search(base.__name__) for base in bases)
+        or is_request_error(error, format_message(error))
     )
 
 

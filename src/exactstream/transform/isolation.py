@@ -19,6 +19,10 @@ from typing import Any, TypeVar, cast
 
 from exactstream.errors import format_message
 from exactstream.transform.caller import TransformCaller
+from exactstream.transform.native_attributes import (
+    read_native_attributes,
+    restore_native_attributes,
+)
 from exactstream.transform.program_code import is_installed_file, iterate_code
 
 T = TypeVar("T")
@@ -130,7 +134,12 @@ class _PathCopier:
         if value_type is CellType:
             return CellType()
         try:
-            return (copy.deepcopy if isinstance(value, self._tokenizer_type) else copy.copy)(value)
+            if not isinstance(value, self._tokenizer_type):
+                return copy.copy(value)
+            tokenizer = copy.deepcopy(value)
+            for name, part in vars(tokenizer).items():
+                restore_native_attributes(part, read_native_attributes(vars(value).get(name)))
+            return tokenizer
         except Exception as error:  # For example, a tokenizer with a component written in Python.
             logger.warning(
                 "The transform shares a tokenizer with this process, because a %s cannot be copied "

@@ -1,12 +1,11 @@
 """One process of a transform pool. `pool_child` is its main module."""
 
 import os
-from typing import Any
 
 from exactstream.errors import TransformError
 from exactstream.ipc.child_process import SharedMemory, describe_exit, start_process
 from exactstream.transform import pool_child
-from exactstream.transform.caller import RowContext, SourceRuns, TransformResult
+from exactstream.transform.caller import TransformResult
 
 _CHILD_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "TOKENIZERS_PARALLELISM": "false"}
 
@@ -23,15 +22,10 @@ class TransformProcess:
         )
         self._connection.send((os.getpid(), pickled_caller, progress_offset))
 
-    def transform_rows(
-        self,
-        rows: list[Any],
-        contexts: list[RowContext] | None,
-        is_unbatched: bool,
-        source_runs: SourceRuns,
-    ) -> TransformResult:
+    def transform_rows(self, *arguments: object) -> TransformResult:
+        """Takes the arguments of `TransformCaller.transform_rows`, except `progress`."""
         try:
-            self._connection.send((rows, contexts, is_unbatched, source_runs))
+            self._connection.send(arguments)
             reply: TransformResult | str = self._connection.recv()
         except (EOFError, OSError):
             cause = describe_exit(self._process.wait())

@@ -1,12 +1,14 @@
 """A worker's answers to `ProbeRequest`: read these rows, transform them, report the outcomes."""
 
+from collections.abc import Callable
+from typing import Any
+
 import numpy as np
 
 from exactstream.index import Index
 from exactstream.order.events import ProbeReport, ProbeRequest, RowContent
 from exactstream.order.state import RowOutcome
 from exactstream.reading.source_rows import SourceRow, decode_content, encode_content, read_rows
-from exactstream.transform.digests import compute_value_digest
 from exactstream.transform.failure_classifier import Verdict, VerdictResolver
 from exactstream.transform.failures import FILTERED, FailureKind, describe_decode_error
 
@@ -39,14 +41,21 @@ def answer_probe(
     rows: list[SourceRow],
     resolver: VerdictResolver | None,
     lists_as_numpy: bool,
+    compute_digest: Callable[[int, Any], int],
 ) -> ProbeReport:
-    """Transform `rows`, on the prefetch thread. A row with an environment error has no outcome."""
+    """Transform `rows`, on the prefetch thread. A row with an environment error has no outcome.
+
+    `compute_digest` takes a good row's ID and result.
+    """
+    if request.is_sample and resolver:
+        resolver.check_sample([row for row in rows if not row.decode_error])
     verdicts = _resolve_rows(rows, resolver)
     if request.is_sample and resolver:
         if not request.row_ids and all(
             v.failure not in (None, FILTERED) for v in verdicts.values()
         ):
-            verdicts |= _resolve_rows([resolver.find_good_row(request.epoch)], resolver)
+            good_row = resolver.find_good_row(request.epoch, may_be_filtered=True)
+            verdicts |= _resolve_rows([good_row], resolver)
         resolver.add_controls(row for row, verdict in verdicts.items() if not verdict.failure)
     rows = sorted({row.row_id: row for row in verdicts}.values(), key=lambda row: row.row_id)
     outcomes, example = [], ""
@@ -55,7 +64,7 @@ def answer_probe(
         if failure == FILTERED:
             outcomes.append(RowOutcome(row.row_id, None, 0, is_filtered=True))
             continue
-        digest = compute_value_digest(value) if request.needs_digests and not failure else 0
+        digest = compute_digest(row.row_id, value) if request.needs_digests and not failure else 0
         outcomes.append(RowOutcome(row.row_id, failure.error_type if failure else None, digest))
         if failure and not example:
             example = failure.traceback or f"{failure.error_type}: {failure.message}"

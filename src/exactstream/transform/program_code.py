@@ -2,9 +2,9 @@
 
 import functools
 import sys
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from pathlib import Path
-from types import CodeType, MethodDescriptorType, ModuleType, WrapperDescriptorType
+from types import CodeType, MethodDescriptorType, MethodType, ModuleType, WrapperDescriptorType
 
 _LIBRARY_DIRECTORIES = (f"{Path(functools.__file__).parent}/", f"{Path(__file__).parents[1]}/")
 
@@ -33,13 +33,25 @@ def is_native_class(value: type) -> bool:
     )
 
 
-def find_program_module(name: object) -> ModuleType | None:
-    """Return the imported Python module or namespace package `name`, unless it is installed."""
+def find_own_package(function: object) -> str | None:
+    """Return the top-level package that defines a callable, unless it is Python's or this one."""
+    while isinstance(function, functools.partial | MethodType):
+        function = function.__self__ if isinstance(function, MethodType) else function.func
+    package = str(getattr(function, "__module__", None)).partition(".")[0]
+    return None if package in (*sys.stdlib_module_names, "exactstream") else package
+
+
+def find_program_module(name: object, own_packages: Container[str | None]) -> ModuleType | None:
+    """Return the imported Python module or namespace package `name`, unless it is a library's.
+
+    The modules of `own_packages` are the program's wherever they are installed.
+    """
     module = sys.modules.get(name) if isinstance(name, str) else None
     attributes = getattr(module, "__dict__", {})
-    if path := attributes.get("__file__"):
-        return module if path.endswith(".py") and not is_installed_file(path) else None
-    return None if all(map(is_installed_file, attributes.get("__path__", ()))) else module
+    if (path := attributes.get("__file__")) and not path.endswith(".py"):
+        return None
+    is_installed = all(map(is_installed_file, [path] if path else attributes.get("__path__", ())))
+    return module if not is_installed or str(name).partition(".")[0] in own_packages else None
 
 
 def iterate_code(code: CodeType) -> Iterator[CodeType]:

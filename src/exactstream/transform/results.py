@@ -6,11 +6,13 @@ import sys
 from collections.abc import Iterable
 from contextlib import suppress
 from contextvars import ContextVar
+from dataclasses import dataclass
 from types import SimpleNamespace
 from typing import Any
 
+from exactstream.errors import format_message
 from exactstream.transform.caller import TransformCaller
-from exactstream.transform.library_settings import apply_library_settings
+from exactstream.transform.native_attributes import restore_native_attributes
 
 Definitions = dict[str, Any]
 """The classes and functions that were pickled with a transform, by a unique name."""
@@ -33,8 +35,10 @@ def name_definitions(values: Iterable[Any]) -> Definitions:
 def load_transform(data: bytes) -> TransformCaller:
     """Unpickle the result of `pickle_transform` in a child process."""
     unpickler = pickle.Unpickler(io.BytesIO(data))
-    apply_library_settings(unpickler.load())
+    unpickler.load()  # The plain callables, to which the caller refers.
     caller: TransformCaller = unpickler.load()
+    for value, attributes in unpickler.load():
+        restore_native_attributes(value, attributes)
     _loaded_definitions.update(unpickler.load())
     _loaded_names.update((id(value), name) for name, value in _loaded_definitions.items())
     return caller
@@ -45,8 +49,10 @@ def _get_definition(name: str) -> Any:
 
 
 class _ResultPickler(pickle.Pickler):
+    names: dict[int, str]  # Those of the definitions, by object ID.
+
     def reducer_override(self, value: Any) -> Any:
-        if name := _loaded_names.get(id(value)):
+        if name := self.names.get(id(value)):
             return _get_definition, (name,)
         torch: Any = sys.modules.get("torch")
         if type(value) is getattr(torch, "Tensor", None) and not vars(value):
@@ -56,8 +62,48 @@ class _ResultPickler(pickle.Pickler):
         return NotImplemented
 
 
-def pickle_results(results: object) -> list[Any]:
+def pickle_results(results: object, names: dict[int, str] = _loaded_names) -> list[Any]:
     """Return the pickle in parts. Large buffers are parts of their own, and are not copied."""
     parts: list[Any] = []
-    _ResultPickler(SimpleNamespace(write=parts.append), protocol=5).dump(results)
+    pickler = _ResultPickler(SimpleNamespace(write=parts.append), protocol=5)
+    pickler.names = names
+    pickler.dump(results)
     return [part.raw() if type(part) is pickle.PickleBuffer else part for part in parts]
+
+
+@dataclass(frozen=True, slots=True)
+class MissingResult:
+    """Replaces a result that cannot be transferred. The trainer computes it again."""
+
+    problem: str
+
+
+@dataclass(frozen=True, slots=True)
+class PickledResult:
+    """A separately pickled result, which the pipeline process passes on without loading it."""
+
+    data: bytes
+    digest: int = 0
+
+    def __sizeof__(self) -> int:
+        return len(self.data)
+
+    def load_value(self) -> Any:
+        """Return the result, or a `MissingResult`."""
+        try:
+            return pickle.loads(self.data)
+        except Exception as error:
+            return describe_missing_result("unpickled", error)
+
+
+def pickle_result(value: object, names: dict[int, str] = _loaded_names) -> bytes:
+    """Return the pickle of `value`, or else that of a `MissingResult`."""
+    try:
+        return b"".join(pickle_results(value, names))
+    except Exception as error:
+        return pickle.dumps(describe_missing_result("pickled", error))
+
+
+def describe_missing_result(operation: str, error: Exception) -> MissingResult:
+    cause = f"{type(error).__name__}: {format_message(error)}"
+    return MissingResult(f"a result cannot be {operation} ({cause})")

@@ -2,11 +2,13 @@
 
 Code of installed packages is pickled by name. The program's own functions, classes and modules are
 pickled by value: importing them again would reset the globals that the program has assigned, and
-would import the whole training framework.
+would import the whole training framework. The package that defines a plain callable is the
+program's even if it is installed. A `TransformFactory` follows cloudpickle's rules.
 """
 
 import dis
 import functools
+import inspect
 import io
 import mmap
 import pickle
@@ -19,9 +21,14 @@ from typing import Any, NamedTuple
 import cloudpickle  # type: ignore[import-untyped]
 import numpy as np
 
-from exactstream.transform.caller import TransformCaller
-from exactstream.transform.library_settings import read_library_settings
-from exactstream.transform.program_code import find_program_module, is_native_class, iterate_code
+from exactstream.transform.caller import TransformCaller, is_plain_callable
+from exactstream.transform.native_attributes import read_native_attributes
+from exactstream.transform.program_code import (
+    find_own_package,
+    find_program_module,
+    is_native_class,
+    iterate_code,
+)
 from exactstream.transform.results import Definitions, name_definitions
 
 _MAX_BYTES = 512 << 20  # A larger transform would delay the start, and is in memory four times.
@@ -44,7 +51,7 @@ class PickledTransform(NamedTuple):
     definitions: Definitions
 
 
-def _check_imports(function: FunctionType) -> None:
+def _check_imports(function: FunctionType, own_packages: set[str | None]) -> None:
     """Refuse a function that would import a second, freshly initialized copy of a module."""
     for code in iterate_code(function.__code__):
         instructions = [i for i in dis.get_instructions(code) if i.opname != "EXTENDED_ARG"]
@@ -52,7 +59,7 @@ def _check_imports(function: FunctionType) -> None:
             if instruction.opname == "IMPORT_NAME":
                 level, members, name = (i.argval for i in instructions[index - 2 : index + 1])
                 names = [name, *(f"{name}.{member}" for member in members or ())]
-                if level or any(map(find_program_module, names)):
+                if level or any(find_program_module(other, own_packages) for other in names):
                     raise pickle.PicklingError(
                         f"{function.__qualname__} imports the program's module {name!r} in its body"
                     )
@@ -87,25 +94,51 @@ def _check_tensor(value: Any) -> None:
 
 
 class _LimitedStream(io.BytesIO):
+    is_limited = False
+
     def write(self, data: Any) -> int:
-        if self.tell() + memoryview(data).nbytes > _MAX_BYTES:
+        if self.is_limited and self.tell() + memoryview(data).nbytes > _MAX_BYTES:
             raise pickle.PicklingError(f"it holds over {_MAX_BYTES >> 20} MiB")
         return super().write(data)
 
 
+def _remove_class_id(reduction: tuple[Any, ...]) -> tuple[Any, ...]:
+    """Omit the random ID that cloudpickle gives a class, so that replicas have equal pickles."""
+    create_class, arguments, *state = reduction
+    bound = inspect.signature(create_class).bind(*arguments)
+    if "class_tracker_id" in bound.arguments:
+        bound.arguments["class_tracker_id"] = None
+    return create_class, bound.args, *state
+
+
 class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, stream: io.BytesIO, copies_program: bool) -> None:
-        super().__init__(stream, protocol=5)
+    def __init__(self, own_packages: set[str | None]) -> None:
+        self.stream = _LimitedStream()
+        super().__init__(self.stream, protocol=5)
         self.definitions: list[Any] = []
-        self.registered_modules: list[ModuleType] = []
-        self._copies_program = copies_program
+        self.native_attributes: list[tuple[object, dict[str, object]]] = []
+        self._own_packages = own_packages
+        self._registered_modules: list[ModuleType] = []
+        self._copies_program = False
+
+    def dump_by_value(self, value: object) -> None:
+        """Like `dump`, but copy the program's modules, and limit the size."""
+        self._copies_program = self.stream.is_limited = True
+        try:
+            self.dump(value)
+        finally:
+            self._copies_program = self.stream.is_limited = False
+            for module in self._registered_modules:
+                cloudpickle.unregister_pickle_by_value(module)
 
     def reducer_override(self, value: Any) -> Any:
-        if type(value) is _CACHE_WRAPPER_TYPE and self._register_module(value.__module__):
+        if type(value) is _CACHE_WRAPPER_TYPE and (
+            self._register_module(value.__module__) or value.__module__ == "__main__"
+        ):
             return _create_cached_function, (value.__wrapped__, value.cache_parameters())
         if (
             isinstance(value, type)
-            and find_program_module(value.__module__)
+            and find_program_module(str(value.__module__).partition(".")[0], self._own_packages)
             and is_native_class(value)
         ):
             return NotImplemented
@@ -113,11 +146,14 @@ class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._register_module(value.__name__)
         elif isinstance(value, type | FunctionType):
             if self._register_module(value.__module__) and isinstance(value, FunctionType):
-                _check_imports(value)
+                _check_imports(value, self._own_packages)
                 _check_descriptors(value)
-            if (reduction := super().reducer_override(value)) is not NotImplemented:
-                self.definitions.append(value)
-            return reduction
+            if (reduction := super().reducer_override(value)) is NotImplemented:
+                return reduction
+            self.definitions.append(value)
+            return _remove_class_id(reduction) if isinstance(value, type) else reduction
+        elif attributes := read_native_attributes(value):
+            self.native_attributes.append((value, attributes))
         elif self._copies_program:
             if isinstance(value, np.memmap):
                 return _reduce_memory_map(value)
@@ -126,27 +162,25 @@ class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _register_module(self, name: str) -> bool:
         """Return whether the module is pickled by value."""
-        module = find_program_module(name) if self._copies_program else None
+        module = find_program_module(name, self._own_packages) if self._copies_program else None
         if module and module.__name__ not in cloudpickle.list_registry_pickle_by_value():
             cloudpickle.register_pickle_by_value(module)
-            self.registered_modules.append(module)
+            self._registered_modules.append(module)
         return module is not None
 
 
 def pickle_transform(caller: TransformCaller, *, copies_program: bool = True) -> PickledTransform:
     """Pickle `caller` for `load_transform`. An unpicklable part can raise any exception.
 
-    Without `copies_program`, this follows cloudpickle's rules and has no limit: the child imports
-    each of the program's modules except `__main__`.
+    Without `copies_program`, plain callables also follow cloudpickle's rules and have no size
+    limit: the child imports each of the program's modules except `__main__`.
     """
-    stream = _LimitedStream() if copies_program else io.BytesIO()
-    pickler = _TransformPickler(stream, copies_program)
-    with _registry_lock:
-        try:
-            pickler.dump(read_library_settings())
-            pickler.dump(caller)
-            pickler.dump(definitions := name_definitions(pickler.definitions))
-        finally:
-            for module in pickler.registered_modules:
-                cloudpickle.unregister_pickle_by_value(module)
-    return PickledTransform(stream.getvalue(), definitions)
+    plain_callables = list(filter(is_plain_callable, caller.list_functions()))
+    pickler = _TransformPickler(set(map(find_own_package, plain_callables)))
+    with _registry_lock:  # Each pickle refers to the objects of the earlier ones.
+        pickler.dump_by_value(plain_callables if copies_program else None)
+        pickler.dump(caller)
+        pickler.dump(pickler.native_attributes.copy())
+        pickler.dump(definitions := name_definitions(pickler.definitions))
+    with pickler.stream:
+        return PickledTransform(pickler.stream.getvalue(), definitions)

@@ -1,0 +1,185 @@
+"""Runs the transform in the pipeline process, or has the trainer run it if a copy does not work."""
+
+import itertools
+import logging
+import threading
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import Future
+from functools import partial
+
+from exactstream.errors import TransformError
+from exactstream.options import TransformOptions
+from exactstream.pipeline.records import describe_error
+from exactstream.threads import DaemonThreadPool
+from exactstream.transform.call_monitor import CallTable
+from exactstream.transform.caller import TransformCaller, TransformResult
+from exactstream.transform.consistency_check import Outcome, find_difference, list_outcomes
+from exactstream.transform.executor import TransformPool, TransformTask
+from exactstream.transform.failures import FILTERED, Failure, FailureKind
+from exactstream.transform.results import load_transform
+
+_MIN_LOAD_TIMEOUT_SECONDS = 300.0
+_REMEDY = (
+    "Pass a TransformFactory that creates it in the child process, or select the training process "
+    "with TransformOptions(process_count=0)"
+)
+
+logger = logging.getLogger(__name__)
+
+
+def log_fallback(problem: str) -> None:
+    logger.warning(
+        "The transform runs in the training process, where it competes for the GIL, because %s. %s",
+        problem,
+        _REMEDY,
+    )
+
+
+class ChildPool(TransformPool):
+    """The pool of the pipeline process. It loads the transform in the background at once.
+
+    If the transform cannot be unpickled, or `check_sample` finds a difference, all tasks go to the
+    trainers. Both are known before the first row of a step is transformed.
+
+    Args:
+        send_to_trainers: Sends a message to every connected trainer.
+
+    Attributes:
+        unanswered_tasks: By ID, the tasks that a replica must receive when it connects.
+    """
+
+    def __init__(
+        self,
+        pickled_caller: bytes,
+        has_plain_callable: bool,
+        options: TransformOptions,
+        calls: CallTable,
+        send_to_trainers: Callable[..., None],
+    ) -> None:
+        has_processes = (options.process_count or 0) > 1
+        super().__init__(pickled_caller if has_processes else b"", options, calls)
+        self.needs_samples = has_plain_callable
+        self.unanswered_tasks: dict[int, TransformTask] = {}
+        self._send_to_trainers = send_to_trainers
+        self._uses_trainers = False
+        self._lock = threading.Lock()
+        self._task_ids = itertools.count()
+        self._replies: dict[int, Future[TransformResult | Exception]] = {}
+        self._sample_outcomes: dict[int, list[Outcome]] = {}  # Of the first reply, by task ID.
+        self._cause_counts: Counter[str] = Counter()
+        self._copy_only_causes: set[str] = set()
+        load = partial(self._load_caller, pickled_caller)
+        self._loaded_caller = DaemonThreadPool(None, "load").submit_task(load)
+
+    def check_sample(self, source_name: str, create_task: Callable[[], TransformTask]) -> None:
+        if (caller := self._wait_for_caller()) is None:
+            return
+        has_plain_filter, has_plain_transform = caller.find_plain_callables(source_name)
+        if has_plain_filter or has_plain_transform:
+            difference = find_difference(
+                lambda: create_task()._replace(is_filter_only=not has_plain_transform),
+                self.run_task,
+                partial(self._run_in_trainers, is_sample=True),
+            )
+            if difference:
+                self._select_trainers(difference)
+
+    def check_failure(
+        self, source_name: str, create_task: Callable[[], TransformTask], failure: Failure
+    ) -> TransformResult | None:
+        """Have the trainer confirm the 1st, 2nd, 4th, ... failure of each cause.
+
+        A process-wide setting that the sample does not exercise, such as Pillow's limit of image
+        sizes, can make a row fail only here. All rows with such a cause go to the trainer.
+        """
+        if (caller := self._wait_for_caller()) is None:
+            return None
+        has_plain_filter, has_plain_transform = caller.find_plain_callables(source_name)
+        if not (has_plain_filter if failure.is_in_filter else has_plain_transform):
+            return None
+        self._cause_counts[cause := failure.cause] += 1
+        if self._cause_counts[cause].bit_count() > 1 and cause not in self._copy_only_causes:
+            return None
+        if (result := self._run_in_trainers(create_task()))[1].get(0, FILTERED) != FILTERED:
+            return None
+        if cause not in self._copy_only_causes:
+            self._copy_only_causes.add(cause)
+            logger.warning(
+                "Rows that fail only in a child process (%s: %r) are transformed again in the "
+                "training process. %s",
+                failure.error_type,
+                failure.message,
+                _REMEDY,
+            )
+        return result
+
+    def handle_reply(self, task_id: int, reply: TransformResult | Exception) -> None:
+        """Finish a task with the first trainer's reply. For a sample, compare the later ones."""
+        with self._lock:
+            if future := self._replies.pop(task_id, None):
+                future.set_result(reply)
+            if task_id not in self._sample_outcomes or isinstance(reply, Exception):
+                return
+            actual = list_outcomes(reply)
+            expected = self._sample_outcomes[task_id] = self._sample_outcomes[task_id] or actual
+        pairs = zip(expected, actual, strict=True)
+        if any(len(set(pair) - {FailureKind.ENVIRONMENT}) > 1 for pair in pairs):
+            message = (
+                "the transform gives different results on the replicas of this rank. Run the same "
+                "transform on each, and derive random values from RowContext.seed"
+            )
+            self._send_to_trainers("fail_run", TransformError(message))
+
+    def _load_caller(self, pickled_caller: bytes) -> TransformCaller:
+        caller = load_transform(pickled_caller)
+        if not self.caller:  # With a process pool, this process needs only the results' classes.
+            caller.call_factories()
+            self.caller = caller
+        return caller
+
+    def _wait_for_caller(self) -> TransformCaller | None:
+        """Return None if the trainers run the transform."""
+        if self._uses_trainers:
+            return None
+        timeout_seconds = max(self.options.timeout_seconds, _MIN_LOAD_TIMEOUT_SECONDS)
+        try:
+            error = self._loaded_caller.exception(timeout_seconds)
+        except TimeoutError:
+            raise TransformError(
+                f"unpickling or creating the transform takes over {timeout_seconds:g} s. If that "
+                "is expected, raise TransformOptions.timeout_seconds"
+            ) from None
+        if isinstance(error, TransformError | None):
+            return self._loaded_caller.result()
+        self._select_trainers(f"a child process cannot unpickle it ({describe_error(error)})")
+        return None
+
+    def _select_trainers(self, problem: str) -> None:
+        if process_count := self.options.process_count:
+            raise TransformError(
+                f"the transform cannot run with {process_count=}, because {problem}. {_REMEDY}"
+            )
+        with self._lock:
+            was_selected, self._uses_trainers = self._uses_trainers, True
+        if not was_selected:
+            log_fallback(problem)
+
+    def _run_in_this_thread(self, task: TransformTask) -> TransformResult:
+        if self._wait_for_caller() is None:
+            return self._run_in_trainers(task)
+        return super()._run_in_this_thread(task)
+
+    def _run_in_trainers(self, task: TransformTask, *, is_sample: bool = False) -> TransformResult:
+        future = self._replies[task_id := next(self._task_ids)] = Future()
+        if is_sample:
+            self._sample_outcomes[task_id] = []
+        task = self.unanswered_tasks[task_id] = task._replace(describe_row=str)
+        try:
+            self._send_to_trainers("run_task", task_id, task)
+            reply = future.result()
+        finally:
+            del self.unanswered_tasks[task_id]
+        if isinstance(reply, Exception):
+            raise reply
+        return reply

@@ -1,0 +1,89 @@
+"""Runs the trainer's original of a transform on behalf of a pipeline process."""
+
+import logging
+import threading
+from collections.abc import Callable, Mapping
+from concurrent.futures import Future
+from dataclasses import replace
+from functools import partial
+from typing import Any
+
+from exactstream.errors import TransformError
+from exactstream.index import Index
+from exactstream.options import TransformOptions
+from exactstream.pipeline.records import describe_error
+from exactstream.reading.source_rows import SourceRow
+from exactstream.transform.call_monitor import describe_task_row
+from exactstream.transform.caller import TransformCaller, TransformResult
+from exactstream.transform.digests import compute_value_digest
+from exactstream.transform.executor import TransformPool, TransformTask
+from exactstream.transform.failure_classifier import VerdictResolver
+from exactstream.transform.isolation import isolate_tokenizers
+from exactstream.transform.results import Definitions, PickledResult, pickle_result
+
+logger = logging.getLogger(__name__)
+
+
+class TrainerPool(TransformPool):
+    """Copies no tokenizer and calls no factory until a task needs it. Any thread may call it."""
+
+    def __init__(self, caller: TransformCaller, options: TransformOptions) -> None:
+        thread_options = replace(options, thread_count=options.thread_count or 1, process_count=0)
+        super().__init__(caller, thread_options)
+        self._original_caller = caller
+        self._process_count = options.process_count
+        self._isolation_lock = threading.Lock()
+        self._has_warned = False
+
+    def answer_task(
+        self,
+        task: TransformTask,
+        indexes: Mapping[str, Index],
+        definitions: Definitions,
+        send_reply: Callable[[TransformResult | Exception], None],
+    ) -> None:
+        """Run a task of `ChildPool` in the background."""
+
+        def handle_result(future: Future[TransformResult]) -> None:
+            try:
+                values, failures = future.result()
+                if not self._original_caller.convert_result:  # Packing needs the token IDs.
+                    names = {id(value): name for name, value in definitions.items()}
+                    for index, value in enumerate(values):
+                        digest = compute_value_digest(value) if task.is_unbatched else 0
+                        values[index] = PickledResult(pickle_result(value, names), digest)
+                send_reply((values, failures))
+            except Exception as error:
+                is_described = isinstance(error, TransformError)
+                send_reply(error if is_described else TransformError(describe_error(error)))
+
+        describe_row = partial(describe_task_row, indexes, task.row_keys)
+        self.submit_task(task._replace(describe_row=describe_row)).add_done_callback(handle_result)
+
+    def recompute_result(self, resolver: VerdictResolver, row: SourceRow, problem: str) -> Any:
+        """Transform a good row again. `problem` says why its result did not reach the trainer."""
+        if self._process_count:
+            location = row.describe_location()
+            raise TransformError(f"process_count is set, but {problem}, at {location}")
+        if not self._has_warned:
+            self._has_warned = True
+            logger.warning(
+                "Some rows are read and transformed again in the training process, because %s. "
+                "If that applies to most rows, TransformOptions(process_count=0) is faster",
+                problem,
+            )
+        [value], failures = resolver.transform_rows([row])
+        if (failure := failures.get(0)) is not None:
+            value, failure = resolver.resolve_failure(row, failure)
+        if failure is not None:
+            raise TransformError(
+                f"the transform accepted {row.describe_location()} in another process, but fails "
+                f"in this one; set TransformOptions(process_count=0)\n{failure.traceback}"
+            )
+        return value
+
+    def _run_in_this_thread(self, task: TransformTask) -> TransformResult:
+        with self._isolation_lock:
+            if self.caller is self._original_caller:
+                self.caller = isolate_tokenizers(self._original_caller)
+        return super()._run_in_this_thread(task)

@@ -1,0 +1,164 @@
+"""A plain callable gives the results that it has in the trainer, or is refused before any step."""
+
+import csv
+import importlib
+import io
+import os
+import random
+import sys
+import threading
+from functools import partial
+
+import pytest
+
+from exactstream import Loader, LoaderOptions, PackingOptions, Source, TransformOptions
+from exactstream.errors import TransformError
+from tests.loader.test_pipeline_process import GOOD_IDS, read_rows
+from tests.support.call_log import CallLog
+from tests.support.loader_jobs import create_corpus
+
+
+@pytest.fixture
+def field_size_limit():
+    """A process-wide setting that no pickle holds."""
+    previous_limit = csv.field_size_limit(1000)
+    yield 1000
+    csv.field_size_limit(previous_limit)
+
+
+def add_field_size_limit(row):
+    return [row["id"] + csv.field_size_limit()]
+
+
+@pytest.mark.parametrize("process_count", [None, 0, 2])
+def test_a_tokenizer_keeps_the_attributes_that_its_pickle_omits(arguments, process_count, caplog):
+    from tokenizers import Tokenizer, models
+
+    backend = Tokenizer(models.WordLevel({"unknown": 0}, "unknown"))
+    backend.add_special_tokens(["<end>"])
+    tokenizer = backend
+    if process_count == 0:  # The trainer's thread gets a deep copy of this wrapper.
+        from transformers import PreTrainedTokenizerFast
+
+        tokenizer = PreTrainedTokenizerFast(tokenizer_object=backend)
+    getattr(tokenizer, "backend_tokenizer", tokenizer).encode_special_tokens = True
+
+    def tokenize_row(row):  # No sample row has a special token.
+        text = "<end>" if row["id"] == 213 else "text"
+        return getattr(tokenizer, "backend_tokenizer", tokenizer).encode(text).ids
+
+    assert read_rows(arguments, tokenize_row, process_count=process_count)[213] == [0]
+    assert "runs in the training process" not in caplog.text
+
+
+INSTALLED_MODULE = """
+from . import settings
+
+def look_up_label(row, default=None):
+    return settings.LABELS.get(row["id"], default)
+
+class Labeler:
+    def __call__(self, row):
+        return look_up_label(row)
+"""
+
+
+@pytest.mark.parametrize(
+    "select_transform",
+    [
+        lambda module: module.look_up_label,
+        lambda module: partial(module.look_up_label, default=0),
+        lambda module: module.Labeler(),
+        lambda module: module.Labeler().__call__,
+    ],
+    ids=["function", "partial", "instance", "method"],
+)
+def test_an_installed_package_keeps_its_state(arguments, tmp_path, monkeypatch, select_transform):
+    (package_directory := tmp_path / "site-packages/team").mkdir(parents=True)
+    for name, text in {"__init__": "", "settings": "LABELS = {}", "rows": INSTALLED_MODULE}.items():
+        (package_directory / f"{name}.py").write_text(text)
+    monkeypatch.syspath_prepend(package_directory.parent)
+    module = importlib.import_module("team.rows")
+    try:
+        module.settings.LABELS[213] = "spam"
+        assert read_rows(arguments, select_transform(module), process_count=1)[213] == "spam"
+    finally:
+        del sys.modules["team"], sys.modules["team.rows"], sys.modules["team.settings"]
+
+
+@pytest.mark.parametrize("options", [{}, {"thread_count": 2}], ids=str)
+def test_a_copy_with_other_results_is_not_used(arguments, field_size_limit, options, caplog):
+    rows = read_rows(arguments, add_field_size_limit, 3, **options)
+    assert rows == {row_id: [row_id + field_size_limit] for row_id in GOOD_IDS}
+    assert caplog.text.count("Pass a TransformFactory") == 3
+
+
+def test_tensors_have_the_default_dtype_of_the_trainer(arguments):
+    import torch
+
+    torch.set_default_dtype(torch.float64)
+    try:
+        rows = read_rows(arguments, lambda _: torch.zeros(2))
+    finally:
+        torch.set_default_dtype(torch.float32)
+    assert {tensor.dtype for tensor in rows.values()} == {torch.float64}
+
+
+def test_packed_tokens_are_the_trainers_across_a_resume(arguments, field_size_limit):
+    arguments |= {"transform": add_field_size_limit, "packing": PackingOptions(1, None)}
+    with Loader(**arguments) as loader:
+        batches = [next(loader)]
+        state = loader.state_dict()
+        next(loader)
+        loader.save_checkpoint()
+    with Loader(**arguments) as loader:
+        loader.load_state_dict(state)  # This starts a second pipeline process.
+        batches += loader
+    token_ids = [sequence.token_ids.item() for batch in batches for sequence in batch.rows]
+    assert sorted(token_ids) == [row_id + field_size_limit for row_id in GOOD_IDS]
+
+
+def test_a_filter_is_compared_too(index_location, field_size_limit):
+    source = Source(index_location, filter=lambda r: r["id"] % 2 * 2000 < csv.field_size_limit())
+    with Loader(source, global_batch_size=16) as loader:
+        row_ids = sorted(row["id"] for batch in loader for row in batch.rows)
+    assert row_ids == [i for i in GOOD_IDS if i % 2 * 2000 < field_size_limit]
+
+
+@pytest.mark.usefixtures("field_size_limit")
+@pytest.mark.parametrize("process_count", [1, 2])
+def test_a_later_source_is_refused_before_the_first_step(index_location, tmp_path, process_count):
+    sources = {
+        "early": Source(index_location),
+        "late": Source(create_corpus(tmp_path, 90), {0: 0, 30: 1}, transform=add_field_size_limit),
+    }
+    options = LoaderOptions(transform=TransformOptions(process_count=process_count))
+    loader = Loader(sources, global_batch_size=4, prefetch_rows=0, options=options)
+    with pytest.raises(TransformError, match=r"another result for row.*TransformFactory"), loader:
+        next(loader)
+
+
+def test_a_random_transform_does_not_use_the_trainers_generator(arguments, tmp_path):
+    log = CallLog(tmp_path, lambda _: random.random())
+    assert len(set(read_rows(arguments, log).values())) == len(GOOD_IDS)
+    assert os.getpid() not in log.read_row_ids()
+
+
+def test_rows_that_fail_only_in_the_copy_are_delivered(arguments, monkeypatch):
+    from PIL import Image, ImageFile
+
+    Image.linear_gradient("L").save(stream := io.BytesIO(), "JPEG")
+    data = stream.getvalue()
+    monkeypatch.setattr(ImageFile, "LOAD_TRUNCATED_IMAGES", True)
+
+    def load_image(row):  # No sample row has a truncated image.
+        return Image.open(io.BytesIO(data[:-200] if 210 < row["id"] < 218 else data)).copy().size
+
+    assert set(read_rows(arguments, load_image).values()) == {(256, 256)}
+
+
+def test_only_the_unpicklable_result_is_computed_again(arguments, tmp_path):
+    log = CallLog(tmp_path, lambda row: threading.Lock() if row["id"] == 213 else None)
+    assert [row_id for row_id, row in read_rows(arguments, log).items() if row] == [213]
+    assert 213 in log.read_row_ids()[os.getpid()]
+    assert os.getpid() not in log.list_process_ids()
