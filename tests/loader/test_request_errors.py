@@ -115,7 +115,9 @@ def read_with_urllib(endpoint):
 @pytest.mark.parametrize("read_image", [f for n, f in globals().items() if "read_with_" in n])
 def test_a_failed_request_is_an_environment_error(server, read_image, status):
     server.status = status
-    with pytest.raises(Exception, match=rf"(?i){status}|Fault|AWS Error|complete|body") as error_info:
+    with pytest.raises(
+        Exception, match=rf"(?i){status}|Fault|AWS Error|complete|body"
+    ) as error_info:
         read_image(server.endpoint)
     assert classify_error(error_info.value).kind is FailureKind.ENVIRONMENT
 

@@ -107,6 +107,8 @@ class Prefetcher:
         self._queued_byte_count = self._taken_byte_count = 0
         self._buffered_item_count = self._buffered_byte_count = 0
         self._counter_time = 0.0
+        if settings.rank == 0:
+            self._probes.prefetch_samples(state)
         self._thread = threading.Thread(target=self._run, name="exactstream-prefetch", daemon=True)
         self._thread.start()
 

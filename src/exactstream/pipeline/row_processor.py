@@ -82,6 +82,7 @@ class RowProcessor:
             [s.settings.has_filter or s.settings.has_transform for s in phases]
         )
         self._has_filters = any(source.has_filter for source in settings.sources)
+        self._unfiltered_sources = {s.name for s in settings.sources if not s.has_filter}
         self._scheduler = scheduler
         self._pool = pool
         self._settings = settings
@@ -198,7 +199,14 @@ class RowProcessor:
         row_keys = RowKeys(self._source_names, sources, row_ids)
         run_sources, run_lengths = (values.tolist() for values in encode_runs(sources))
         runs = list(zip(map(self._source_names.__getitem__, run_sources), run_lengths, strict=True))
-        return TransformTask(rows, contexts, describe_row, row_keys=row_keys, source_runs=runs)
+        return TransformTask(
+            rows,
+            contexts,
+            describe_row,
+            row_keys=row_keys,
+            source_runs=runs,
+            unfiltered_sources=self._unfiltered_sources,
+        )
 
     def _describe_row(self, started: _StartedTask, offsets: IntArray, index: int) -> str:
         task, offset = started.task, offsets.item(index)

@@ -52,6 +52,7 @@ class ProbeQueue:
         self._submit_read = submit_read
         self._send_event = send_event
         self._probes: list[_PendingProbe] = []
+        self._sample_reads: dict[tuple[str, tuple[int, ...]], Future[list[SourceRow]]] = {}
         self._packs_plain_rows = job.packing is not None and not resolvers
         self._stored_digests = {(o.row_id, o.digest) for s in state.samples.values() for o in s}
         needs_samples = any(resolver.pool.needs_samples for resolver in resolvers.values())
@@ -68,8 +69,17 @@ class ProbeQueue:
     def is_waiting_for_request(self) -> bool:
         return self.is_blocking and not self._probes
 
+    def prefetch_samples(self, state: JobState) -> None:
+        """Rank 0 calls this before its other reads, because all ranks wait for these samples."""
+        for name in self._awaited_samples:
+            request = ProbeRequest(name, 0, [o.row_id for o in state.samples.get(name, ())])
+            load_rows = partial(load_probe_rows, request, self._indexes[name], self._lists_as_numpy)
+            self._sample_reads[name, tuple(request.row_ids)] = self._submit_read(load_rows)
+
     def add_request(self, request: ProbeRequest) -> None:
-        self._probes.append(_PendingProbe(request))
+        key = (request.source, tuple(request.row_ids))
+        rows = self._sample_reads.pop(key, None) if request.is_sample else None
+        self._probes.append(_PendingProbe(request, rows))
 
     def answer_requests(self, *, includes_samples: bool) -> bool:
         """Answer the requests whose rows have arrived, and return whether there was one.
