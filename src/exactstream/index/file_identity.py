@@ -73,7 +73,8 @@ def _match_files(
     matches: dict[int, IndexedFile] = {}
     unmatched = {file.path: file for file in previous_files}
     for index, replaced in enumerate(replaced_files):
-        if replaced and replaced.digest in prefix_digests[index]:
+        stays_empty = replaced and replaced.row_count == files[index].row_count == 0
+        if replaced and (stays_empty or replaced.digest in prefix_digests[index]):
             matches[index] = unmatched.pop(replaced.path)
     queues: defaultdict[int, deque[IndexedFile]] = defaultdict(deque)
     for file in unmatched.values():
