@@ -47,3 +47,11 @@ def fault_proxy(bucket, monkeypatch):
     with run_fault_proxy(bucket) as proxy:
         set_environment(monkeypatch, proxy.bucket.environment)
         yield proxy
+
+
+@pytest.fixture(params=[True, False], ids=["shuffled", "sidecars"])
+def is_copy_shuffled(request, monkeypatch):
+    """If false, a build publishes its sidecars, as when most of a corpus is read in place."""
+    if not request.param:
+        monkeypatch.setattr("exactstream.index.builder.RankBuilder._needs_copy", lambda *_: False)
+    return request.param

@@ -5,13 +5,15 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from statistics import fmean
 
+import msgspec
 import numpy as np
 
 from exactstream.errors import ConfigurationError
-from exactstream.formats.token_blocks import load_token_block
+from exactstream.formats.token_options import TokenFileOptions
 from exactstream.index import Index
 from exactstream.index.layout import ROOT_NAME
 from exactstream.index.reader import read_root
+from exactstream.index.shuffled.blocks import TABLE_BYTES_PER_ROW
 from exactstream.options import PrefetchOptions, Source
 from exactstream.order.balance import MIN_UTILIZATION, compute_balance
 from exactstream.order.changes import check_weights
@@ -299,18 +301,22 @@ def _measure_sources(
 
 
 def _estimate_row_tokens(index: Index) -> float:
-    """Return a row's mean tokens. For token files, this reads one block to learn a token's size."""
-    token_bytes = _TOKEN_BYTES
+    """Return a row's mean tokens. Token files are assumed to have the first one's dtype."""
+    token_bytes, copy = _TOKEN_BYTES, index.copy_reader
     if index.has_token_rows:
-        block = index.find_block(0)
-        token_bytes = load_token_block(block, index.fetch_block(block))[0].itemsize
-    return index.decoded_byte_count / index.row_count / token_bytes
+        file = copy.locate_row(0)[0] if copy else index.find_block(0).file
+        dtype = msgspec.msgpack.decode(file.context, type=TokenFileOptions).dtype
+        token_bytes = np.dtype(dtype).itemsize
+    row_bytes = index.decoded_byte_count / index.row_count - (TABLE_BYTES_PER_ROW if copy else 0)
+    return row_bytes / token_bytes
 
 
 def _measure_source(index: Index, share: float, lane_count: int, item_count: float) -> _SourceSizes:
     """Sample by row, not by block, because a cursor is equally likely to be at any row."""
-    row_ids = np.random.default_rng(0).integers(index.row_count, size=_SAMPLED_BLOCK_COUNT)
-    blocks = map_requests(index.find_block, row_ids.tolist(), is_concurrent=index.has_high_latency)
+    positions = np.random.default_rng(0).integers(index.row_count, size=_SAMPLED_BLOCK_COUNT)
+    blocks = map_requests(
+        index.find_stored_block, positions.tolist(), is_concurrent=index.has_high_latency
+    )
     root = read_root(index.stores[0])
     page_count = math.ceil(len(index.segment_row_counts) / root.segments_per_page)
     table_bytes = root.table_byte_count + _BYTES_PER_PAGE_BLOCK * index.block_count

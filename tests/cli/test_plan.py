@@ -94,12 +94,12 @@ def test_plan_predicts_the_steps_of_several_epochs(tmp_path, cli, options):
     )
 
 
-def test_plan_counts_tokens_and_warns_of_weights_after_the_end(tmp_path, cli):
+@pytest.mark.parametrize("always_copy", [False, True])
+def test_plan_counts_tokens_and_warns_of_weights_after_the_end(tmp_path, cli, always_copy):
     (tmp_path / "tokens").mkdir()
     np.save(tmp_path / "tokens/part.npy", np.tile(np.arange(100, dtype=np.uint16), 64))
-    build_index(
-        tmp_path / "tokens", tmp_path / "index", token_files=TokenFileOptions(eos_token_id=99)
-    )
+    options = {"token_files": TokenFileOptions(eos_token_id=99), "always_copy": always_copy}
+    build_index(tmp_path / "tokens", tmp_path / "index", **options)
     arguments = ["plan", *[tmp_path / "index"] * 2, "--global-batch-size=4", "--workers=1"]
     arguments += ["--sequence-length=16"]
     output = cli.get_text(*arguments, "--weights", 1, "0:0,500:1")

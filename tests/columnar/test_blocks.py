@@ -196,6 +196,7 @@ def test_snappy_stream_with_a_reference_across_fragments_is_not_cut():
 
 
 @pytest.mark.parametrize("compression", ["snappy", "zstd"])
+@pytest.mark.usefixtures("is_copy_shuffled")
 def test_default_copies_large_row_groups(path, text_table, compression):
     table = text_table.append_column("response", text_table["text"])
     pq.write_table(table, path, compression=compression, row_group_size=500)

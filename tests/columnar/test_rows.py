@@ -55,6 +55,7 @@ def add_text_column(columns, row_count, mean_bytes=2000):
 
 
 @pytest.mark.parametrize("always_copy", [False, True])
+@pytest.mark.usefixtures("is_copy_shuffled")
 def test_every_type_with_nulls(write_file, always_copy):
     columns = {
         f"{data_type}.column": pa.array([*values, None] * 33, data_type)
@@ -186,6 +187,7 @@ def test_text_is_read_without_importing_pyarrow(tmp_path, text_table, name, writ
 
 @pytest.mark.parametrize("value_type", [pa.int16(), pa.int32(), pa.int64(), pa.uint64()])
 @pytest.mark.parametrize("list_size", [-1, 3])
+@pytest.mark.usefixtures("is_copy_shuffled")
 def test_copied_integer_lists_keep_values_and_type(tmp_path, value_type, list_size):
     limits = np.iinfo(dtype := np.dtype(str(value_type)))
     extremes = [-1, 0, 255, 256, 65_535, 65_536, 2**32 - 1, 2**32, limits.max]

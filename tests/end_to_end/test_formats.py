@@ -122,9 +122,16 @@ def test_epoch_reads_the_corpus_once(corpus):
     )
 
 
-def test_index_does_not_depend_on_the_location(corpus, shard_paths, tmp_path):
-    summary = build_index(shard_paths[0].parent, tmp_path / "other-index", **INDEX_OPTIONS)
-    assert corpus.build_index().fingerprint == summary.fingerprint
+@pytest.mark.parametrize("option", ["prefer_in_place", "always_copy", None])
+def test_location_only_decides_whether_the_default_copies(corpus, shard_paths, tmp_path, option):
+    options = {option: True} if option else {}
+    summary = build_index(shard_paths[0].parent, tmp_path / "other", **INDEX_OPTIONS, **options)
+    with open_index(corpus.build_index(**options).index_location) as index:
+        if not option and corpus.store.is_remote and corpus.extension in ("jsonl", "arrow"):
+            assert index.copy_reader
+            assert not (tmp_path / "other/copies").exists()
+        else:
+            assert index.fingerprint == summary.fingerprint
 
 
 def flip_bit(data):
@@ -141,14 +148,15 @@ def drop_last_byte(data):
 def test_damage_after_indexing_is_reported(corpus, damage, prefer_in_place):
     with open_index(corpus.build_index(prefer_in_place=prefer_in_place).index_location) as index:
         block = index.find_block(SHARDS[0].stop // 2)
-    file, is_copied = block.file, all(extent.is_in_sidecar for extent in block.extents)
+    path, is_copied = f"0.{corpus.extension}", all(extent.is_in_sidecar for extent in block.extents)
     assert not prefer_in_place or is_copied == (corpus.extension == COPIED_EXTENSION)
-    corpus.damage_object(f"data/{file.path}", damage)
+    corpus.damage_object(f"data/{path}", damage)
     if is_copied and damage is flip_bit:
         # The rows come from the copy. The original's bytes are not read, and cannot alter a row.
         assert len(corpus.read_epoch()[0]) == len(TEXTS) - len(BAD_ROW_IDS)
-        corpus.damage_object(f"index/{file.sidecar_name}", damage)
-    with pytest.raises(DataError, match=file.path):
+        path = block.path  # Of the data file for a sidecar, and of the object for a shuffled copy.
+        corpus.damage_object(f"index/{block.file.sidecar_name or path}", damage)
+    with pytest.raises(DataError, match=path):
         corpus.read_epoch()
 
 

@@ -38,7 +38,7 @@ def consume_steps(directory, world_size, step_count=None, job_name="job"):
 
 
 @pytest.fixture
-def expected_steps(tmp_path):
+def expected_steps(tmp_path, is_copy_shuffled):
     write_files(tmp_path / "data", CONTENTS)
     build_index(tmp_path / "data", tmp_path / "index")
     steps = consume_steps(tmp_path, 1, job_name="reference")

@@ -79,6 +79,7 @@ def test_file_selection(tmp_path, options, expected):
     )
 
 
+@pytest.mark.usefixtures("is_copy_shuffled")
 def test_index_inside_the_data_location_is_not_data(tmp_path):
     write_files(tmp_path, {"scans/a.jsonl": compress_gzip(encode_rows(ROWS))})
     first_summary = build_index(tmp_path, tmp_path, pattern="**")

@@ -31,6 +31,7 @@ def list_blocks(directory):
 
 
 @pytest.mark.parametrize("name", ENCODERS)
+@pytest.mark.usefixtures("is_copy_shuffled")
 def test_default_copies_a_file_unless_it_has_small_blocks(tmp_path, rows, name):
     contents = {name: ENCODERS[name](encode_rows(rows))}
     summary = index_files(tmp_path, contents, block_bytes=BLOCK_BYTES, prefer_in_place=False)
@@ -72,6 +73,7 @@ def test_rows_that_span_many_seek_points(tmp_path, rows, name):
 
 
 @pytest.mark.parametrize("name", ["one-member.jsonl.gz", "small-window.jsonl.zst"])
+@pytest.mark.usefixtures("is_copy_shuffled")
 def test_always_copy(tmp_path, rows, name):
     contents = {name: ENCODERS[name](encode_rows(rows))}
     index_files(tmp_path, contents, block_bytes=BLOCK_BYTES, always_copy=True)

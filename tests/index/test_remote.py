@@ -27,22 +27,24 @@ def upload_files(bucket, contents):
     return f"{bucket.url}/data", f"{bucket.url}/index"
 
 
-def test_faulty_object_store_gives_the_same_index_as_a_disk(tmp_path, bucket, fault_proxy):
+@pytest.mark.parametrize("option", ["prefer_in_place", "always_copy"])
+def test_faulty_object_store_gives_the_same_index_as_a_disk(tmp_path, bucket, fault_proxy, option):
     rows = generate_rows(5000)
     contents = {name: ENCODERS[name](encode_rows(rows)) for name in BASIC_FILE_NAMES}
     data_location, index_location = upload_files(bucket, contents)
     fault_proxy.set_faults(failure="short_body", failure_fraction=0.2, method="GET")
-    summary = build_index(data_location, index_location, block_bytes=64 << 10)
-    assert (
-        summary.fingerprint
-        == index_files(tmp_path, contents, block_bytes=64 << 10, prefer_in_place=False).fingerprint
-    )
+    options = {"block_bytes": 64 << 10, option: True}
+    summary = build_index(data_location, index_location, **options)
+    assert summary.fingerprint == index_files(tmp_path, contents, **options).fingerprint
     assert read_all_rows(index_location) == rows * len(contents)
 
 
-def test_corrupt_response_is_read_again_once(bucket, fault_proxy):
+@pytest.mark.parametrize(
+    ("prefer_in_place", "message"), [(True, r"a\.jsonl has changed"), (False, "/0 is damaged")]
+)
+def test_corrupt_response_is_read_again_once(bucket, fault_proxy, prefer_in_place, message):
     data_location, index_location = upload_files(bucket, {"a.jsonl": b'{"a": 1}\n'})
-    build_index(data_location, index_location)
+    build_index(data_location, index_location, prefer_in_place=prefer_in_place)
     fault_proxy.clear_requests()
     with open_index(index_location, storage_options=StorageOptions(hedge_requests=False)) as index:
         assert len(fault_proxy.get_requests()) == 1
@@ -50,7 +52,7 @@ def test_corrupt_response_is_read_again_once(bucket, fault_proxy):
         assert index.read_row(0) == {"a": 1}
         assert len(fault_proxy.get_requests()) == 3
         fault_proxy.set_faults(failure="corrupt_body", failure_count=2)
-        with pytest.raises(DataError, match=r"a\.jsonl has changed"):
+        with pytest.raises(DataError, match=message):
             index.read_row(0)
 
 
@@ -89,7 +91,7 @@ def test_restart_notices_an_object_rewritten_at_the_same_size(bucket):
         raise CoordinationError
 
     with pytest.MonkeyPatch.context() as patches, pytest.raises(CoordinationError):
-        patches.setattr("exactstream.index.build.publish_index", interrupt_publishing)
+        patches.setattr("exactstream.index.builder.publish_index", interrupt_publishing)
         build_index(data_location, index_location)
     upload_files(bucket, {"a.jsonl": b'{"a": 2}\n'})
     build_index(data_location, index_location)

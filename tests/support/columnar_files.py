@@ -63,7 +63,7 @@ def read_index(index_location, **read_options):
         table_bytes = sum(store.statistics.bytes_read for store in index.stores)
         for block in result.blocks:
             order = generator.permutation(block.row_count)
-            row_ids = (order + block.stored_position).tolist()
+            row_ids = index.row_map.find_row_ids(order + block.stored_position).tolist()
             block_rows = index.open_block(block, index.fetch_block(block), order)
             start = 0
             while start < block.row_count:

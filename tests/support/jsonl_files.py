@@ -130,7 +130,8 @@ def read_all_rows(index_location, **options):
             rows, errors = reader.decode_rows(0, block.row_count)
             all_rows += [errors.get(row_index, row) for row_index, row in enumerate(rows)]
         assert len(all_rows) == index.row_count
-    return all_rows
+        positions = index.row_map.find_stored_positions(np.arange(index.row_count))
+    return [all_rows[position] for position in positions]
 
 
 def flip_bit(data, bit_index):

@@ -25,6 +25,7 @@ ROW_COUNT = 1500
 SHARDS = [range(0, 1100), range(1100, 1103), range(1103, ROW_COUNT)]
 BAD_ROW_IDS = [*range(300, 700, 20), 1101, ROW_COUNT - 1]
 EXTENSIONS = {"megatron": "bin", "flat": "npy", "mds": "mds", "zstd": "mds.zstd", "tar": "tar"}
+INDEX_VARIANTS = ["disk", "s3", "s3 --prefer-in-place"]
 TOKEN_OPTIONS = {
     "megatron": "--vocabulary-size 50257",
     "flat": "--vocabulary-size 50257 --token-dtype uint16 --eos-token-id 50256",
@@ -57,9 +58,9 @@ class Corpus:
         return f"{self.store.location}/index"
 
 
-@pytest.fixture(params=[f"{kind}-{store}" for kind in EXTENSIONS for store in ("disk", "s3")])
+@pytest.fixture(params=[f"{kind} {variant}" for kind in EXTENSIONS for variant in INDEX_VARIANTS])
 def corpus(request, tmp_path):
-    kind, store_name = request.param.split("-")
+    kind, store_name, *options = request.param.split()
     location = tmp_path if store_name == "disk" else request.getfixturevalue("bucket").url
     (directory := tmp_path / "shards").mkdir()
     for number, row_ids in enumerate(SHARDS):
@@ -68,7 +69,8 @@ def corpus(request, tmp_path):
         for path in directory.iterdir():
             store.upload_file(f"data/{path.name}", path)
         corpus = Corpus(store, ConsumeJob(tmp_path, None), TOKEN_OPTIONS.get(kind, "").split())
-        assert not main(["index", f"{location}/data", corpus.index_location, *corpus.token_options])
+        options += corpus.token_options
+        assert not main(["index", f"{location}/data", corpus.index_location, *options])
         corpus.job.index_locations["default"] = corpus.index_location
         corpus.job.checkpoint_location = f"{location}/checkpoints"
         yield corpus
@@ -131,7 +133,8 @@ def test_resume_reads_only_open_blocks(corpus):
 def test_damage_after_indexing_is_reported(corpus):
     with open_index(corpus.index_location) as index:
         file = index.find_block(0).file
-    name = f"index/{file.sidecar_name}" if file.sidecar_name else f"data/{file.path}"
+    is_copied = index.copy_reader or file.sidecar_name
+    name = f"index/{file.sidecar_name or file.path}" if is_copied else f"data/{file.path}"
     data = bytearray(corpus.store.read_object(name))
     data[len(data) // 2] ^= 1
     corpus.store.write_object(name, bytes(data))
