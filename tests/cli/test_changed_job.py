@@ -1,6 +1,5 @@
 """`consume`, `verify`, `status`, `show` and `bad-rows` on a job that changes between its runs."""
 
-import gzip
 import json
 import re
 import shutil
@@ -13,6 +12,7 @@ from exactstream import Loader, Source, build_index
 from exactstream.cli import main
 from exactstream.errors import DataError
 from tests.support.consume_job import TRANSFORM, ConsumeJob
+from tests.token_formats.files import write_tar
 
 FILTER, NEW_TRANSFORM = f"{__name__}:keep_most_rows", f"{__name__}:tokenize_in_upper_case"
 
@@ -189,21 +189,23 @@ def test_the_error_for_a_changed_file_gives_the_source_that_continues(tmp_path, 
         assert sorted(row_id for batch in loader for row_id in batch.row_ids) == list(range(100))
 
 
-def test_remove_copies_covers_replaced_builds_and_spares_shared_copies(tmp_path, cli):
+def test_remove_copies_covers_replaced_builds_and_spares_shared_sidecars(tmp_path, cli):
     (data := tmp_path / "data").mkdir()
-    (data / "link.jsonl.gz").symlink_to("c.jsonl.gz")
+    (data / "link.tar.gz").symlink_to("c.tar.gz")
     for texts in (["secret", "twin", "twin"], ["edited secret", "twin", "twin"]):
         for name, text in zip("abc", texts, strict=True):
-            (data / f"{name}.jsonl.gz").write_bytes(gzip.compress(b'{"t": "%b"}\n' % text.encode()))
-        build_index(data, index_location := tmp_path / "index", pattern="*", always_copy=True)
-    assert "link.jsonl.gz" in cli.get_error("remove-copies", index_location, "c.jsonl.gz")
-    assert "in no index" in cli.get_error("remove-copies", index_location, "a.jsonl.gz", "d")
+            write_tar(data / f"{name}.tar.gz", [("0.t", text.encode())])
+        build_index(data, index_location := tmp_path / "index", pattern="*", prefer_in_place=True)
+    assert "link.tar.gz" in cli.get_error("remove-copies", index_location, "c.tar.gz")
+    assert "in no index" in cli.get_error("remove-copies", index_location, "a.tar.gz", "d")
     assert len(list(index_location.glob("sidecars/*"))) == 4
-    assert "Removed 1" in cli.get_text("remove-copies", index_location, "b.jsonl.gz")
+    assert "Removed 1" in cli.get_text("remove-copies", index_location, "b.tar.gz")
     for _ in range(2):
-        assert "Removed 2" in cli.get_text("remove-copies", index_location, "a.jsonl.gz")
+        assert "Removed 2" in cli.get_text("remove-copies", index_location, "a.tar.gz")
     assert len(list(index_location.glob("sidecars/*"))) == 1
     with Loader(
-        Source(index_location, excluded_paths=["a.jsonl.gz", "b.jsonl.gz"]), global_batch_size=8
+        Source(index_location, excluded_paths=["a.tar.gz", "b.tar.gz"]),
+        global_batch_size=8,
+        columns=["t"],
     ) as loader:
-        assert [batch.rows for batch in loader] == [[{"t": "twin"}] * 2]
+        assert [batch.rows for batch in loader] == [[{"t": b"twin"}] * 2]

@@ -11,6 +11,7 @@ from pathlib import Path
 from exactstream.cli.arguments import (
     add_storage_options,
     create_storage_options,
+    parse_columns,
     parse_count,
     parse_number,
 )
@@ -48,6 +49,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="files or directories to leave out, such as '**/test*'; repeatable",
     )
     parser.add_argument(
+        "--columns",
+        type=parse_columns,
+        metavar="NAME,...",
+        help="make a shuffled copy of only these columns (default: all)",
+    )
+    parser.add_argument(
         "--allow-damaged", action="store_true", help="keep the complete rows of damaged files"
     )
     parser.add_argument(
@@ -58,18 +65,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--prefer-in-place",
         action="store_true",
-        help="accept large blocks instead of a seekable copy, which is as large as the data",
+        help="accept large blocks instead of a shuffled copy, which is as large as the data",
     )
     parser.add_argument(
         "--always-copy",
         action="store_true",
-        help="also copy the compressed and columnar files that can be read in small blocks",
+        help="make a shuffled copy even of files that can be read in small blocks",
     )
     parser.add_argument(
         "--block-bytes",
         type=parse_count,
         metavar="COUNT",
-        help="target decoded size of a block (default: 65536, less for a small corpus)",
+        help="target decoded size of a block (default: 64 to 256 KiB, less for a small corpus)",
     )
     parser.add_argument(
         "--processes",
@@ -106,6 +113,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             pattern=arguments.pattern,
             exclude=arguments.exclude,
             paths=paths,
+            columns=arguments.columns,
             token_files=create_token_options(arguments),
             allow_damaged=arguments.allow_damaged,
             previous_index=arguments.previous_index,

@@ -1,4 +1,4 @@
-"""Delete an index's copies of data files. Jobs on the index then need those files excluded."""
+"""Erase an index's copies of data files. Jobs on the index then need those files excluded."""
 
 import argparse
 
@@ -25,5 +25,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     if arguments.json:
         print_json({"removed_objects": names})
     else:
-        print_line(f"Removed {len(names):,} object(s). Jobs need excluded_paths={arguments.paths}.")
+        print_line(
+            f"Removed {len(names):,} object(s) or replaced them without those rows. Jobs need "
+            f"excluded_paths={arguments.paths}."
+        )
     return 0

@@ -204,7 +204,8 @@ class JsonLinesDecoder:
         return rows, errors
 
     def encode_rows(self, block: Block, payload: Payload) -> list[bytes]:
-        return list(map(_encode_line, self.extract_lines(block, payload)))
+        columns = self._options.columns
+        return [_encode_line(line, columns) for line in self.extract_lines(block, payload)]
 
     def create_row_decoder(self, file: FileRecord) -> DecodeCopiedRow:
         return self._decode_copied_row if self._has_options else _decode_message
@@ -258,13 +259,16 @@ def _find_line_stops(text: bytes, expected_line_count: int) -> IntArray | list[i
     return stops
 
 
-def _encode_line(line: bytes) -> bytes:
+def _encode_line(line: bytes, columns: Sequence[str] | None) -> bytes:
     """Return the parsed row as MessagePack, or else the line itself in an extension value.
 
     MessagePack cannot hold bad rows, integers beyond 64 bits and lone surrogates.
     """
     try:
-        return _encode_message(decode_line(line))
+        row = decode_line(line)
+        if columns:
+            row = {name: row[name] for name in columns if name in row}
+        return _encode_message(row)
     except (ValueError, OverflowError):
         return _encode_message(msgspec.msgpack.Ext(0, line))
 

@@ -7,7 +7,10 @@ from collections.abc import Sequence
 from contextlib import closing
 from dataclasses import dataclass
 
+import msgspec
+
 from exactstream.errors import ConfigurationError
+from exactstream.formats.base import ReadOptions
 from exactstream.formats.registry import find_format_by_extension
 from exactstream.formats.token_options import TokenFileOptions
 from exactstream.index import distributed
@@ -23,6 +26,7 @@ from exactstream.index.reader import read_root
 from exactstream.index.scan import TaskInputs, compute_key, plan_tasks
 from exactstream.index.selection import IgnoredFile, SelectionRequest
 from exactstream.index.shuffled.groups import find_kept_files
+from exactstream.index.takedown import inherit_tombstones
 from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.validation import (
     check_integer,
@@ -82,6 +86,7 @@ def build_index(
     pattern: str | Sequence[str] | None = None,
     exclude: str | Sequence[str] | None = None,
     paths: Sequence[str] | None = None,
+    columns: Sequence[str] | None = None,
     token_files: TokenFileOptions | None = None,
     allow_damaged: bool = False,
     previous_index: Location | None = None,
@@ -114,6 +119,8 @@ def build_index(
             known format, and refuses a directory that also has test splits, annotations or copies.
         exclude: One or more globs of files or directories to leave out, such as `**/test*`.
         paths: The files' relative paths, instead of a listing. HTTP requires them.
+        columns: The only columns that the shuffled copy holds and that jobs can read. It implies
+            `always_copy`. A job reads the bytes of all copied columns, so omit large unused ones.
         token_files: How to read flat token arrays: `.npy` files, `.bin` files without `.idx`, and
             files with an unknown extension that `pattern` or `paths` selects.
         allow_damaged: Whether to keep the complete rows of damaged files instead of raising.
@@ -145,8 +152,10 @@ def build_index(
     check_optional_count("process_count", process_count)
     check_rank(rank, check_integer("world_size", world_size, 1))
     check_number("timeout_seconds", timeout_seconds, 0)
-    if prefer_in_place and always_copy:
-        raise ConfigurationError("set only one of prefer_in_place=True and always_copy=True")
+    columns = ReadOptions(columns).columns
+    if prefer_in_place and (always_copy or columns):
+        other = "always_copy=True" if always_copy else "columns"
+        raise ConfigurationError(f"set only one of prefer_in_place=True and {other}")
     if token_files is not None:
         check_type("token_files", token_files, TokenFileOptions)
     inputs = TaskInputs(data_location, index_location, storage_options, {})
@@ -164,19 +173,24 @@ def build_index(
         files, ignored_files = list_data_files(data_store, request, paths)
         if rank == 0:
             _log_ignored_files(ignored_files)
-        options = _choose_scan_options(
-            files, block_bytes, always_copy, prefer_in_place, token_files
+        scan_options = _choose_scan_options(
+            files, block_bytes, always_copy or bool(columns), prefer_in_place, token_files
         )
+        # A scan does not depend on `columns`, so a build with a misspelled one keeps its results.
+        options = msgspec.structs.replace(scan_options, columns=columns)
         # Rank 0 deletes results after publishing, so a late rank lists them before anything else.
         finished_names = distributed.list_finished_tasks(index_store)
         previous = find_previous_build(index_store, previous_index, storage_options)
+        if previous_index is not None and rank == 0:
+            inherit_tombstones(index_store, previous_index, storage_options)
         # Unlike `previous`, this is the same before and after rank 0 publishes.
         imported_fingerprint = previous.imported_fingerprint if previous else ""
         key = compute_key(data_store.location, files, options, allow_damaged, imported_fingerprint)
         digest_tasks = plan_digest_tasks(previous, data_store.location, files)
         kept_files = find_kept_files(previous, data_store.location, files, options, finished_names)
         scanned_files = [file for file in files if file.path not in kept_files]
-        tasks = plan_tasks(scanned_files, options, previous.root.fingerprint if previous else "")
+        previous_key = previous.root.fingerprint if previous else ""
+        tasks = plan_tasks(scanned_files, scan_options, previous_key)
         plan = BuildPlan(
             key,
             data_store.location,

@@ -23,6 +23,7 @@ from exactstream.index.scan import (
 )
 from exactstream.index.scan_pool import run_tasks_in_processes
 from exactstream.index.shuffled.groups import plan_copy
+from exactstream.index.shuffled.objects import GroupManifest, write_group_manifests
 from exactstream.index.shuffled.writer import CopyTask, GroupInput
 from exactstream.index.sidecars import delete_unused_sidecars
 from exactstream.storage import Store
@@ -84,6 +85,7 @@ class RankBuilder:
         files, summaries = collect_files(plan, previous_files, store)
         if self._needs_copy(summaries):
             layout, groups = plan_copy(plan, files, summaries)
+            write_group_manifests([GroupManifest(item.group, item.files) for item in groups], store)
             if self.world_size > 1:
                 store.write_object(self._groups_name, encode_object(groups))
             self._run_own_tasks(tasks := _list_copy_tasks(groups))

@@ -64,6 +64,7 @@ class ScanOptions(msgspec.Struct, frozen=True, omit_defaults=True):
     token_files: TokenFileOptions | None = None
     prefer_in_place: bool = False
     max_copy_block_bytes: int = 0  # Long rows enlarge the blocks of a shuffled copy up to this.
+    columns: tuple[str, ...] | None = None  # Of a shuffled copy.
 
     @property
     def copy_mode(self) -> CopyMode:

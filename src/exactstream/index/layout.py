@@ -18,9 +18,13 @@ from exactstream.formats.base import Buffer, FileRecord, IntArray
 FORMAT_VERSION = 3
 ROOT_NAME = "exactstream-index"
 COPY_DIRECTORY = "copies"
+SIDECAR_DIRECTORY = "sidecars"
+TOMBSTONES_NAME = "exactstream-tombstones"
+TAKEDOWN_LOCK_NAME = "exactstream-takedown-lock"
 INDEX_OBJECT_PATH = re.compile(
     rf"(^|/)({ROOT_NAME}|(tables|sidecars|scans)/[0-9a-f]{{32}}(/files|/root|/blocks-\d+)?"
-    rf"|{COPY_DIRECTORY}/[0-9a-f]{{32}}/\d+(\.blocks)?)\Z"
+    rf"|{COPY_DIRECTORY}/[0-9a-f]{{32}}/(\d+(\.blocks)?|files)"
+    rf"|{TOMBSTONES_NAME}|{TAKEDOWN_LOCK_NAME})\Z"
 )
 
 _MAGIC = b"XSIX"
@@ -35,6 +39,11 @@ class CopyGroup(msgspec.Struct, array_like=True, frozen=True, gc=False):
     key: str
     bucket_count: int
     object_count: int
+
+    def list_buckets(self, object_number: int) -> range:
+        """Return the buckets that one object holds."""
+        numbers = (object_number, object_number + 1)
+        return range(*(number * self.bucket_count // self.object_count for number in numbers))
 
 
 class CopyLayout(msgspec.Struct):
@@ -53,6 +62,7 @@ class CopyLayout(msgspec.Struct):
     paths: bytes
     chunk_lengths: bytes
     chunk_rotations: bytes
+    columns: tuple[str, ...] | None = None  # Those that the copy holds, if not all.
 
 
 class Root(msgspec.Struct):
@@ -111,6 +121,11 @@ def get_replaced_root_name(fingerprint: str) -> str:
 
 def get_copy_name(group_key: str, object_number: int) -> str:
     return f"{COPY_DIRECTORY}/{group_key}/{object_number}"
+
+
+def get_sidecar_prefix(path: str) -> str:
+    """Return how the names of a file's sidecars start, from version 3 on. A takedown lists them."""
+    return f"{SIDECAR_DIRECTORY}/{xxh3_64_intdigest(path.encode()):016x}"
 
 
 def describe_copy_object(name: str) -> FileRecord:

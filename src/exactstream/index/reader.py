@@ -31,7 +31,7 @@ from exactstream.index.file_table import (
 from exactstream.index.row_selection import IDENTITY_MAP, ExcludedRows, RowSelection
 from exactstream.index.segment import LoadedPage, Segment
 from exactstream.index.shuffled.blocks import decode_block
-from exactstream.index.shuffled.reader import CopyReader
+from exactstream.index.shuffled.reader import CopyReader, create_tombstone_error
 from exactstream.index.subsets import select_subset
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import compute_offsets
@@ -168,7 +168,7 @@ class Index:
         self._pages: dict[int, LoadedPage] = {}
         self._decoders = Decoders(read_options)
         self._fetcher = ExtentFetcher(data_store, index_store)
-        self.copy_reader = CopyReader(root.copy, index_store, self._decoders) if root.copy else None
+        self.copy_reader = CopyReader(root.copy, index_store, read_options) if root.copy else None
         self.row_map = self.copy_reader.row_map if self.copy_reader else IDENTITY_MAP
         self.selection = RowSelection(root.row_count, self.row_map)
 
@@ -344,7 +344,9 @@ class Index:
             return None
         payload = self.fetch_block(block)
         if self.copy_reader:
-            line = extract_copied_line(decode_block(payload[0], block.row_count)[0][row_order[0]])
+            if (data := decode_block(payload[0], block.row_count)[0][row_order[0]]) is None:
+                raise create_tombstone_error(file.path)
+            line = extract_copied_line(data)
         else:
             line = decoder.extract_lines(block, payload)[row_order[0]]
         return line.rstrip(b"\r\n")

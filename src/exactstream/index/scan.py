@@ -30,7 +30,12 @@ from exactstream.formats.base import (
 from exactstream.formats.failed_downloads import MAX_ERROR_BODY_BYTES, describe_failed_download
 from exactstream.formats.registry import detect_format, find_format_by_name, load_format
 from exactstream.index.file_table import IndexedFile, ScanOptions
-from exactstream.index.layout import FORMAT_VERSION, decode_object, encode_object
+from exactstream.index.layout import (
+    FORMAT_VERSION,
+    decode_object,
+    encode_object,
+    get_sidecar_prefix,
+)
 from exactstream.index.listing import DataFile
 from exactstream.index.pages import COLUMN_COUNT, describe_block
 from exactstream.index.row_digests import RowHasher
@@ -223,8 +228,8 @@ class _Sidecar:
     def __init__(self, resources: ExitStack, path: str) -> None:
         self._resources = resources
         self._file: IO[bytes] | None = None
-        # With the path in its name, a takedown spares the copy of an identical file.
-        self._hash = xxhash.xxh3_128(f"{path}\0".encode())
+        self._name_prefix = get_sidecar_prefix(path)
+        self._hash = xxhash.xxh3_64()
         self.size = 0
 
     def append_extent(self, data: Buffer) -> Extent:
@@ -243,11 +248,11 @@ class _Sidecar:
         return os.pread(self._file.fileno(), extent.stop - extent.start, extent.start)
 
     def upload_content(self, store: Store) -> str:
-        """Store the sidecar under the hash of its path and content, and return that name."""
+        """Store the sidecar under the hashes of its path and content, and return that name."""
         if self._file is None:
             return ""
         self._file.flush()
-        name = f"sidecars/{self._hash.hexdigest()}"
+        name = self._name_prefix + self._hash.hexdigest()
         store.upload_file(name, self._file.name)
         return name
 

@@ -1,17 +1,28 @@
-"""Deletes what an index location holds of the content of given data files."""
+"""Erases what an index location holds of the content of given files or rows."""
 
 import os
-import re
-from collections.abc import Collection
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import closing, contextmanager
 
-from exactstream.errors import ConfigurationError
-from exactstream.index.exclusions import find_file_rows
-from exactstream.index.layout import get_replaced_root_name
+import numpy as np
+
+from exactstream.errors import ConfigurationError, CoordinationError
+from exactstream.index import layout
+from exactstream.index.file_table import IndexedFile
 from exactstream.index.reader import Index, open_index
-from exactstream.storage import Location, StorageOptions
+from exactstream.index.shuffled.objects import read_group_manifests
+from exactstream.index.shuffled.tombstones import (
+    GroupObjects,
+    Tombstones,
+    read_tombstones,
+    record_tombstones,
+)
+from exactstream.index.sidecars import delete_sidecars, find_sidecar_names, list_sidecars
+from exactstream.order.row_ranges import RowRanges
+from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.threads import map_requests
 
-_REPLACED_ROOT_NAME = re.compile(get_replaced_root_name("([0-9a-f]+)"))
+_CONCURRENT_OBJECT_COUNT = 4  # Each one is in a temporary file while it is rewritten.
 
 
 def remove_file_copies(
@@ -21,65 +32,145 @@ def remove_file_copies(
     fingerprint: str | None = None,
     storage_options: StorageOptions | None = None,
 ) -> list[str]:
-    """Delete the index's seekable copies and decompression windows of `paths`.
+    """Erase the rows of `paths` from the index's shuffled copies, and delete their sidecars.
 
     The data files are not touched, and all row IDs stay valid. Every job on this index then needs
-    `paths` in `Source(excluded_paths=)`. Repeating the call changes nothing. Returns the names of
-    the objects that no longer exist; a file that is read in place has none.
+    `paths` in `Source(excluded_paths=)`; one that has them can keep running. Later shuffled copies
+    omit the erased rows of a published file too. If the call is interrupted, repeat it. Returns the
+    names of the objects that held the content; a file that is read in place has none.
 
     Args:
         index_location: The index that holds the copies.
         paths: As in `excluded_paths`.
-        fingerprint: Limits the call to one build. By default it covers the latest build and all
-            that it has replaced.
+        fingerprint: Limits the call to one build. By default it covers the latest build, all that
+            it has replaced, and those that failed.
         storage_options: Retry and connection settings.
 
     Raises:
-        ConfigurationError: No build has one of `paths`, or a file outside `paths` shares a
-            copy, as links and the identical files of a version 1 index do. Nothing is deleted then.
+        ConfigurationError: No build has one of `paths`, or a file outside `paths` needs the same
+            copy, as a link or a renamed file does. Nothing is erased then.
+        CoordinationError: A call with other `paths` is running or was interrupted.
     """
     if isinstance(paths, str | os.PathLike):
         raise ConfigurationError(f"paths must be a list of paths, got {paths!r}")
-    with open_index(index_location, storage_options=storage_options) as latest_index:
-        store, builds = latest_index.stores[0], _list_builds(latest_index)
-        removed = {os.fspath(p).removeprefix(f"{latest_index.data_location}/") for p in paths}
-        rows = {
-            (index, path): row_ids
-            for index in builds
-            for path, row_ids in find_file_rows(index, (f.path for f in index.list_files())).items()
-        }
-        selected = {
-            (index, path)
-            for index, path in rows
-            if path in removed and fingerprint in (None, index.fingerprint)
-        }
-        if unknown_paths := removed.difference(path for _, path in selected):
+    with (
+        closing(open_store(index_location, storage_options)) as store,
+        _open_builds(store, index_location, storage_options) as builds,
+    ):
+        prefix = f"{builds[0].data_location}/" if builds else ""
+        removed = {os.fspath(path).removeprefix(prefix) for path in paths}
+        files, sidecars = _select_published_files(builds, removed, fingerprint)
+        if fingerprint is None:
+            stored_files = (file for _, members in read_group_manifests(store) for file in members)
+            files += [file for file in stored_files if file.path in removed]
+            sidecars |= list_sidecars(store, removed)
+        if unknown_paths := removed.difference((file.path for file in files), sidecars.values()):
             suffix = f" with fingerprint {fingerprint}" if fingerprint else ""
             raise ConfigurationError(
                 f"paths has {min(unknown_paths)!r}, which is in no index at "
                 f"{store.location}{suffix}"
             )
-        # Only files with equal content, and so with equal row counts, can share a copy.
-        row_counts = {len(rows[key]) for key in selected} - {0}
-        keys = [key for key, row_ids in rows.items() if len(row_ids) in row_counts]
-        copy_names = map_requests(
-            lambda key: key[0].find_block(rows[key].start).file.sidecar_name,
-            keys,
-            is_concurrent=store.has_high_latency,
+        tombstones = {
+            file.file_id: RowRanges(np.array([0]), np.array([file.row_count]))
+            for file in sorted(files, key=lambda file: file.row_count)  # An append keeps the ID.
+        }
+        with lock_takedowns(store, f"remove-copies of {sorted(removed)}"):
+            names = erase_rows(store, tombstones)
+        delete_sidecars(store, sidecars)
+        return names + sorted(sidecars)
+
+
+@contextmanager
+def _open_builds(
+    store: Store, location: Location, options: StorageOptions | None
+) -> Iterator[list[Index]]:
+    """Open the published builds, the latest first."""
+    try:
+        root_data = store.read_object(layout.ROOT_NAME)
+    except FileNotFoundError:
+        root_data = None  # A first build that failed can have left copies.
+    if root_data is None:
+        yield []
+        return
+    with open_index(location, storage_options=options, root_data=root_data) as index:
+        yield sorted(index.list_builds(), key=lambda build: build is not index)
+
+
+def _select_published_files(
+    builds: Sequence[Index], paths: set[str], fingerprint: str | None
+) -> tuple[list[IndexedFile], dict[str, str]]:
+    """Return the files at `paths`, and the path of each of their sidecars by its name."""
+    selected: list[IndexedFile] = []
+    sidecars: dict[str, str] = {}
+    other_files: dict[Index, list[IndexedFile]] = {}
+    for build in builds:
+        build_paths = paths if fingerprint in (None, build.fingerprint) else set()
+        files = build.list_files()
+        selected += [file for file in files if file.path in build_paths]
+        other_files[build] = [file for file in files if file.path not in build_paths]
+        sidecars |= {name: path for path, name in find_sidecar_names(build, build_paths).items()}
+    # Only files with equal content, and so with equal row counts, can share a sidecar.
+    row_counts = {file.row_count for file in selected if sidecars}
+    file_ids = {file.file_id for file in selected if file.row_count}
+    sharing_paths: set[str] = set()
+    for build, files in other_files.items():
+        names = find_sidecar_names(build, {f.path for f in files if f.row_count in row_counts})
+        sharing_paths.update(path for path, name in names.items() if name in sidecars)
+        sharing_paths.update(f.path for f in files if build.copy_reader and f.file_id in file_ids)
+    if sharing_paths:
+        suffix = ", and omit fingerprint" if fingerprint else ""
+        raise ConfigurationError(
+            f"{sorted(sharing_paths)[:10]} have the same content as one of paths, and need its "
+            f"copy; add them to paths and to excluded_paths{suffix}"
         )
-        copies = {key: name for key, name in zip(keys, copy_names, strict=True) if name}
-        names = sorted({copies.pop(key) for key in selected & copies.keys()})
-        if sharing_paths := sorted({path for (_, path), name in copies.items() if name in names}):
-            raise ConfigurationError(
-                f"{sharing_paths[:10]} have the same content as one of paths, and need its copy; "
-                "add them to paths and to excluded_paths"
-            )
-        store.delete_objects(names)
-        return names
+    return selected, sidecars
 
 
-def _list_builds(latest_index: Index) -> list[Index]:
-    infos = latest_index.stores[0].list_objects("tables")
-    matches = filter(None, (_REPLACED_ROOT_NAME.fullmatch(info.name) for info in infos))
-    fingerprints = {latest_index.fingerprint, *(match[1] for match in matches)}
-    return list(filter(None, map(latest_index.find_build, sorted(fingerprints))))
+@contextmanager
+def lock_takedowns(store: Store, description: str) -> Iterator[None]:
+    """Exclude other takedowns, whose uploads would restore the rows that this one erases.
+
+    The lock stays after a failure. Only a takedown with the same `description` can then proceed.
+    """
+    if not store.create_object(layout.TAKEDOWN_LOCK_NAME, description.encode()):
+        try:
+            holder = store.read_object(layout.TAKEDOWN_LOCK_NAME).decode()
+        except FileNotFoundError:
+            holder = "another takedown"
+        raise CoordinationError(
+            f"{holder} is running or was interrupted. Wait for it or repeat it, and then retry. To "
+            f"abandon it, delete {store.location}/{layout.TAKEDOWN_LOCK_NAME}"
+        )
+    yield
+    store.delete_objects([layout.TAKEDOWN_LOCK_NAME])
+
+
+def erase_rows(store: Store, tombstones: Tombstones) -> list[str]:
+    """Erase rows from every copy in `store`, under the lock. Return their objects' names."""
+    record_tombstones(store, tombstones)
+    stored_names = {info.name for info in store.list_objects(layout.COPY_DIRECTORY)}
+    targets = {}
+    for group, files in read_group_manifests(store):
+        if any(file.file_id in tombstones for file in files):
+            objects = GroupObjects(group, files)
+            for number in range(group.object_count):
+                name = layout.get_copy_name(group.key, number)
+                if name in stored_names and objects.locate_tombstones(tombstones, number).row_count:
+                    targets[name] = objects, number
+
+    def erase_object(name: str) -> None:
+        objects, number = targets[name]
+        objects.erase_stored_rows(store, number)
+
+    names = sorted(targets)
+    map_requests(erase_object, names, is_concurrent=True, max_thread_count=_CONCURRENT_OBJECT_COUNT)
+    return names
+
+
+def inherit_tombstones(store: Store, location: Location, options: StorageOptions | None) -> None:
+    """Apply the takedowns of the index at `location` to the copies and later builds in `store`."""
+    with closing(open_store(location, options)) as previous_store:
+        tombstones = read_tombstones(previous_store)
+    if tombstones and previous_store.location != store.location:
+        with lock_takedowns(store, f"indexing with previous_index={previous_store.location!r}"):
+            erase_rows(store, tombstones)

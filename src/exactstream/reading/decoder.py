@@ -144,10 +144,13 @@ class BlockReader:
             )
         row_indices, source = np.unique(row_indices), self._cache.get_source_index(entry_id)
         entry_ids, index = np.full(len(row_indices), entry_id), self._indexes[source]
-        rows, errors = self.decode_rows(entry_ids, row_indices)
         row_ids = self.find_row_ids(source, entry_ids, row_indices)
-        extracted, byte_count = _ExtractedRows(), _EXTRACTED_ROW_BYTES * len(rows)
+        extracted, byte_count = _ExtractedRows(), _EXTRACTED_ROW_BYTES * len(row_ids)
         extracted.row_ids = dict(zip(row_indices.tolist(), row_ids.tolist(), strict=True))
+        if excluded := index.selection.excluded:  # They can be tombstones, which do not decode.
+            positions = self.get_block(entry_id).stored_position + row_indices
+            row_indices = row_indices[~excluded.contains_rows(row_ids, positions)]
+        rows, errors = self.decode_rows(entry_ids[: len(row_indices)], row_indices)
         for row_index, row in zip(row_indices.tolist(), rows, strict=True):
             try:
                 extracted[row_index] = data = pickle.dumps(row, protocol=5)

@@ -1,21 +1,28 @@
 """The stored form of a copy's blocks: a header and one zstd frame.
 
 The frame holds a table of three 32-bit columns, and then the rows. A block verifies itself, so
-neither an index page nor a checkpoint depends on its content.
+neither an index page nor a checkpoint depends on its content. After a takedown, zeros pad it to its
+old length. If its frame has become too large, the frame is at the end of the object, and its offset
+follows the header instead.
 """
 
 import io
 import struct
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from typing import IO
 
 import numpy as np
 import zstandard
 from xxhash import xxh3_64_intdigest
 
+from exactstream.errors import DataError
 from exactstream.formats.base import Buffer, IntArray
+from exactstream.storage import Store
 
 TABLE_BYTES_PER_ROW = 12  # The number of the row's file in the group, its index there, its size.
 _HEADER = struct.Struct("<QI")  # The frame's checksum and size.
+_OFFSET_BYTES = 6
+TOMBSTONE_SIZE = 0xFFFF_FFFF  # In the table, for an erased row, which has no bytes.
 
 
 def compute_block_seed(object_name: str, group_offset: int, row_count: int) -> int:
@@ -24,27 +31,64 @@ def compute_block_seed(object_name: str, group_offset: int, row_count: int) -> i
 
 
 def encode_block(
-    rows: Sequence[bytes],
+    rows: Sequence[bytes | None],
     file_numbers: IntArray,
     row_indices: IntArray,
     seed: int,
     compressor: zstandard.ZstdCompressor,
 ) -> bytes:
-    table = np.array([file_numbers, row_indices, list(map(len, rows))], "<u4")
-    frame = compressor.compress(b"".join([table.tobytes(), *rows]))
+    """A row that is None becomes a tombstone."""
+    sizes = [TOMBSTONE_SIZE if row is None else len(row) for row in rows]
+    table = np.array([file_numbers, row_indices, sizes], "<u4")
+    frame = compressor.compress(b"".join([table.tobytes(), *filter(None, rows)]))
     return _HEADER.pack(xxh3_64_intdigest(frame, seed), len(frame)) + frame
 
 
-def extract_frame(data: Buffer, offset: int, seed: int) -> bytes | None:
-    """Return the frame of the block at `offset` of `data`, or None if it fails its checksum."""
-    checksum, frame_size = _HEADER.unpack_from(data, offset)
-    frame = bytes(data[offset + _HEADER.size : offset + _HEADER.size + frame_size])
+def _locate_moved_frame(block: Buffer) -> range:
+    """Return the offsets of the block's frame in the object, or none if the block holds it."""
+    if (size := _HEADER.unpack_from(block)[1]) <= len(block) - _HEADER.size:
+        return range(0)
+    start = int.from_bytes(block[_HEADER.size : _HEADER.size + _OFFSET_BYTES], "little")
+    return range(start, start + size)
+
+
+def extract_frame(
+    block: Buffer, seed: int, read_range: Callable[[int, int], bytes]
+) -> bytes | None:
+    """Return a block's frame, or None if it fails its checksum. `read_range` reads the object."""
+    checksum, frame_size = _HEADER.unpack_from(block)
+    if offsets := _locate_moved_frame(block):
+        frame = read_range(offsets.start, offsets.stop)
+    else:
+        frame = bytes(block[_HEADER.size : _HEADER.size + frame_size])
     return frame if xxh3_64_intdigest(frame, seed) == checksum else None
 
 
-def decode_block(frame: bytes, row_count: int) -> tuple[list[bytes], IntArray, IntArray]:
+def decode_block(frame: bytes, row_count: int) -> tuple[list[bytes | None], IntArray, IntArray]:
     """Return the first three arguments of `encode_block`."""
     body = io.BytesIO(zstandard.decompress(frame))
     table = np.frombuffer(body.read(TABLE_BYTES_PER_ROW * row_count), "<u4").reshape(3, row_count)
     file_numbers, row_indices, sizes = table.astype(np.int64)
-    return list(map(body.read, sizes.tolist())), file_numbers, row_indices
+    rows = [None if size == TOMBSTONE_SIZE else body.read(size) for size in sizes.tolist()]
+    return rows, file_numbers, row_indices
+
+
+def replace_block(file: IO[bytes], start: int, old_block: bytes, new_block: bytes) -> None:
+    """Overwrite the block at offset `start` of an object with a result of `encode_block`."""
+    file.seek((old_offsets := _locate_moved_frame(old_block)).start)
+    file.write(bytes(len(old_offsets)))
+    if len(new_block) > len(old_block):
+        offset = file.seek(0, io.SEEK_END)
+        file.write(new_block[_HEADER.size :])
+        new_block = new_block[: _HEADER.size] + offset.to_bytes(_OFFSET_BYTES, "little")
+    file.seek(start)
+    file.write(new_block.ljust(len(old_block), b"\0"))
+
+
+def create_damage_error(store: Store, name: str, block_start: int | None = None) -> DataError:
+    reason = f"the block at byte {block_start} fails its checksum"
+    return DataError(
+        f"the index object {store.location}/{name} is damaged: "
+        f"{'it is missing or truncated' if block_start is None else reason}; delete it and build "
+        "the index again"
+    )

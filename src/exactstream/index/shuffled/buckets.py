@@ -6,6 +6,7 @@ from functools import cached_property
 import numpy as np
 
 from exactstream.index.subsets import VALUE_BITS, SubsetChunks
+from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray, compute_offsets, derive_keys, group_indices
 
 _SWAP_ROUND_COUNT = 16
@@ -78,6 +79,13 @@ class GroupBuckets:
             permuted = _swap_indices(numbers - ranges.first_numbers, ranges.lengths, keys, rounds)
             offsets[part] = ranges.bucket_offsets + permuted
         return offsets
+
+    def select_rows(self, buckets: range) -> RowRanges:
+        """Return the row IDs in `buckets`."""
+        first_row_ids, lengths, _ = self.chunks
+        bounds = self.compute_bounds(np.array([buckets.start, buckets.stop]))
+        bounds = np.stack([bounds, bounds - lengths], axis=1).clip(0, lengths) + first_row_ids
+        return RowRanges(bounds[0].ravel(), bounds[1].ravel())
 
     def select_subset(self, subset: tuple[float, float]) -> tuple[IntArray, IntArray]:
         """Return the starts and stops of the offset ranges whose rows are in `subset`."""

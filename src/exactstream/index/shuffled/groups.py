@@ -132,7 +132,9 @@ def plan_copy(
         members = [files[index] for index in indices]
         inputs.append(_plan_group(members, scan_results, decoded_bytes, plan.options))
         groups.append(inputs[-1].group)
-    return CopyPlan(_create_layout(files, summaries, groups, file_groups), inputs)
+    layout = _create_layout(files, summaries, groups, file_groups)
+    layout.columns = plan.options.columns
+    return CopyPlan(layout, inputs)
 
 
 def _plan_group(
@@ -152,10 +154,10 @@ def _plan_group(
     counts = [count for count in _BUCKET_COUNTS if count >= min_count]
     counts = counts or [min_count + -min_count % _BUCKET_COUNTS[-1]]
     bucket_count = max((count for count in counts if count <= max_count), default=counts[0])
-    contents = [(f.path, f.row_count, f.checksum, f.subset_parts) for f in files]
+    contents = [(f.path, f.row_count, f.checksum, f.file_id, f.subset_parts) for f in files]
     key = compute_key(options, contents)
     group = CopyGroup(key, bucket_count, min(min_count, _MAX_OBJECT_COUNT))
-    return GroupInput(group, files, scan_results, byte_count, block_bytes)
+    return GroupInput(group, files, scan_results, byte_count, block_bytes, options.columns)
 
 
 def _create_layout(

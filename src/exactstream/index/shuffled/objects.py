@@ -1,24 +1,62 @@
-"""The objects of a copy. Each has a *block table* beside it, from which a build makes its pages."""
+"""The objects of a copy. Each has a *block table* beside it, from which a build makes its pages.
 
-from collections.abc import Iterator
+A group's *manifest* is written before its objects, so that a takedown finds those of failed builds.
+"""
+
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from exactstream.formats.base import FileRecord
+from exactstream.formats.base import FileRecord, IntArray
 from exactstream.index import pages
+from exactstream.index.file_table import IndexedFile
 from exactstream.index.layout import (
     COPY_DIRECTORY,
+    INDEX_OBJECT_PATH,
     CopyGroup,
     CopyLayout,
     IndexPage,
+    decode_object,
     describe_copy_object,
+    encode_object,
     get_copy_name,
 )
 from exactstream.index.scan import ScannedFile, iterate_stored_results
 from exactstream.storage import Store
+from exactstream.threads import map_requests
 
 BLOCK_TABLE_SUFFIX = ".blocks"
+_MANIFEST_SUFFIX = "/files"
+
+
+class GroupManifest(NamedTuple):
+    group: CopyGroup
+    files: list[IndexedFile]
+
+
+def write_group_manifests(manifests: Sequence[GroupManifest], store: Store) -> None:
+    def write_manifest(manifest: GroupManifest) -> None:
+        name = f"{COPY_DIRECTORY}/{manifest.group.key}{_MANIFEST_SUFFIX}"
+        store.write_object(name, encode_object(manifest))
+
+    map_requests(write_manifest, manifests, is_concurrent=store.has_high_latency)
+
+
+def read_group_manifests(store: Store) -> list[GroupManifest]:
+    def read_manifest(name: str) -> GroupManifest:
+        return decode_object(store.read_object(name), GroupManifest, f"{store.location}/{name}")
+
+    names = (info.name for info in store.list_objects(COPY_DIRECTORY))
+    directories = {name.rpartition("/")[0] for name in names if INDEX_OBJECT_PATH.match(name)}
+    manifest_names = [directory + _MANIFEST_SUFFIX for directory in sorted(directories)]
+    return map_requests(read_manifest, manifest_names, is_concurrent=store.has_high_latency)
+
+
+def unpack_block_table(columns: list[bytes]) -> IntArray:
+    """Return a matrix with the page columns of each block."""
+    return np.stack(pages.unpack_columns(IndexPage(columns=columns)), axis=1, dtype="<i8")
 
 
 def list_block_table_names(group: CopyGroup) -> list[str]:
@@ -37,7 +75,7 @@ def iterate_copy_objects(
     """Describe each object, in stored order, as a scan describes a data file."""
     names = [name for group in layout.groups for name in list_block_table_names(group)]
     for name, columns in zip(names, iterate_stored_results(names, store, list[bytes]), strict=True):
-        blocks = np.stack(pages.unpack_columns(IndexPage(columns=columns)), axis=1, dtype="<i8")
+        blocks = unpack_block_table(columns)
         totals, file = blocks.sum(0), describe_copy_object(name.removesuffix(BLOCK_TABLE_SUFFIX))
         scanned = ScannedFile(
             sidecar_name=file.path,

@@ -2,7 +2,8 @@
 
 from bisect import bisect_right
 from collections.abc import Sequence
-from functools import cached_property
+from functools import cached_property, partial
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -16,6 +17,7 @@ from exactstream.formats.base import (
     FileRecord,
     IntArray,
     Payload,
+    ReadOptions,
 )
 from exactstream.formats.compressed import thread_state
 from exactstream.formats.registry import Decoders
@@ -28,23 +30,46 @@ from exactstream.formats.row_table import (
     select_store,
 )
 from exactstream.index.layout import CopyLayout, unpack_integers
-from exactstream.index.shuffled.blocks import TABLE_BYTES_PER_ROW, compute_block_seed, extract_frame
+from exactstream.index.shuffled.blocks import (
+    TABLE_BYTES_PER_ROW,
+    TOMBSTONE_SIZE,
+    compute_block_seed,
+    create_damage_error,
+    extract_frame,
+)
 from exactstream.index.shuffled.row_map import ShuffledRowMap
 from exactstream.order.shuffle import compute_offsets
 from exactstream.storage import ObjectChangedError, Store
 
-ROW_ID_COLUMN = 3  # Of a row's record, after its start, its stop and its file's index.
+# A row's record has its start, its stop, its file's index (inverted for a tombstone) and its ID.
+ROW_ID_COLUMN = 3
 _READ_ATTEMPT_COUNT = 2
+
+
+def create_tombstone_error(path: str) -> DataError:
+    return DataError(
+        f"a takedown has erased this row of {path!r} from the index. A job needs "
+        f"Source(excluded_paths={[path]})"
+    )
 
 
 class CopiedFiles(dict[int, DecodeCopiedRow]):
     """The files of a copy. As a mapping, it gives the row decoder for a file's index."""
 
-    def __init__(self, layout: CopyLayout, decoders: Decoders) -> None:
+    def __init__(self, layout: CopyLayout, options: ReadOptions) -> None:
         self._layout = layout
-        self._decoders = decoders
+        self._column_names = options.columns or layout.columns
+        self._decoders = Decoders(ReadOptions(self._column_names, options.lists_as_numpy))
 
     def __missing__(self, file_index: int) -> DecodeCopiedRow:
+        if file_index < 0:
+            raise create_tombstone_error(self.get_record(~file_index).path)
+        copied_columns = self._layout.columns
+        if copied_columns and (missing := set(self._column_names or ()).difference(copied_columns)):
+            raise ConfigurationError(
+                f"columns includes {min(missing)!r}, but the index was built with "
+                f"columns={list(copied_columns)}"
+            )
         file = self.get_record(file_index)
         decode_row = self._decoders[file.format_name].create_row_decoder(file)
         return self.setdefault(file_index, decode_row)
@@ -65,9 +90,9 @@ class CopiedFiles(dict[int, DecodeCopiedRow]):
 class CopyReader:
     """Fetches a copy's blocks, and is their `RowCodec`. Every method is thread-safe."""
 
-    def __init__(self, layout: CopyLayout, store: Store, decoders: Decoders) -> None:
+    def __init__(self, layout: CopyLayout, store: Store, options: ReadOptions) -> None:
         self.row_map = row_map = ShuffledRowMap(layout)
-        self.files = CopiedFiles(layout, decoders)
+        self.files = CopiedFiles(layout, options)
         self._store = store
         self._group_positions: list[int] = row_map.group_positions.tolist()
         # The indices of the first group's files, then those of the second, and so on.
@@ -88,17 +113,21 @@ class CopyReader:
             compute_block_seed(name, block.stored_position - group_position, block.row_count)
             for block in blocks
         ]
+        read_range = partial(self._store.read_range, name)
+        stop = blocks[-1].extents[0].stop
+        parts = [slice(a - starts[0], b - starts[0]) for a, b in pairwise([*starts, stop])]
         for _ in range(_READ_ATTEMPT_COUNT):
             try:
-                data = self._store.read_range(name, starts[0], blocks[-1].extents[0].stop)
+                data, pairs = (
+                    memoryview(read_range(starts[0], stop)),
+                    zip(parts, seeds, strict=True),
+                )
+                frames = [extract_frame(data[part], seed, read_range) for part, seed in pairs]
             except (FileNotFoundError, ObjectChangedError) as error:
-                raise self._create_damage_error(name, "it is missing or truncated") from error
-            pairs = zip(starts, seeds, strict=True)
-            frames = [extract_frame(data, start - starts[0], seed) for start, seed in pairs]
+                raise create_damage_error(self._store, name) from error
             if None not in frames:
                 return [[frame] for frame in frames]
-        reason = f"the block at byte {starts[frames.index(None)]} fails its checksum"
-        raise self._create_damage_error(name, reason)
+        raise create_damage_error(self._store, name, starts[frames.index(None)])
 
     def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> BlockRows:
         return open_table_rows(self.open_tables, block, payload, row_order)
@@ -116,11 +145,13 @@ class CopyReader:
         keys, contents, row_counts, byte_counts, tables, offsets, groups = zip(*opened, strict=True)
         counts = np.array(row_counts)
         file_numbers, row_indices, sizes = np.concatenate(tables, axis=1, dtype=np.int64)
+        sizes[is_tombstone := sizes == TOMBSTONE_SIZE] = 0
         starts = compute_offsets(sizes)[:-1]
         starts += (offsets - starts[counts.cumsum() - counts]).repeat(counts)
         file_offsets = self._group_file_offsets[list(groups)].repeat(counts)
         files = self._grouped_files[file_offsets + file_numbers]
         row_ids = self.row_map.file_row_offsets[files] + row_indices
+        np.invert(files, out=files, where=is_tombstone)
         records = np.stack([starts, starts + sizes, files, row_ids], axis=1)
         return [RowTable(self, keys, contents, row_counts, byte_counts, records)]
 
@@ -140,9 +171,3 @@ class CopyReader:
 
     def _find_group(self, block: Block) -> int:
         return bisect_right(self._group_positions, block.stored_position) - 1
-
-    def _create_damage_error(self, name: str, reason: str) -> DataError:
-        return DataError(
-            f"the index object {self._store.location}/{name} is damaged: {reason}; delete it and "
-            "build the index again"
-        )

@@ -17,9 +17,8 @@ from exactstream.index.layout import CopyGroup, IndexPage, get_copy_name
 from exactstream.index.scan import ScannedFile, TaskContext, read_task_results
 from exactstream.index.segment import LoadedPage
 from exactstream.index.shuffled.blocks import TABLE_BYTES_PER_ROW, compute_block_seed, encode_block
-from exactstream.index.shuffled.buckets import GroupBuckets
 from exactstream.index.shuffled.objects import BLOCK_TABLE_SUFFIX
-from exactstream.index.subsets import compute_subset_chunks
+from exactstream.index.shuffled.tombstones import GroupObjects
 from exactstream.order.ragged import expand_ranges
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import compute_offsets
@@ -44,6 +43,7 @@ class GroupInput(NamedTuple):
     scan_results: list[tuple[str, int]]
     byte_count: int
     block_bytes: int
+    columns: tuple[str, ...] | None
 
 
 class CopyTask(NamedTuple):
@@ -66,10 +66,11 @@ class CopyTask(NamedTuple):
 
     def compute_results(self, context: TaskContext) -> list[bytes]:
         group, number = self.source.group, self.object_number
-        start, stop = (n * group.bucket_count // group.object_count for n in (number, number + 1))
+        buckets, objects = group.list_buckets(number), GroupObjects(group, self.files)
+        start, stop, store = buckets.start, buckets.stop, context.index_store
         batch_length = max(1, MAX_BATCH_BYTES * group.bucket_count // self.source.byte_count)
         name, values, reported_byte_count = get_copy_name(group.key, number), [], 0
-        copier = _BucketCopier(self.source, name, range(start, stop), context)
+        copier = _BucketCopier(self.source, objects, name, buckets, context)
         with tempfile.NamedTemporaryFile(prefix="exactstream-copy-") as file:
             for bounds in pairwise([*range(start, stop, batch_length), stop]):
                 for data, row_count, decoded_size in copier.encode_blocks(range(*bounds)):
@@ -78,25 +79,29 @@ class CopyTask(NamedTuple):
                 byte_count = self.byte_count * (bounds[1] - start) // (stop - start)
                 context.report_bytes(byte_count - reported_byte_count)
                 reported_byte_count = byte_count
-            file.flush()
-            context.index_store.upload_file(name, file.name)
-        return pages.pack_columns(np.array(values, np.int64).reshape(-1, pages.COLUMN_COUNT))
+            table = np.array(values, np.int64).reshape(-1, pages.COLUMN_COUNT)
+            # Erasing after encoding keeps the block lengths a function of the group's key.
+            objects.upload_object(store, number, file, table, is_stored=False)
+        return pages.pack_columns(table)
 
 
 class _BucketCopier:
     """Holds the records of the scanned blocks that `buckets` need. Row IDs count from the group."""
 
     def __init__(
-        self, source: GroupInput, object_name: str, buckets: range, context: TaskContext
+        self,
+        source: GroupInput,
+        objects: GroupObjects,
+        object_name: str,
+        buckets: range,
+        context: TaskContext,
     ) -> None:
         self._source = source
         self._object_name = object_name
         self._fetcher = ExtentFetcher(context.data_store, context.index_store)
-        self._decoders = Decoders(ReadOptions())
-        chunks = compute_subset_chunks(source.files)
-        self._group = GroupBuckets(source.group.key, chunks, source.group.bucket_count)
-        self._file_offsets = compute_offsets(np.array([file.row_count for file in source.files]))
-        self._blocks = list(self._iterate_scanned_blocks(self._select_rows(buckets), context))
+        self._decoders = Decoders(ReadOptions(source.columns))
+        self._group, self._file_offsets = objects.buckets, objects.file_offsets
+        self._blocks = list(self._iterate_scanned_blocks(self._group.select_rows(buckets), context))
         self._block_starts = np.array([block.stored_position for block in self._blocks], np.int64)
         self._block_row_counts = np.array([block.row_count for block in self._blocks], np.int64)
 
@@ -117,12 +122,6 @@ class _BucketCopier:
             data = encode_block(rows[part], file_numbers[part], row_indices[part], seed, compressor)
             yield data, stop - start, offsets.item(stop) - offsets.item(start)
             start = stop
-
-    def _select_rows(self, buckets: range) -> RowRanges:
-        first_row_ids, lengths, _ = self._group.chunks
-        bounds = self._group.compute_bounds(np.array([buckets.start, buckets.stop]))
-        bounds = np.stack([bounds, bounds - lengths], axis=1).clip(0, lengths) + first_row_ids
-        return RowRanges(bounds[0].ravel(), bounds[1].ravel())
 
     def _iterate_scanned_blocks(self, rows: RowRanges, context: TaskContext) -> Iterator[Block]:
         """Yield the blocks that hold any of `rows`. One task's results are in memory at a time."""

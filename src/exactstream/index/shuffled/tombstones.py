@@ -1,0 +1,132 @@
+"""Erases rows from the objects of shuffled copies. See journal/copy-takedown.md.
+
+A *tombstone* replaces a row's content. Its block keeps its offset and length, so the pages, the
+fingerprint and all checkpoints stay valid, and a job can read either version of the object.
+"""
+
+import shutil
+import tempfile
+from collections.abc import Mapping, Sequence
+from typing import IO
+
+import numpy as np
+import zstandard
+
+from exactstream.formats.base import IntArray
+from exactstream.index import layout, pages
+from exactstream.index.file_table import IndexedFile
+from exactstream.index.shuffled import blocks
+from exactstream.index.shuffled.buckets import GroupBuckets
+from exactstream.index.shuffled.objects import BLOCK_TABLE_SUFFIX, unpack_block_table
+from exactstream.index.subsets import compute_subset_chunks
+from exactstream.order.row_ranges import RowRanges
+from exactstream.order.shuffle import compute_offsets
+from exactstream.storage import Store, open_object
+
+Tombstones = Mapping[int, RowRanges]
+"""By file ID, the indices of the file's erased rows."""
+
+_COMPRESSION_LEVEL = 9  # Above the writer's, so that nearly every block still fits its length.
+_DOWNLOAD_CHUNK_BYTES = 8 << 20
+
+
+def read_tombstones(store: Store) -> dict[int, RowRanges]:
+    """Return the rows that no copy in `store` may hold."""
+    try:
+        data = store.read_object(layout.TOMBSTONES_NAME)
+    except FileNotFoundError:
+        return {}
+    path = f"{store.location}/{layout.TOMBSTONES_NAME}"
+    encoded_rows = layout.decode_object(data, dict[int, bytes], path)
+    return {file_id: RowRanges.decode(rows) for file_id, rows in encoded_rows.items()}
+
+
+def record_tombstones(store: Store, added: Tombstones) -> None:
+    """Extend the list that every writer of an object applies. The caller holds the lock."""
+    tombstones = read_tombstones(store)
+    for file_id, rows in added.items():
+        tombstones[file_id] = RowRanges.from_union([rows, tombstones.get(file_id, rows)])
+    encoded_rows = {file_id: rows.encode() for file_id, rows in tombstones.items()}
+    store.write_object(layout.TOMBSTONES_NAME, layout.encode_object(encoded_rows))
+
+
+class GroupObjects:
+    """The objects of one group, whether or not a build uses it. Row IDs count from the group."""
+
+    def __init__(self, group: layout.CopyGroup, files: Sequence[IndexedFile]) -> None:
+        self.group, self.files = group, files
+        self.buckets = GroupBuckets(group.key, compute_subset_chunks(files), group.bucket_count)
+        self.file_offsets = compute_offsets(np.array([file.row_count for file in files]))
+
+    def locate_tombstones(self, tombstones: Tombstones, object_number: int) -> RowRanges:
+        """Return the IDs of the erased rows in one object."""
+        parts = [
+            tombstones[file.file_id].bounds.clip(max=file.row_count) + self.file_offsets[index]
+            for index, file in enumerate(self.files)
+            if file.file_id in tombstones
+        ]
+        if not parts:
+            return RowRanges()
+        rows = RowRanges(*np.concatenate(parts).reshape(-1, 2).T)
+        object_rows = self.buckets.select_rows(self.group.list_buckets(object_number))
+        return rows.subtract_rows(rows.subtract_rows(object_rows))
+
+    def erase_stored_rows(self, store: Store, object_number: int) -> None:
+        """Atomically replace an object, unless it has all recorded tombstones already."""
+        name = layout.get_copy_name(self.group.key, object_number)
+        try:
+            data = store.read_object(table_name := name + BLOCK_TABLE_SUFFIX)
+        except FileNotFoundError:  # A build was interrupted, and will write the object again.
+            store.delete_objects([name])
+            return
+        columns = layout.decode_object(data, list[bytes], f"{store.location}/{table_name}")
+        with tempfile.NamedTemporaryFile(prefix="exactstream-copy-") as file:
+            with open_object(store, name, store.get_object_size(name)) as stream:
+                shutil.copyfileobj(stream, file, _DOWNLOAD_CHUNK_BYTES)
+            table = unpack_block_table(columns)
+            self.upload_object(store, object_number, file, table, is_stored=True)
+
+    def upload_object(
+        self, store: Store, object_number: int, file: IO[bytes], table: IntArray, is_stored: bool
+    ) -> None:
+        """Store `file` with the recorded tombstones. If it `is_stored`, only a change is uploaded.
+
+        An upload overwrites the work of a takedown that began during it, so the list is read again.
+        """
+        while self._erase_local_rows(store, object_number, file, table) or not is_stored:
+            file.flush()
+            store.upload_file(layout.get_copy_name(self.group.key, object_number), file.name)
+            is_stored = True
+
+    def _erase_local_rows(
+        self, store: Store, object_number: int, file: IO[bytes], table: IntArray
+    ) -> bool:
+        """Apply the recorded tombstones to an object in `file`. Return whether it has changed."""
+        if not (rows := self.locate_tombstones(read_tombstones(store), object_number)).row_count:
+            return False
+
+        def read_range(start: int, stop: int) -> bytes:
+            file.seek(start)
+            return file.read(stop - start)
+
+        name, is_changed = layout.get_copy_name(self.group.key, object_number), False
+        first_bucket = self.group.list_buckets(object_number).start
+        offset = self.buckets.compute_bucket_offsets(np.array([first_bucket])).item()
+        compressor = zstandard.ZstdCompressor(_COMPRESSION_LEVEL)
+        extents = table[:, [pages.ROW_COUNT, pages.START, pages.SIZE]]
+        for row_count, start, size in extents.tolist():
+            seed = blocks.compute_block_seed(name, offset, row_count)
+            offset += row_count
+            block = read_range(start, start + size)
+            if (frame := blocks.extract_frame(block, seed, read_range)) is None:
+                raise blocks.create_damage_error(store, name, start)
+            contents, file_numbers, row_indices = blocks.decode_block(frame, row_count)
+            is_erased = rows.contains_rows(self.file_offsets[file_numbers] + row_indices).tolist()
+            kept = [
+                None if erased else row for row, erased in zip(contents, is_erased, strict=True)
+            ]
+            if kept != contents:
+                new_block = blocks.encode_block(kept, file_numbers, row_indices, seed, compressor)
+                blocks.replace_block(file, start, block, new_block)
+                is_changed = True
+        return is_changed

@@ -1,0 +1,268 @@
+"""A takedown leaves none of a file's content in the index location, and changes no other row."""
+
+import json
+import random
+import re
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from itertools import islice
+
+import numpy as np
+import pytest
+import zstandard
+
+from exactstream import (
+    Loader,
+    LoaderOptions,
+    PrefetchOptions,
+    Source,
+    TokenFileOptions,
+    build_index,
+    remove_file_copies,
+)
+from exactstream.errors import ConfigurationError, CoordinationError, DataError, StorageError
+from exactstream.index import builder, open_index
+from exactstream.index.shuffled import groups
+from exactstream.index.takedown import erase_rows
+from exactstream.order.row_ranges import RowRanges
+from exactstream.storage import open_store
+from exactstream.storage.posix import PosixStore
+
+ROW_COUNT = 300  # Per file.
+PATH = "b.jsonl.zst"
+
+
+def encode_shard(marker, row_count=ROW_COUNT):
+    generator = random.Random(marker)
+    texts = (f"<<{marker}>> {generator.randbytes(100).hex()}" for _ in range(row_count))
+    return zstandard.compress("".join(json.dumps({"text": text}) + "\n" for text in texts).encode())
+
+
+class Corpus:
+    def __init__(self, location):
+        self.data, self.index = open_store(f"{location}/data"), open_store(f"{location}/index")
+        for name in "abc":
+            self.data.write_object(f"{name}.jsonl.zst", encode_shard(name))
+
+    def build_index(self, **options):
+        return build_index(self.data.location, self.index.location, process_count=1, **options)
+
+    def remove_copies(self, *paths, **options):
+        return remove_file_copies(self.index.location, paths, **options)
+
+    def open_loader(self, excluded_paths=(PATH,), **options):
+        source = Source(self.index.location, excluded_paths=excluded_paths)
+        return Loader(source, global_batch_size=8, **options)
+
+    def read_steps(self, **options):
+        with self.open_loader(**options) as loader:
+            return [(batch.row_ids, batch.rows) for batch in loader]
+
+    def find_markers(self):
+        """Return the files' markers in all objects, and in all zstd frames at any offset."""
+        markers = set()
+        for name, _ in self.index.list_objects():
+            parts = [data := self.index.read_object(name)]
+            for match in re.finditer(re.escape(zstandard.FRAME_HEADER), data):
+                with suppress(zstandard.ZstdError):
+                    decompressor = zstandard.ZstdDecompressor().decompressobj()
+                    parts.append(decompressor.decompress(data[match.start() :]))
+            markers.update(re.findall(rb"<<(\w)>> ", b"".join(parts)))
+        return b"".join(sorted(markers)).decode()
+
+
+@pytest.fixture
+def corpus(request, tmp_path, monkeypatch):
+    monkeypatch.setattr(groups, "MAX_BATCH_BYTES", 150_000)  # The group has three objects.
+    is_remote = getattr(request, "param", "") == "remote"
+    corpus = Corpus(request.getfixturevalue("bucket").url if is_remote else tmp_path)
+    with closing(corpus.data), closing(corpus.index):
+        yield corpus
+
+
+def run_before_upload(monkeypatch, name_suffix, function):
+    """Call `function` once, when an object's content is ready but not yet stored."""
+    upload_file, pending = PosixStore.upload_file, [function]
+
+    def call_and_upload(store, name, path):
+        if name.endswith(name_suffix) and pending:
+            pending.pop()()
+        upload_file(store, name, path)
+
+    monkeypatch.setattr(PosixStore, "upload_file", call_and_upload)
+
+
+def raise_storage_error(*_):
+    raise StorageError("injected")
+
+
+@pytest.mark.parametrize("corpus", ["local", "remote"], indirect=True)
+def test_job_that_excludes_the_file_runs_and_resumes_through_a_takedown(corpus, tmp_path):
+    corpus.build_index()
+    expected_steps = corpus.read_steps()
+    assert sum(len(rows) for _, rows in expected_steps) == 2 * ROW_COUNT
+    assert corpus.find_markers() == "abc"
+    with corpus.open_loader(checkpoint_location=tmp_path / "run", prefetch_rows=16) as loader:
+        steps = [(batch.row_ids, batch.rows) for batch in islice(loader, 5)]
+        loader.save_checkpoint().result()
+        assert len(names := corpus.remove_copies(PATH)) == 3
+        assert steps + [(batch.row_ids, batch.rows) for batch in loader] == expected_steps
+    assert corpus.find_markers() == "ac"
+    assert corpus.remove_copies(f"{corpus.data.location}/{PATH}") == names
+    assert corpus.read_steps(checkpoint_location=tmp_path / "run") == expected_steps[5:]
+
+
+def test_blocks_that_exceed_the_budget_skip_their_tombstones(corpus, caplog):
+    corpus.data.write_object("a.jsonl.zst", encode_shard("a", 12_000))
+    corpus.build_index(always_copy=True, block_bytes=256 << 10)
+    expected_steps = corpus.read_steps()
+    corpus.remove_copies(PATH)
+    options = LoaderOptions(prefetch=PrefetchOptions(max_bytes=1 << 20))
+    assert corpus.read_steps(options=options) == expected_steps
+    assert "open blocks exceed" in caplog.text
+
+
+def test_tombstone_that_is_not_excluded_raises(corpus):
+    corpus.build_index()
+    corpus.remove_copies(PATH)
+    message = rf"takedown.*excluded_paths=\['{PATH}'\]"
+    with pytest.raises(DataError, match=message):
+        corpus.read_steps(excluded_paths=())
+    with open_index(corpus.index.location) as index:
+        for read_row in (index.read_row, index.read_row_bytes):
+            with pytest.raises(DataError, match=message):
+                read_row(ROW_COUNT)
+
+
+def test_rebuilds_inherit_tombstones(corpus, tmp_path):
+    fingerprint = corpus.build_index().fingerprint
+    expected_steps = corpus.read_steps()
+    corpus.index.delete_objects(corpus.remove_copies(PATH)[:1])
+    assert corpus.build_index().fingerprint == fingerprint  # This repairs the deleted object.
+    assert (corpus.find_markers(), corpus.read_steps()) == ("ac", expected_steps)
+
+    corpus.data.delete_objects([PATH])
+    corpus.data.write_object("renamed.jsonl.zst", encode_shard("b") + encode_shard("d"))
+    corpus.build_index()
+    assert corpus.find_markers() == "acd"
+
+    previous_location, corpus.index = corpus.index.location, open_store(tmp_path / "other")
+    corpus.build_index(previous_index=previous_location)
+    assert corpus.find_markers() == "acd"
+
+
+def test_takedown_covers_replaced_builds_unless_limited_to_one(corpus):
+    fingerprints = []
+    for marker in "bxy":
+        corpus.data.write_object(PATH, encode_shard(marker))
+        fingerprints.append(corpus.build_index().fingerprint)
+    with pytest.raises(ConfigurationError, match=r"a\.jsonl\.zst.*omit fingerprint"):
+        corpus.remove_copies("a.jsonl.zst", fingerprint=fingerprints[0])
+    with pytest.raises(ConfigurationError, match="'unknown', which is in no index"):
+        corpus.remove_copies(PATH, "unknown")
+    corpus.remove_copies(PATH, fingerprint=fingerprints[1])
+    assert corpus.find_markers() == "abcy"
+    corpus.remove_copies(PATH)
+    assert corpus.find_markers() == "ac"
+
+
+def test_renamed_file_needs_both_paths(corpus, tmp_path):
+    corpus.build_index()
+    (tmp_path / "data" / PATH).rename(tmp_path / "data" / "renamed.jsonl.zst")
+    corpus.build_index()
+    with pytest.raises(ConfigurationError, match=f"{PATH}.*add them to paths"):
+        corpus.remove_copies("renamed.jsonl.zst")
+    assert corpus.find_markers() == "abc"
+    corpus.remove_copies("renamed.jsonl.zst", PATH)
+    assert corpus.find_markers() == "ac"
+
+
+@pytest.mark.parametrize("has_published_build", [False, True])
+@pytest.mark.parametrize("failing_step", ["collect_files", "block_table", "publish_index"])
+def test_copies_of_a_failed_build_are_erased(corpus, failing_step, has_published_build):
+    if has_published_build:
+        corpus.build_index()
+    corpus.data.write_object("d.jsonl.zst", encode_shard("d"))
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(StorageError, match="injected"):
+        function_name = "publish_index" if failing_step == "block_table" else failing_step
+        patch.setattr(builder, function_name, raise_storage_error)
+        old_objects = corpus.index.list_objects()
+        corpus.build_index()
+    if failing_step == "block_table":
+        new_objects = set(corpus.index.list_objects()).difference(old_objects)
+        corpus.index.delete_objects([name for name, _ in new_objects if name.endswith(".blocks")])
+    assert corpus.find_markers() == "abcd"
+    corpus.remove_copies("d.jsonl.zst")
+    assert corpus.find_markers() == "abc"
+    corpus.build_index()  # The restart must not rely on a deleted sidecar.
+    # The data file still exists. Before `collect_files`, it had no ID to which tombstones refer.
+    assert corpus.find_markers() == ("abcd" if failing_step == "collect_files" else "abc")
+    steps = corpus.read_steps(excluded_paths=["d.jsonl.zst"])
+    assert sorted(i for row_ids, _ in steps for i in row_ids) == list(range(3 * ROW_COUNT))
+
+
+def test_interrupted_takedown_blocks_others_until_it_is_repeated(corpus, monkeypatch):
+    corpus.build_index()
+    expected_steps = corpus.read_steps()
+    run_before_upload(monkeypatch, "/1", raise_storage_error)
+    with pytest.raises(StorageError, match="injected"):
+        corpus.remove_copies(PATH)
+    assert (corpus.find_markers(), corpus.read_steps()) == ("abc", expected_steps)
+    with pytest.raises(CoordinationError, match=f"{PATH}.*interrupted"):
+        corpus.remove_copies("c.jsonl.zst")
+    corpus.remove_copies(PATH)
+    corpus.remove_copies("c.jsonl.zst")
+    assert corpus.find_markers() == "a"
+
+
+def test_concurrent_takedown_is_refused(corpus, monkeypatch):
+    corpus.build_index()
+    barrier = threading.Barrier(2, timeout=60)
+    run_before_upload(monkeypatch, "/1", lambda: (barrier.wait(), barrier.wait()))
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(corpus.remove_copies, PATH)
+        barrier.wait()
+        with pytest.raises(CoordinationError, match=f"{PATH}.*is running"):
+            corpus.remove_copies("c.jsonl.zst")
+        barrier.wait()
+        future.result()
+    assert corpus.find_markers() == "ac"
+
+
+def test_stale_upload_of_a_repeated_takedown_restores_no_row(corpus, monkeypatch):
+    corpus.build_index()
+    paths = (PATH, "c.jsonl.zst")
+    run_before_upload(monkeypatch, "/1", lambda: list(map(corpus.remove_copies, paths)))
+    corpus.remove_copies(PATH)
+    assert corpus.find_markers() == "a"
+
+
+def test_takedown_during_the_upload_of_a_build(corpus, monkeypatch):
+    run_before_upload(monkeypatch, "/2", lambda: corpus.remove_copies(PATH))
+    corpus.build_index()
+    assert corpus.find_markers() == "ac"
+
+
+def test_single_rows_in_blocks_that_erasure_enlarges(corpus):
+    """Equal rows compress to almost nothing, and their scattered tombstones do not."""
+    corpus.data.write_object("tokens.bin", np.ones(2000, "<u2").tobytes())
+    corpus.build_index(
+        pattern="*.bin", token_files=TokenFileOptions("uint16", row_length=2), always_copy=True
+    )
+    sizes, erased_ids = dict(corpus.index.list_objects("copies")), np.empty(0, np.int64)
+    for row_ids in np.split(np.random.default_rng(0).permutation(1000)[:990], [300, 500]):
+        with open_index(corpus.index.location) as index:
+            (file,) = index.list_files()
+        names = erase_rows(corpus.index, {file.file_id: RowRanges(row_ids, row_ids + 1)})
+        assert any(corpus.index.get_object_size(name) > sizes[name] for name in names)
+        erased_ids = np.append(erased_ids, row_ids)
+        source = Source(corpus.index.location, excluded_row_ids=erased_ids)
+        with Loader(source, global_batch_size=8) as loader:
+            rows = {
+                i: r for batch in loader for i, r in zip(batch.row_ids, batch.rows, strict=True)
+            }
+        assert sorted(rows) == np.setdiff1d(range(1000), erased_ids).tolist()
+        assert all(row["token_ids"].tolist() == [1, 1] for row in rows.values())
+    data = b"".join(map(corpus.index.read_object, names))
+    assert data.count(zstandard.FRAME_HEADER) == index.block_count  # No old frame remains.
