@@ -1,10 +1,11 @@
 """Train a small model on each order with each seed, and compare the validation losses.
 
-Each training takes about ten minutes on one core. Results are kept in DIRECTORY/losses, so several
+Each training takes about ten minutes on one core. Results are kept in DIRECTORY, so several
 machines can each take some seeds, and a last call on their merged results prints the table.
 """
 
 import argparse
+import tempfile
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from itertools import product
@@ -15,11 +16,11 @@ import numpy as np
 
 from benchmarks.harness.report import print_table
 from benchmarks.validation_loss import data
-from benchmarks.validation_loss.trial import PERMUTATION, measure_loss
-from exactstream import build_index
+from benchmarks.validation_loss.trial import measure_loss
 
 _VARIANTS = ("rows", "packed")
-_ORDERS = (PERMUTATION, "default blocks", "blocks of 40 TB")
+_PERMUTATION = "permutation"
+_ORDERS = ("shuffled-copy", "in-place")
 
 
 def describe_losses(losses: np.ndarray, permutation_losses: np.ndarray) -> list[str]:
@@ -35,27 +36,30 @@ def describe_losses(losses: np.ndarray, permutation_losses: np.ndarray) -> list[
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
-    parser.add_argument("--seeds", type=int, nargs="+", default=range(10))
-    parser.add_argument("--orders", nargs="+", choices=_ORDERS[1:], default=_ORDERS[1:])
-    parser.add_argument("--step-count", type=int, default=1200)
-    parser.add_argument("--block-bytes", type=int, default=64 << 10, help="the default for 40 TB")
+    parser.add_argument("--seeds", type=int, nargs="+", default=range(8))
+    parser.add_argument("--orders", nargs="*", choices=_ORDERS, default=_ORDERS)
+    parser.add_argument("--process-count", type=int, help="default: one per core")
     arguments = parser.parse_args()
-    (arguments.directory / "losses").mkdir(parents=True, exist_ok=True)
-    for variant, order in product(_VARIANTS, arguments.orders):
-        build_index(
-            data.write_corpus(variant, arguments.directory),
-            arguments.directory / f"{variant} {order}",
-            block_bytes=None if order == "default blocks" else arguments.block_bytes,
-        )
-    cases = list(product(_VARIANTS, [PERMUTATION, *arguments.orders]))
-    trials = [(*case, seed) for case in cases for seed in arguments.seeds]
-    with ProcessPoolExecutor(mp_context=get_context("spawn")) as executor:
-        results = list(executor.map(partial(measure_loss, arguments), trials))
-    losses = dict(zip(cases, np.reshape(results, (len(cases), -1)), strict=True))
+    arguments.directory.mkdir(parents=True, exist_ok=True)
+    futures = {}
+    with (
+        tempfile.TemporaryDirectory() as corpora_directory,
+        ProcessPoolExecutor(arguments.process_count, get_context("spawn")) as executor,
+    ):
+        for variant, order in product(_VARIANTS, [_PERMUTATION, *arguments.orders]):
+            index_location = None
+            if order != _PERMUTATION:
+                directory = Path(corpora_directory, f"{variant}-{order}")
+                description = data.index_corpus(variant, directory, is_copied=order != "in-place")
+                print(f"{variant}, {order}: {description}", flush=True)
+                index_location = directory / "index"
+            measure = partial(measure_loss, arguments.directory, variant, index_location)
+            futures[variant, order] = [executor.submit(measure, seed) for seed in arguments.seeds]
+    losses = {case: np.array([future.result() for future in futures[case]]) for case in futures}
     print_table(
         f"Validation loss over {len(arguments.seeds)} seeds",
         ["Variant", "Order", "Mean (range)", "Against a full permutation", "Standard error"],
-        ([*case, *describe_losses(losses[case], losses[case[0], PERMUTATION])] for case in cases),
+        ([*case, *describe_losses(losses[case], losses[case[0], _PERMUTATION])] for case in losses),
     )
 
 

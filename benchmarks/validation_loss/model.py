@@ -5,8 +5,8 @@ import torch
 from torch import nn
 from torch.nn import functional
 
-_WIDTH = 96
-_HEAD_COUNT = 3
+_WIDTH = 64
+_HEAD_COUNT = 2
 _LAYER_COUNT = 2
 _VOCABULARY_SIZE = 256
 
@@ -55,9 +55,11 @@ def train_model(batches: np.ndarray, validation_batches: np.ndarray, seed: int) 
         nn.RMSNorm(_WIDTH),
         nn.Linear(_WIDTH, _VOCABULARY_SIZE),
     )
-    optimizer = torch.optim.AdamW(model.parameters(), betas=(0.9, 0.95), weight_decay=0.1)
+    optimizer = torch.optim.AdamW(
+        model.parameters(), betas=(0.9, 0.95), weight_decay=0.1, fused=True
+    )
     scheduler = torch.optim.lr_scheduler.OneCycleLR(
-        optimizer, 5e-3, len(batches), pct_start=0.05, final_div_factor=0.4, cycle_momentum=False
+        optimizer, 2e-3, len(batches), pct_start=0.05, final_div_factor=0.4, cycle_momentum=False
     )
     for batch in batches:
         _compute_loss(model, batch).backward()

@@ -1,22 +1,20 @@
 """One training, in a process of its own."""
 
-import argparse
+import zlib
+from pathlib import Path
 
 from benchmarks.validation_loss import data
 from benchmarks.validation_loss.model import train_model
 
-PERMUTATION = "full permutation"
 
-
-def measure_loss(arguments: argparse.Namespace, trial: tuple[str, str, int]) -> float:
-    variant, order, seed = trial
-    result_path = arguments.directory / "losses" / f"{variant}-{order}-{seed}".replace(" ", "-")
+def measure_loss(directory: Path, variant: str, index_location: Path | None, seed: int) -> float:
+    """Without `index_location`, train on a full permutation. Equal batches reuse their result."""
+    if index_location:
+        batches = data.load_batches(variant, index_location, seed)
+    else:
+        batches = data.permute_batches(variant, seed)
+    result_path = directory / f"{variant}-{seed}-{zlib.crc32(batches.tobytes()):08x}"
     if not result_path.exists():
-        if order == PERMUTATION:
-            batches = data.permute_batches(variant, seed, arguments.step_count)
-        else:
-            index_location = arguments.directory / f"{variant} {order}"
-            batches = data.load_batches(variant, index_location, seed, arguments.step_count)
-        loss = train_model(batches, data.create_validation_batches(variant), seed)
-        result_path.write_text(str(loss))
+        validation_batches = data.permute_batches(variant, 0, is_validation=True)
+        result_path.write_text(str(train_model(batches, validation_batches, seed)))
     return float(result_path.read_text())
