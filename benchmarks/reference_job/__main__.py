@@ -202,6 +202,8 @@ def run_stages(arguments: argparse.Namespace, stack: ExitStack) -> None:
             machine.barrier.wait()
         if "report" in stages and machine.host_index == 0:
             report_job(machine, checkout, job, pool, arguments.details)
+    if "collect" in stages:
+        machine.barrier.wait()  # Another host's next command must not connect to this barrier.
 
 
 if __name__ == "__main__":
