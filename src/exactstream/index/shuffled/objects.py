@@ -39,7 +39,7 @@ class GroupManifest(NamedTuple):
 def write_group_manifests(manifests: Sequence[GroupManifest], store: Store) -> None:
     def write_manifest(manifest: GroupManifest) -> None:
         name = f"{COPY_DIRECTORY}/{manifest.group.key}{_MANIFEST_SUFFIX}"
-        store.write_object(name, encode_object(manifest))
+        store.create_object(name, encode_object(manifest))  # An earlier one has the same rows.
 
     map_requests(write_manifest, manifests, is_concurrent=store.has_high_latency)
 
