@@ -160,8 +160,8 @@ def compute_plan(index: Index | Sequence[Index], request: PlanRequest) -> JobPla
     last_change = max((step for s in job.sources for step, _ in s.weight_changes), default=0)
     if forecast and request.stop_step is None and 0 < forecast.step_count <= last_change:
         warnings.append(
-            f"the job ends after {forecast.step_count} steps, so the weights for step "
-            f"{last_change} never apply"
+            f"the job ends after {forecast.step_count} steps, before the weight change at step "
+            f"{last_change}"
         )
     for world in worlds:
         if world.idle_rank_count:

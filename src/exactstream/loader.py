@@ -223,7 +223,7 @@ class Loader:
         if not job.batch_size_changes:
             return job.global_batch_size
         self._run.wait_until_started()
-        return job.get_batch_size(self._run.prefetcher.boundary.step)
+        return job.get_batch_size(self._run.next_step)
 
     @property
     def split_count(self) -> int:

@@ -12,7 +12,7 @@ from collections import defaultdict, deque
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
-from operator import call
+from operator import attrgetter, call
 from typing import NamedTuple
 
 import msgspec
@@ -22,17 +22,19 @@ from exactstream.checkpoint.bad_rows import iterate_segments
 from exactstream.checkpoint.history import CheckpointHistory
 from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.manifest import read_manifest
-from exactstream.checkpoint.records import CheckpointEntry
+from exactstream.checkpoint.records import CheckpointEntry, Skip
+from exactstream.checkpoint.skips import RunOrder, SkipStore, list_withheld_skips
 from exactstream.errors import CheckpointError, ConfigurationError, TransformError
 from exactstream.index import Index
 from exactstream.options import PrefetchOptions
+from exactstream.order import step_rows
 from exactstream.order.buffers import RowResults, SkippedRows
 from exactstream.order.events import PlannerEvent, SequencerEvent
 from exactstream.order.layout import LayoutCache
 from exactstream.order.layout_base import Layout
 from exactstream.order.packing import PackedSequence
 from exactstream.order.planner import Planner
-from exactstream.order.resume import create_initial_state, create_resumed_state
+from exactstream.order.resume import create_initial_state
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import BadRow, JobSettings, JobState
@@ -79,6 +81,7 @@ class _Interval(NamedTuple):
     settings: JobSettings
     start: JobState
     stop: JobState | None
+    withheld_skips: tuple[Skip, ...]
 
     def select_steps(self, steps: range) -> range:
         return range(steps.start, min(steps.stop, self.stop.step)) if self.stop else steps
@@ -89,6 +92,7 @@ class StepReplayer:
 
     def __init__(self, store: Store) -> None:
         self._store = store
+        self._skip_store = SkipStore(store)
         history = CheckpointHistory(read_records(store))
         self._lineage = history.list_lineage()
         self._retained = [e for e in self._lineage if e.checkpoint_id not in history.expired_ids]
@@ -119,7 +123,17 @@ class StepReplayer:
         while steps:
             interval = self._get_interval(steps.start)
             builds = _select_builds(indexes, interval.start)
-            replay = _IntervalReplay(interval, builds, steps)
+            skips = sorted(
+                (s for s in interval.withheld_skips if s.stop > steps.start),
+                key=attrgetter("start"),
+            )
+            if skips and skips[0].start <= steps.start:
+                omitted_steps = range(steps.start, min(steps.stop, skips[0].stop))
+                yield from self._read_omitted_steps(skips[0], omitted_steps, interval, builds)
+                steps = steps[len(omitted_steps) :]
+                continue
+            stop_step = min([steps.stop, *(skip.start for skip in skips)])
+            replay = _IntervalReplay(interval, builds, range(steps.start, stop_step))
             if reads_data:
                 found = replay.replay_from_data(transform_pool)
             else:
@@ -128,12 +142,31 @@ class StepReplayer:
                 raise ConfigurationError(f"the job ends before step {steps.start}")
             for step in found:
                 is_skipped = any(step.step in skipped_steps for skipped_steps in skipped)
-                yield ReplayedStep(step.step, step.epoch, is_skipped, _list_items(step, builds))
+                yield ReplayedStep(
+                    step.step, step.epoch, is_skipped, _locate_items(_list_items(step), builds)
+                )
             steps = steps[len(found) :]
+
+    def _read_omitted_steps(
+        self, skip: Skip, steps: range, interval: _Interval, indexes: Mapping[str, Index]
+    ) -> Iterator[ReplayedStep]:
+        """Yield `steps` with the rows that are withheld for them, sorted by split."""
+        fragments = dict(self._skip_store.iterate_fragments(skip, indexes))
+        for step in steps:
+            items: list[StepItem] = []
+            for name, matrix in fragments.items():
+                matrix = matrix[matrix[:, step_rows.STEP] == step]
+                items += _group_fragments(name, matrix, interval.settings.packing is not None)
+            if not items:
+                raise ConfigurationError(f"the skipped step {step} had no rows of these sources")
+            epoch = 0 if interval.settings.is_mixture else items[0].source_epoch
+            items.sort(key=attrgetter("split_id"))
+            yield ReplayedStep(step, epoch, True, _locate_items(items, indexes))
 
     def _find_interval(self, step: int) -> _Interval:
         index = bisect_right(self._retained, step, key=lambda entry: entry.step)
-        following = read_manifest(self._store, self._retained[min(index, len(self._retained) - 1)])
+        entry = self._retained[min(index, len(self._retained) - 1)]
+        following = read_manifest(self._store, entry)
         previous = read_manifest(self._store, self._retained[index - 1]) if index else None
         change = following.settings_changes[-1]
         if change.step > (previous.state.step if previous else 0):
@@ -141,18 +174,21 @@ class StepReplayer:
                 f"step {step} cannot be replayed: the settings changed at step {change.step}, and "
                 "that checkpoint was deleted because of retained_checkpoint_count"
             )
+        stop, exclusions = following.state, following.state.exclusions
+        skips = tuple(skip for skip in entry.skips if skip.is_omitted(stop))
+        if step >= stop.step and all(map(self._skip_store.find_resolution, entry.skips)):
+            skips = list_withheld_skips(self._skip_store.select_skips(entry, change.settings))
         if previous is None:
-            start = create_initial_state(change.settings, following.state.phase.order_version)
+            start = create_initial_state(change.settings, stop.phase.order_version)
+            start = msgspec.structs.replace(start, exclusions=exclusions)
         else:
+            run = RunOrder(previous.state.step, change.settings, exclusions, skips)
             saved_settings = previous.settings_changes[-1].settings
-            start = create_resumed_state(change.settings, saved_settings, previous.state)
-        start = msgspec.structs.replace(start, exclusions=following.state.exclusions)
-        return _Interval(
-            change.settings, start, following.state if step < following.state.step else None
-        )
+            start = self._skip_store.resume_state(run, saved_settings, previous.state)
+        return _Interval(change.settings, start, stop if step < stop.step else None, skips)
 
     def _replay_from_list(self, replay: "_IntervalReplay") -> list[Step]:
-        settings, start, stop = replay.interval
+        settings, start, stop, _ = replay.interval
         if settings.packing:
             reason = "checkpoints do not store the token counts of packed rows"
         elif any(source.has_filter for source in settings.sources):
@@ -218,7 +254,7 @@ class _SingleRankJob(ABC):
     sequencer: Sequencer
 
     def __init__(self, interval: _Interval, indexes: Mapping[str, Index]) -> None:
-        self._settings, self._start, _ = interval
+        self._settings, self._start = interval.settings, interval.start
         self._indexes = indexes
         for source in self._start.phase.sources:
             name, fingerprint = source.settings.name, source.settings.fingerprint
@@ -249,9 +285,7 @@ class _SingleRankJob(ABC):
                 self._advance_rounds(stop_step - next_step)
 
     def matches_state(self, boundary: StepBoundary, state: JobState) -> bool:
-        phase_index = boundary.phase_index
-        if phase_index is None:
-            phase_index = self._planner.find_phase_index(boundary.slot)
+        phase_index = self._planner.find_phase_index(boundary.slot, boundary.phase_index)
         if phase_index is None or (boundary.step, boundary.slot) != (state.step, state.slot):
             return False
         # Checkpoints of format 1 have no token checksums.
@@ -370,12 +404,27 @@ def _locate_row_ids(index: Index, layout: Layout, positions: IntArray) -> IntArr
     return index.row_map.find_row_ids(locations.stored_positions)
 
 
-def _list_items(step: Step, indexes: Mapping[str, Index]) -> list[StepItem]:
+def _group_fragments(source_name: str, matrix: IntArray, is_packed: bool) -> Iterator[StepItem]:
+    columns = [step_rows.EPOCH, step_rows.SPLIT_ID, step_rows.ROW_ID, step_rows.START]
+    for part in np.split(matrix, np.flatnonzero(matrix[:, step_rows.SEQUENCE_OFFSET] == 0))[1:]:
+        epochs, split_ids, row_ids, token_offsets = part[:, columns].T.tolist()
+        item = StepItem(source_name, epochs[0], split_ids[0], row_ids[0])
+        if is_packed:
+            item.packed_row_ids, item.first_token_offset = row_ids, token_offsets[0]
+            item.token_offsets = token_offsets
+        yield item
+
+
+def _list_items(step: Step) -> list[StepItem]:
     items = list(map(StepItem, step.source_names, step.source_epochs, step.split_ids, step.row_ids))
     for item, value in zip(items, step.items, strict=True):
         if isinstance(value, PackedSequence):
             item.packed_row_ids, item.first_token_offset = value.row_ids, value.first_token_offset
             item.token_offsets = value.token_offsets
+    return items
+
+
+def _locate_items(items: list[StepItem], indexes: Mapping[str, Index]) -> list[StepItem]:
     for name, index in indexes.items():
         source_items = [item for item in items if item.source == name]
         paths, row_indices = index.locate_rows([item.row_id for item in source_items])

@@ -103,6 +103,8 @@ def test_plan_counts_tokens_and_warns_of_weights_after_the_end(tmp_path, cli, al
     arguments = ["plan", *[tmp_path / "index"] * 2, "--global-batch-size=4", "--workers=1"]
     arguments += ["--sequence-length=16"]
     output = cli.get_text(*arguments, "--weights", 1, "0:0,500:1")
-    assert "100 steps and 6,400 tokens" in output and "step 500 never apply" in output
+    assert "200 steps and 12,800 tokens" in output and "weight change at step 500" in output
+    output = cli.get_text(*arguments, "--weights", 1, "0:0,500:1", "--ends-job", 0)
+    assert "100 steps and 6,400 tokens" in output and "weight change at step 500" in output
     assert "3,200 tokens" in cli.get_text(*arguments, "--tokens-per-row", 20, 30)
     assert "no end" in cli.get_text(*arguments, "--epoch-counts", 1, "endless")

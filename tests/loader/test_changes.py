@@ -227,3 +227,81 @@ def test_a_tail_pads_one_sequence_and_transforms_a_long_row_twice_at_most(tmp_pa
         padding_counts = [row.padding_token_count for batch in loader for row in batch.rows]
     assert padding_counts == [0] * 282 + [4]
     assert 1 <= call_counts[0] <= 3  # The third call samples the transform's results.
+
+
+def read_sources_by_step(sources, world_size, step_counts, **arguments):
+    """Run one launch per entry of `step_counts`. Return each step's sorted (source, row ID)s."""
+
+    def consume_steps(loader):
+        batches = list(islice(loader, step_count))
+        loader.save_checkpoint()
+        return batches
+
+    steps = {}
+    for step_count in step_counts:  # noqa: B007
+        for batches in run_ranks(world_size, consume_steps, sources, **arguments):
+            for batch in batches:
+                rows = zip(batch.source_names, batch.row_ids, strict=True)
+                steps[batch.step] = sorted([*steps.get(batch.step, ()), *rows])
+    return steps
+
+
+@pytest.mark.parametrize("order_version", [2, 3])
+@pytest.mark.parametrize("ends_job", [False, True])
+def test_later_weights_apply_early_if_the_active_sources_end(
+    tmp_path, monkeypatch, order_version, ends_job
+):
+    monkeypatch.setattr("exactstream.order.resume.ORDER_VERSION", order_version)
+    web_index = create_corpus(tmp_path / "web", 82, bad_ids=range(0, 82, 6))
+    sources = {
+        "web": Source(web_index, {0: 1, 10: 0, 12: 1, 30: 0}, ends_job=ends_job),
+        "anneal": Source(create_corpus(tmp_path / "anneal", 20), {0: 0, 10: 1, 12: 0}),
+        "chat": Source(create_corpus(tmp_path / "chat", 30), {0: 0, 30: 1}),
+    }
+    steps, resumed_steps = (
+        read_sources_by_step(
+            sources,
+            len(counts) // 9 + 1,
+            counts,
+            global_batch_size=8,
+            checkpoint_location=tmp_path / f"job-{len(counts)}",
+        )
+        for counts in ([None], [7, *[1] * 8, None])
+    )
+    assert steps == resumed_steps
+    expected = [("web", i) for i in range(82) if i % 6]
+    if not ends_job:
+        expected += [("anneal", i) for i in range(20)] + [("chat", i) for i in range(30)]
+    assert sorted(row for rows in steps.values() for row in rows) == sorted(expected)
+    assert {len(steps[step]) for step in range(len(steps) - 1)} == {8}
+
+
+def test_a_future_batch_size_changes_no_earlier_step_of_a_mixture(tmp_path):
+    sources = {
+        "code": Source(create_corpus(tmp_path / "code", 200), 1),
+        "web": Source(create_corpus(tmp_path / "web", 800), 4),
+    }
+    constant, scheduled = (
+        read_sources_by_step(
+            sources,
+            1,
+            [12],
+            global_batch_size=sizes,
+            split_count=40,
+            checkpoint_location=tmp_path / f"job-{len(sizes)}",
+        )
+        for sizes in ({0: 40}, {0: 40, 8: 15})
+    )
+    assert [scheduled[step] for step in range(8)] == [constant[step] for step in range(8)]
+    assert {sum(name == "code" for name, _ in scheduled[step]) for step in range(8, 12)} == {3}
+
+
+def test_only_steps_from_the_resume_on_need_a_positive_weight(tmp_path):
+    first = {"web": Source(create_corpus(tmp_path / "web", 100))}
+    second = {"code": Source(create_corpus(tmp_path / "code", 24), {0: 0, 5: 2, 7: 5})}
+    arguments = {"global_batch_size": 8, "checkpoint_location": tmp_path / "job"}
+    read_sources_by_step(first, 1, [4], **arguments)
+    with pytest.raises(ConfigurationError, match="all are 0 at step 4"):
+        read_sources_by_step(second, 1, [None], **arguments)
+    read_sources_by_step(first, 1, [1], **arguments)
+    assert list(read_sources_by_step(second, 2, [None], **arguments)) == [5, 6, 7]

@@ -1,11 +1,26 @@
 """Steps that a rollback skips."""
 
-from itertools import islice
+import json
+import random
+import shutil
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from itertools import chain, islice
 
 import pytest
+import zstandard
 
-from exactstream import Loader, Source, roll_back_to_checkpoint
-from exactstream.errors import ConfigurationError, TransformError
+from exactstream import (
+    Loader,
+    LoaderOptions,
+    PackingOptions,
+    PrefetchOptions,
+    Source,
+    TransformOptions,
+    build_index,
+    roll_back_to_checkpoint,
+)
+from exactstream.errors import ConfigurationError, DamagedCheckpointError, DataError, TransformError
 from tests.support.loader_jobs import create_corpus, run_ranks
 
 
@@ -21,26 +36,168 @@ def skip_steps(arguments, checkpoint, steps):
     roll_back_to_checkpoint(location, checkpoint.checkpoint_id, skip_steps=steps)
 
 
-@pytest.mark.parametrize("name", ["global_batch_size", "drop_last", "sources"])
-def test_settings_that_move_rows_wait_until_the_skips_are_passed(arguments, tmp_path, name):
-    change = {"global_batch_size": 8} if name == "global_batch_size" else {"drop_last": True}
-    if name == "sources":
-        sources = {"default": arguments["index_location"], "added": create_corpus(tmp_path, 50)}
-        change = {"index_location": {key: Source(index) for key, index in sources.items()}}
-    skip_steps(arguments, run_steps(arguments, 2)[1], range(6, 9))
-    for step_count in (2, 2, 1):
-        with pytest.raises(ConfigurationError, match=f"{name} mismatch: skip_steps 6:9"):
-            run_steps(arguments, **change)
-        run_steps(arguments, step_count)
-    assert min(run_steps(arguments, 1, **change)[0]) == 10
+def list_row_ids(steps, omitted_steps=()):
+    return sorted(i for step, ids in steps.items() if step not in omitted_steps for i in ids)
+
+
+def roll_back_finished_job(arguments, skipped_steps):
+    """Return all steps after step 2, to which the job is then rolled back."""
+    _, checkpoint = run_steps(arguments, 2)
+    steps, _ = run_steps(arguments)
+    skip_steps(arguments, checkpoint, skipped_steps)
+    return steps
+
+
+@pytest.mark.parametrize("unchanged_step_count", [None, 1])
+@pytest.mark.parametrize("order_version", [1, 2, 3])
+def test_another_batch_size_withholds_the_same_rows(
+    arguments, monkeypatch, order_version, unchanged_step_count
+):
+    monkeypatch.setattr("exactstream.order.resume.ORDER_VERSION", order_version)
+    original = roll_back_finished_job(arguments, range(6, 9))
+    steps = run_steps(arguments, unchanged_step_count)[0] if unchanged_step_count else {}
+    for step_count in (2, 3, 30, None):
+        steps |= run_steps(arguments, step_count, global_batch_size=7)[0]
+    assert list_row_ids(steps) == list_row_ids(original, range(6, 9))
+    assert list(steps)[:6] == [2, 3, 4, 5, 9, 10]
+
+
+def test_an_unchanged_run_transforms_each_row_once(arguments):
+    def count_row(row):
+        counts[row["id"]] += 1
+
+    counts, options = Counter(), LoaderOptions(transform=TransformOptions(process_count=0))
+    arguments |= {"transform": count_row, "options": options}
+    _, checkpoint = run_steps(arguments, 2)
+    counts.clear()
+    original, _ = run_steps(arguments)
+    expected_counts = {row_id: counts[row_id] for row_id in list_row_ids(original, range(9, 99))}
+    skip_steps(arguments, checkpoint, range(6, 9))
+    counts.clear()
+    run_steps(arguments)
+    assert {row_id: counts[row_id] for row_id in expected_counts} == expected_counts
+
+
+@pytest.mark.parametrize("read_only", [False, True])
+def test_replayed_steps_beyond_max_bytes_are_read_again(arguments, read_only):
+    original = roll_back_finished_job(arguments, range(20, 22))
+    options = LoaderOptions(prefetch=PrefetchOptions(max_bytes=1000))
+    with Loader(**arguments, options=options, read_only=read_only) as loader:
+        steps = {batch.step: batch.row_ids for batch in loader}
+    assert steps == {step: ids for step, ids in original.items() if step not in (20, 21)}
+    assert (arguments["checkpoint_location"] / "skipped-rows").exists() != read_only
+
+
+@pytest.mark.parametrize(("world_size", "replica_count"), [(9, 1), (2, 2)])
+@pytest.mark.parametrize("batch_size", [16, 20])
+def test_replay_with_a_coordinator_process_or_replicas(
+    arguments, world_size, replica_count, batch_size
+):
+    def run_worker(worker):
+        replica_index, rank = divmod(worker, world_size)
+        topology = {"rank": rank, "replica_index": replica_index, "replica_count": replica_count}
+        with Loader(**arguments | topology, world_size=world_size) as loader:
+            row_ids = [row_id for batch in loader for row_id in batch.row_ids]
+            loader.save_checkpoint().result()
+        return row_ids
+
+    expected = list_row_ids(roll_back_finished_job(arguments, range(6, 9)), range(6, 9))
+    arguments["global_batch_size"] = batch_size
+    with ThreadPoolExecutor(world_size * replica_count) as executor:
+        results = executor.map(run_worker, range(world_size * replica_count))
+    assert sorted(chain(*results)) == sorted(expected * replica_count)
+
+
+def test_after_the_first_run_the_file_and_the_transform_can_go(tmp_path, arguments):
+    index_location = create_corpus(tmp_path, 600)
+    arguments |= {"index_location": index_location, "transform": dict}
+    original = roll_back_finished_job(arguments, range(20, 24))
+    changes = {"transform": str, "transform_version": "2", "accepted_transform_versions": [None]}
+    with pytest.raises(ConfigurationError, match=r"20:24 by replaying .* transform_version=None"):
+        run_steps(arguments, **changes)
+    path = tmp_path / "data" / "shard-000.jsonl"
+    source = Source(index_location, excluded_paths=[path.name])
+    backup_path = path.rename(tmp_path / "backup")
+    with pytest.raises(DataError, match="Restore them for one start"):
+        run_steps(arguments, index_location=source)
+    backup_path.rename(path)
+    with Loader(**arguments):  # It saves no checkpoint.
+        path.unlink()
+    steps, _ = run_steps(arguments, index_location=source, **changes)
+    assert list_row_ids(steps) == [i for i in list_row_ids(original, range(20, 24)) if i >= 200]
+
+
+def test_the_replay_reads_the_copy_of_a_deleted_file(tmp_path, arguments):
+    (tmp_path / "data").mkdir()
+    for number in range(3):
+        rows = ({"text": random.Random(i).randbytes(150).hex()} for i in range(number, 3000, 3))
+        data = zstandard.compress("\n".join(map(json.dumps, rows)).encode())
+        (tmp_path / "data" / f"{number}.jsonl.zst").write_bytes(data)
+    build_index(tmp_path / "data", tmp_path / "index")
+    arguments["index_location"] = tmp_path / "index"
+    original = roll_back_finished_job(arguments, range(20, 24))
+    (tmp_path / "data" / "0.jsonl.zst").unlink()
+    source = Source(tmp_path / "index", excluded_paths=["0.jsonl.zst"])
+    steps, _ = run_steps(arguments, index_location=source)
+    assert list_row_ids(steps) == [i for i in list_row_ids(original, range(20, 24)) if i >= 1000]
+
+
+@pytest.mark.parametrize(
+    "change",
+    [{"columns": ["text"]}, {"filter": lambda row: "text" in row}],
+    ids=["columns", "filter"],
+)
+def test_the_replay_ignores_new_columns_and_filters(tmp_path, arguments, change):
+    index_location = create_corpus(
+        tmp_path, 600, create_row=lambda i: {"text": ""} if i % 9 else {}
+    )
+    arguments["index_location"] = index_location
+    original = roll_back_finished_job(arguments, range(20, 24))
+    steps, _ = run_steps(arguments, index_location=Source(index_location, **change))
+    assert list_row_ids(steps) == [i for i in list_row_ids(original, range(20, 24)) if i % 9]
+
+
+def test_a_partly_skipped_row_with_other_tokens_is_withheld_completely(arguments):
+    def read_packed_row_ids(step_count=None, **changes):
+        with Loader(**arguments | changes) as loader:
+            batches = list(islice(loader, step_count))
+            loader.save_checkpoint()
+        return {b.step: {i for row in b.rows for i in row.row_ids} for b in batches}
+
+    packing = PackingOptions(sequence_length=8, separator_token_id=0)
+    arguments |= {"transform": lambda row: [1] * 10, "packing": packing, "split_count": 16}
+    _, checkpoint = run_steps(arguments, 2)
+    original = read_packed_row_ids()
+    skip_steps(arguments, checkpoint, range(9, 12))
+    read_packed_row_ids(0)
+    steps = read_packed_row_ids(
+        transform=lambda row: [2] * 7, transform_version="2", accepted_transform_versions=[None]
+    )
+    skipped_ids = original[9] | original[10] | original[11]
+    expected = set(list_row_ids(original)) - skipped_ids - original[2]
+    assert set(list_row_ids(steps)) - original[2] == expected
+
+
+def test_a_resume_stops_reading_the_rows_once_the_cursors_have_passed_them(arguments):
+    original = roll_back_finished_job(arguments, range(6, 9))
+    arguments["global_batch_size"] = 8
+    steps = run_steps(arguments, 30)[0] | run_steps(arguments, 1)[0]
+    shutil.rmtree(arguments["checkpoint_location"] / "skipped-rows")
+    assert list_row_ids(steps | run_steps(arguments)[0]) == list_row_ids(original, range(6, 9))
+
+
+def test_missing_withheld_rows_are_reported(arguments):
+    roll_back_finished_job(arguments, range(6, 9))
+    run_steps(arguments, 1, global_batch_size=8)
+    shutil.rmtree(arguments["checkpoint_location"] / "skipped-rows")
+    with pytest.raises(DamagedCheckpointError, match="rows of skip_steps 6:9 but is missing"):
+        run_steps(arguments)
 
 
 def test_a_schedule_can_change_the_batch_size_right_after_the_skips(arguments):
     _, checkpoint = run_steps(arguments, 2)
     steps, _ = run_steps(arguments)
     skip_steps(arguments, checkpoint, range(6, 9))
-    with pytest.raises(ConfigurationError, match="global_batch_size from step 8 mismatch"):
-        run_steps(arguments, global_batch_size={0: 16, 8: 32})
     resized, _ = run_steps(arguments, global_batch_size={0: 16, 9: 32})
     expected = [row_id for step, ids in steps.items() if not 6 <= step < 9 for row_id in ids]
     assert [row_id for row_ids in resized.values() for row_id in row_ids] == expected
@@ -52,20 +209,21 @@ def test_skips_name_the_rows_of_the_run_that_delivered_them(arguments):
     with Loader(**arguments | {"global_batch_size": 32}) as loader:  # It saves no checkpoint.
         expected = {batch.step: batch.row_ids for batch in loader if batch.step != 5}
     skip_steps(arguments, checkpoint, range(5, 6))
-    with pytest.raises(ConfigurationError, match="with 32, loader has 16"):
-        run_steps(arguments)
+    assert list_row_ids(run_steps(arguments)[0]) == list_row_ids(expected)
+    for steps in (range(0), range(5, 6)):  # The last run had no step 5.
+        skip_steps(arguments, checkpoint, steps)
     assert run_steps(arguments, global_batch_size=32)[0] == expected
 
 
-def test_a_rollback_cannot_skip_steps_beyond_a_change_of_settings(arguments):
+@pytest.mark.parametrize("skipped_steps", [range(3, 4), range(3, 10), range(5, 7), range(9, 12)])
+def test_a_rollback_skips_steps_across_changes_of_settings(arguments, skipped_steps):
     _, checkpoint = run_steps(arguments, 2)
-    run_steps(arguments, 2)
-    run_steps(arguments, 4, global_batch_size=32)
-    with pytest.raises(ConfigurationError, match="global_batch_size changed at step 4"):
-        skip_steps(arguments, checkpoint, range(5, 6))
-    skip_steps(arguments, checkpoint, range(3, 4))
+    original = run_steps(arguments, 2)[0] | run_steps(arguments, 4, global_batch_size=32)[0]
+    original |= run_steps(arguments, global_batch_size=5)[0]
+    skip_steps(arguments, checkpoint, skipped_steps)
+    assert list_row_ids(run_steps(arguments)[0]) == list_row_ids(original, skipped_steps)
     skip_steps(arguments, checkpoint, range(0))
-    assert list(run_steps(arguments, 2, global_batch_size=8)[0]) == [2, 3]
+    assert list_row_ids(run_steps(arguments)[0]) == list_row_ids(original)
 
 
 @pytest.mark.parametrize("world_size", [1, 3])
@@ -105,6 +263,9 @@ def test_an_error_in_a_skipped_step_does_not_consume_the_batch_before_it(argumen
     _, checkpoint = run_steps(arguments, 2)
     steps, _ = run_steps(arguments)
     skip_steps(arguments, checkpoint, range(5, 8))
+    with pytest.raises(TransformError):  # In the replay, before the first batch.
+        run_steps(arguments, 0, collate=collate_rows)
+    run_steps(arguments, 0)
     with Loader(**arguments, collate=collate_rows) as loader:
         assert [batch.step for batch in islice(loader, 2)] == [2, 3]
         with pytest.raises(TransformError):

@@ -15,7 +15,6 @@ import psutil
 from exactstream import list_checkpoints
 from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.records import CommitRecord, StartRecord
-from exactstream.checkpoint.skips import list_pending_skips
 from exactstream.storage import open_store
 from tests.promises import client, records
 from tests.promises.launch import NO_FAULT_OPTIONS, Launch, record_reference
@@ -108,16 +107,18 @@ class Campaign(ProcessFaults):
             return read_records(store)
 
     def has_pending_skips(self):
-        """A resume with other settings is refused until the skipped steps are passed."""
-        return any(last.latest and list_pending_skips(last.latest) for last in self.read_log()[-1:])
+        """The checker knows the rows of skipped steps only if the settings stay the same."""
+        return any(
+            last.latest and last.latest.list_pending_skips() for last in self.read_log()[-1:]
+        )
 
     def can_skip_steps(self):
-        """A rollback cannot skip steps if the settings changed after its target."""
+        """Return whether the settings have stayed the same since a rollback's target."""
         log = self.read_log()
         commits = [record for record in log if isinstance(record, CommitRecord)]
         first_number = commits[-1].latest.run_number if commits else 1
         starts = [record for record in log[first_number - 1 :] if isinstance(record, StartRecord)]
-        return all(start.step_settings == starts[0].step_settings for start in starts)
+        return all(start.settings == starts[0].settings for start in starts)
 
     def list_loadable_states(self):
         """Return the results of `state_dict` that no rollback has discarded, oldest first."""
@@ -304,7 +305,7 @@ class Campaign(ProcessFaults):
 
     def finish_job(self):
         """Finish without faults, beside a read-only job that must not disturb the run."""
-        if self.has_pending_skips():  # They forbid the change of settings below.
+        if self.has_pending_skips():  # The settings change below.
             self.start_launch(step_count=20, **NO_FAULT_OPTIONS).wait_for_exit()
         options = NO_FAULT_OPTIONS | {"weights": [3, 2, 1], "global_batch_size": 24}
         launch = self.start_launch(step_seconds=0.002, replica_count=1, **options)

@@ -1,10 +1,14 @@
 """A worker's training loop, as events."""
 
+from collections import deque
 from functools import partial
 
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.coordination.messages import CursorReport, Heartbeat
+from exactstream.errors import CheckpointError, CheckpointOutcomeUnknownError
 from exactstream.order.events import Confirmation, ProbeRequest, SummaryRequest
+from exactstream.pipeline.prefetcher import PrefetchedStep
+from exactstream.runtime.skip_replay import SkipReplay
 from tests.simulation.monitor import check_condition
 from tests.simulation.pipeline import SimulatedPipeline
 
@@ -18,11 +22,13 @@ class SimulatedConsumer:
         self._process = process
         self._launch = process.launch
         self._simulation = process.simulation
-        self._pipeline = None
+        self._pipeline = self._replay = None
+        self._replayed_steps = deque()
         self._step_count = 0
         self._bad_rows = []
         self._last_key = (-1, 0)
         self._report_time = 0.0
+        self._unknown_outcome_count = 0  # In a row.
         self._wait_start_time = None
         self._after_outcomes = None
         self._is_closed = False
@@ -31,7 +37,10 @@ class SimulatedConsumer:
     def poll_steps(self):
         """Take the next step if the consumer waits for one and it is ready."""
         pipeline = self._pipeline
-        steps = pipeline.sequencer.builder.steps
+        if self._replay:
+            self._advance_replay()
+            return
+        steps = self._replayed_steps or pipeline.sequencer.builder.steps
         if self._wait_start_time is None or not (steps or pipeline.sequencer.is_finished):
             return
         self._wait_start_time = None
@@ -42,7 +51,9 @@ class SimulatedConsumer:
             return
         self._step_count += 1
         self._bad_rows += step.bad_rows
-        pipeline.record_step(step)
+        self._boundary = step.boundary
+        if steps is not self._replayed_steps:
+            pipeline.record_step(step)
         confirmed_slot = pipeline.sequencer.confirmed_round * pipeline.sequencer.split_count
         kind = "unconfirmed" if step.boundary.slot > confirmed_slot else "confirmed"
         self._enter_state(f"take {'last' if step.is_last_in_epoch else kind} step")
@@ -54,16 +65,30 @@ class SimulatedConsumer:
 
     def close(self, error):
         if not self._is_closed:
-            self._is_closed, self._wait_start_time = True, None
+            self._is_closed, self._wait_start_time, self._replay = True, None, None
             self._await_outcomes(partial(self._leave_run, error))
 
     def _enter_state(self, state, operation=None):
         return self._simulation.faults.enter_state(f"worker: {state}", self._process, operation)
 
+    def _advance_replay(self):
+        replay, sequencer = self._replay, self._pipeline.sequencer
+        while replay.needs_step and sequencer.builder.steps:
+            self._replayed_steps.append(step := sequencer.builder.steps.popleft())
+            self._pipeline.record_step(step)
+            self._wait_start_time = self._simulation.scheduler.time
+            replay.add_step(PrefetchedStep(step, None, 1))
+        if sequencer.is_finished or not replay.needs_step:
+            self._replay = self._wait_start_time = None
+            self._enter_state("report replay")
+            self._process.session.report_replay(replay.create_report())
+
     def _request_step(self):
         if self._is_closed:
             return
-        if self._step_count == self._launch.max_step_count:
+        if self._unknown_outcome_count >= 3:  # As in `CheckpointSaver.check_failures`.
+            self.close(CheckpointError("3 checkpoints in a row failed"))
+        elif self._step_count == self._launch.max_step_count:
             self._finish_loop()
         else:
             self._wait_start_time = self._simulation.scheduler.time
@@ -115,7 +140,7 @@ class SimulatedConsumer:
             return
         if (fault := self._enter_state("save checkpoint", "save")) == "skipped_save":
             return
-        step, _, slot, snapshot, phase_index, filtered_counts = self._pipeline.boundary
+        step, _, slot, snapshot, phase_index, filtered_counts = self._boundary
         key = self._last_key = (step, self._last_key[1] + 1 if step == self._last_key[0] else 0)
         refusal = f"injected {fault}" if fault == "failed_commit_after" else None
         cursors, chunks = snapshot.list_cursors(), encode_bad_rows(self._bad_rows)
@@ -138,10 +163,20 @@ class SimulatedConsumer:
 
     # The methods of `WorkerListener`.
 
-    def start_prefetch(self, state, generation):
+    def start_prefetch(self, state, generation, job):
         self._enter_state("restart prefetch" if self._pipeline else "start prefetch")
-        self._pipeline = SimulatedPipeline(self._process, state, generation)
+        self._pipeline = SimulatedPipeline(self._process, state, generation, job)
         self.exclusion_levels = self._pipeline.exclusion_levels
+        self.omitted_steps = {k for s in state.omitted_steps for k in range(s.start, s.stop)}
+        self._boundary = self._pipeline.boundary
+        self._replayed_steps.clear()
+
+    def start_replay(self, task):
+        self._enter_state("start replay")
+        max_step_count = self._simulation.random.choice([0, 9, 9, 9])
+        self._replay = SkipReplay(task, self._boundary, max_step_count)
+        self._wait_start_time = self._simulation.scheduler.time
+        self._process.call_later(0, self.poll_steps)
 
     def start_run(self, checkpoint, run_number):
         check_condition(self.run is None, "a worker started two runs")
@@ -173,6 +208,8 @@ class SimulatedConsumer:
         if isinstance(result, Exception):
             self._launch.check_error(self._process, result)
         self._enter_state(f"learn of {'failure' if isinstance(result, Exception) else 'commit'}")
+        is_unknown = isinstance(result, CheckpointOutcomeUnknownError)
+        self._unknown_outcome_count = (self._unknown_outcome_count + 1) * is_unknown
         if self._after_outcomes:
             self._await_outcomes(self._after_outcomes)
 
@@ -191,7 +228,7 @@ class SimulatedConsumer:
         """A simulated transform has no timeout."""
 
     def get_heartbeat(self):
-        if self.run is None:
+        if self._pipeline is None:
             return Heartbeat()
         pipeline = self._pipeline
         if self._wait_start_time is None:

@@ -1,5 +1,7 @@
 """The steps, cursors and bad rows that the sequential model prescribes for one run."""
 
+import itertools
+from collections import defaultdict
 from typing import NamedTuple
 
 from tests.support.sequential_model import SequentialModel, get_batch_size
@@ -31,9 +33,14 @@ class ExpectedState(NamedTuple):
 
 
 class ExpectedRun:
-    def __init__(self, start, settings):
+    def __init__(self, start, settings, omitted_rows):
+        """`omitted_rows` has the rows to withhold by step, for the steps that this run omits."""
         self._settings = settings
         model = start.model.create_copy()
+        if added_steps := omitted_rows.keys() - model.omitted_steps:
+            model.restart_round()
+        for step in sorted(added_steps):
+            model.omit_step(step, omitted_rows[step] if step >= start.step else [])
         model.start_run(settings, start.step)
         self._states = {0: start._replace(model=model)}  # By step count.
         self._lookahead_model = model.create_copy()
@@ -48,6 +55,21 @@ class ExpectedRun:
             self._steps.append(self._cut_step())
         return self._steps[index] if index < len(self._steps) else None
 
+    def list_rows(self, step):
+        """Return what skipping `step` withholds, as `omit_step` takes it."""
+        steps = itertools.takewhile(bool, map(self.get_step, itertools.count()))
+        items = next((s.items for s in steps if s.step >= step and s.items), [])
+        offsets = defaultdict(set)
+        for item in items:
+            for position, offset in item.tokens:
+                offsets[item.source, item.epoch, position].add(offset)
+        return [(*key, self._get_identity(*key), value) for key, value in sorted(offsets.items())]
+
+    def _get_identity(self, name, epoch, position):
+        source = self._lookahead_model.sources[name]
+        length = source.variant.vary_lengths(source.get_lengths(epoch), source.is_packed)[position]
+        return type(length), length
+
     def compute_state(self, step_count):
         """Return the state after the run's first `step_count` steps."""
         known_count = max(count for count in self._states if count <= step_count)
@@ -56,7 +78,7 @@ class ExpectedRun:
         for expected in self._steps[known_count:step_count]:
             for _ in expected.items + expected.dropped_items:
                 model.take_item()
-            step += bool(expected.items)
+            step = expected.step + 1 if expected.items else step
             if expected.is_last_in_epoch:
                 model.finish_epoch()
                 epoch = 0 if self._settings.is_mixture else model.sources["default"].epoch
@@ -65,7 +87,9 @@ class ExpectedRun:
 
     def _cut_step(self):
         settings, lookahead = self._settings, self._lookahead_items
-        batch_size, next_size = (get_batch_size(settings, self._step + i) for i in range(2))
+        self._step = self._lookahead_model.get_next_step(self._step)
+        batch_size = get_batch_size(settings, self._step)
+        next_size = get_batch_size(settings, self._lookahead_model.get_next_step(self._step + 1))
         while len(lookahead) < batch_size + next_size and (
             item := self._lookahead_model.take_item()
         ):
@@ -81,5 +105,7 @@ class ExpectedRun:
         step = ExpectedStep(self._step, self._epoch, items, dropped_items, is_last)
         self._step += bool(items)
         self._epoch += is_last and not settings.is_mixture
-        self._is_finished = is_last and not lookahead
+        # An epoch whose rows are all withheld has one step without items.
+        has_epoch = not settings.is_mixture and self._epoch < settings.sources[0].epoch_count
+        self._is_finished = is_last and not (lookahead or has_epoch)
         return step

@@ -1,7 +1,6 @@
 """One start of the job by a launcher, and the errors that its workers may raise."""
 
 from exactstream.checkpoint.run_log import NO_CHECKPOINT
-from exactstream.checkpoint.skips import describe_step_settings
 from exactstream.coordination.messages import RunSettings
 from exactstream.errors import (
     CheckpointError,
@@ -14,7 +13,6 @@ from exactstream.errors import (
 from exactstream.options import TimeoutOptions
 from tests.simulation.monitor import check_condition
 from tests.simulation.processes import WorkerProcess
-from tests.simulation.workload import omit_exclusions
 
 _SHORT_TIMEOUTS = TimeoutOptions(
     join_seconds=10, checkpoint_seconds=10, peer_seconds=12, reconnect_seconds=6
@@ -38,7 +36,7 @@ class Launch:
         self.fault_count = 0
         self.max_fault_count = 0 if is_last else random.choice([1, 2, 3, 6])
         self.is_delayed = self.may_fail = self.may_be_superseded = False
-        self.conflicts_with_skips = False
+        self.cannot_replay_skips = False
         # By the rollback in force at this launch's start, or by a later one.
         self.discarded_ids = set(simulation.monitor.discarded_ids)
         self.has_long_timeouts = random.random() < 0.25
@@ -97,20 +95,25 @@ class Launch:
             part in text for part in _INTERNAL_ERROR_TEXTS
         ):
             return False
-        if isinstance(error, ConfigurationError) and " skip_steps " in text:
-            self.conflicts_with_skips = True
-            own = describe_step_settings(self.settings.job)
-            required = self.simulation.monitor.required_step_settings
-            if "further exclusions" in text:
-                return any(required) and self.settings.job != omit_exclusions(self.settings.job)
-            return any(settings and (self.may_fail or settings != own) for settings in required)
+        if isinstance(error, ConfigurationError) and "by replaying them" in text:
+            self.cannot_replay_skips = True
+            jobs = (launch.settings.job for launch in self.simulation.launches)
+            return self.may_fail or any(map(self._lacks_argument, jobs))
         if isinstance(error, ConfigurationError):
             return self.may_fail and "mismatch: rank 0 has" in text
         # A worker that is late or cut off can miss the reason why its coordinator exited.
         return isinstance(error, CoordinationError | CheckpointError) and (
             self.may_fail
-            or (self.may_be_superseded and self.is_delayed)
+            or ((self.may_be_superseded or self.cannot_replay_skips) and self.is_delayed)
             or requested_id in self.simulation.monitor.expired_ids
+        )
+
+    def _lacks_argument(self, other_job):
+        """Return whether `other_job` has a transform, a source or a filter that this one lacks."""
+        job = self.settings.job
+        filters = {source.name: source.has_filter for source in job.sources}
+        return job.transform_version != other_job.transform_version or any(
+            s.name not in filters or s.has_filter > filters[s.name] for s in other_job.sources
         )
 
     def _draw_settings(self, is_read_only, is_last):
@@ -119,9 +122,6 @@ class Launch:
             retained_ids = self.simulation.monitor.list_retained_ids()
             requested_id = random.choice([NO_CHECKPOINT, *retained_ids])
         job = self.simulation.workload.draw_settings(has_all_sources=is_last)
-        if required := next(reversed(self.simulation.monitor.required_step_settings), None):
-            jobs = (launch.settings.job for launch in self.simulation.launches)
-            job = omit_exclusions(next(j for j in jobs if describe_step_settings(j) == required))
         world_size = random.choice([1, 1, 2, 2, 2, 2, 3, 3, 3, 5])
         replica_count = 2 if world_size < 3 and random.random() < 0.2 else 1
         return RunSettings(job, world_size, replica_count, not is_read_only, requested_id)

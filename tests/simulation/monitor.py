@@ -12,6 +12,7 @@ from exactstream.checkpoint.history import CheckpointHistory, read_retained
 from exactstream.checkpoint.log import read_record, read_records
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.records import CommitRecord, RollbackRecord, StartRecord
+from exactstream.checkpoint.skips import SkipStore
 from exactstream.errors import CheckpointOutcomeUnknownError
 from exactstream.order.splits import count_positions, slice_ranges
 from tests.simulation.expected_run import ExpectedRun, ExpectedState
@@ -42,11 +43,8 @@ def _raise_levels(levels, run):
 class SavedCheckpoint(NamedTuple):
     state: ExpectedState
     listed_bad_rows: tuple = ()
-    skipped_steps: frozenset = frozenset()
-
-    @property
-    def pending_skips(self):
-        return {bounds for bounds in self.skipped_steps if bounds[1] > self.state.step}
+    skipped_rows: dict = {}  # noqa: RUF012  # By step, as `ExpectedRun.list_rows` returns them.
+    run: object = None
 
 
 class RunHistory:
@@ -57,7 +55,7 @@ class RunHistory:
         self.first_latest_index = first_latest_index
         self.run_number = 0
         self.resumed_id = None
-        self.expected = None
+        self.resumed = self.job = self.expected = None
         self.members = {}
         self.step_counts = defaultdict(dict)  # By key and worker, for reports without a refusal.
         self.committed_entries = {}
@@ -74,10 +72,10 @@ class Monitor:
         self.checkpoints = {None: SavedCheckpoint(ExpectedState(simulation.workload.model))}
         self.latest_ids = [None]  # Each checkpoint that has been the latest, in order.
         self.expired_ids = set()
-        self.required_step_settings = []  # After each record; None without pending skips.
+        self._saved_by_entry = {}  # A rollback can change the skips of a checkpoint.
         self._root_ids = {}  # Each checkpoint's oldest ancestor.
         self.discarded_ids = set()  # By the last rollback. "" stands for step 0.
-        self._started_jobs = []  # The first step and the `JobSettings` of each start record.
+        self._started_runs = []
         self._simulation = simulation
         self._record_count = 0
         self._exclusion_levels = [{}]  # By source name, for each entry of `latest_ids`.
@@ -93,13 +91,6 @@ class Monitor:
 
     def list_retained_ids(self):
         return [key for key in self.checkpoints if key and key not in self.expired_ids]
-
-    def has_settings_change(self, checkpoint_id, step):
-        """Return whether a run started at the later `step` with other settings than before."""
-        saved_step = self.checkpoints[checkpoint_id].state.step
-        earlier = [job for first_step, job in self._started_jobs if first_step <= saved_step]
-        later = [job for first_step, job in self._started_jobs if saved_step < first_step == step]
-        return any(first != second for first in earlier for second in later)
 
     def store_object(self, name, data, creator=None):
         """`creator` is the process of a conditional create, and None for a plain write."""
@@ -124,7 +115,7 @@ class Monitor:
         check_equal(process.launch.settings, settings, "a started worker's settings")
         claimant = run.members.setdefault(process.worker, process)
         check_condition(claimant is process, "promise 2: two processes of one run hold a rank")
-        if run.expected is None:
+        if run.resumed is None:
             check_condition(not settings.saves_checkpoints, "promise 9: no start record exists")
             candidates = self.latest_ids[run.first_latest_index :]
             if settings.requested_checkpoint_id is not None:
@@ -136,8 +127,11 @@ class Monitor:
                 levels in [_raise_levels(o, run) for o in options], "exclusions were lost"
             )
             self._resume_run(run, checkpoint_id, levels)
+            run.resumed = self._saved_by_entry.get(checkpoint, run.resumed)
         check_equal(checkpoint_id, run.resumed_id, "promise 2: the resumed checkpoint")
         check_equal(run_number, run.run_number, "run_number")
+        if run.expected is None:
+            self._apply_skips(run, process.consumer.omitted_steps)
 
     def check_step(self, run, worker, index, step):
         """Check a worker's step `index`, counted from the run's start. None is the job's end."""
@@ -192,11 +186,40 @@ class Monitor:
         check_equal(remaining, [], "the expired manifests that a fault-free run left")
 
     def _resume_run(self, run, checkpoint_id, exclusion_levels):
-        run.resumed_id = checkpoint_id
-        run.expected = ExpectedRun(
-            self.checkpoints[checkpoint_id].state,
-            set_exclusion_levels(run.launch.settings.job, exclusion_levels),
-        )
+        run.resumed_id, run.resumed = checkpoint_id, self.checkpoints[checkpoint_id]
+        run.job = set_exclusion_levels(run.launch.settings.job, exclusion_levels)
+
+    def _apply_skips(self, run, omitted_steps):
+        """The run may choose which skipped steps to omit. The others must have the skipped rows."""
+        state, skipped_rows = run.resumed.state, run.resumed.skipped_rows
+        run.expected = ExpectedRun(state, run.job, {k: skipped_rows[k] for k in omitted_steps})
+        for step, rows in skipped_rows.items():
+            if step >= state.step:
+                kind = "omitted" if step in omitted_steps else "consumed"
+                self._simulation.statistics[f"skipped steps: {kind}"] += 1
+                if step not in omitted_steps:
+                    check_equal(run.expected.list_rows(step), rows, f"the skipped step {step}")
+
+    def _list_skipped_rows(self, saved, step):
+        """Return the rows of `step` in the last run that descends from the checkpoint `saved`."""
+        origin = saved.run
+        for run in self._started_runs:
+            lineage = [run]
+            while lineage[-1] is not saved.run and (resumed := lineage[-1].resumed).run:
+                if resumed.state.step < saved.state.step:
+                    break
+                lineage.append(resumed.run)
+            pending = run.record.latest.list_pending_skips() if run.record.latest else []
+            is_resolved = all(f"skipped-rows/{skip.key}" in self.objects for skip in pending)
+            if lineage[-1] is saved.run and is_resolved:
+                origin = next(r for r in lineage if r.resumed.state.step <= step)
+        if step in origin.resumed.skipped_rows:
+            return origin.resumed.skipped_rows[step]
+        if origin.expected is None:  # No worker has shown which steps it omits.
+            skips = SkipStore(self).select_skips(origin.record.latest, origin.record.settings)
+            steps = [range(skip.start, skip.stop) for skip in skips if skip.is_withheld]
+            self._apply_skips(origin, set().union(*steps))
+        return origin.expected.list_rows(step)
 
     def _apply_record(self, record, creator):
         self._simulation.record_event(creator, f"STORED {type(record).__name__} {record.number}")
@@ -219,10 +242,11 @@ class Monitor:
         latest_id, entry = self.latest_ids[-1], record.latest
         check_equal(entry and entry.checkpoint_id, latest_id, "promise 9: the latest checkpoint")
         check_condition(latest_id not in self.expired_ids, "promise 1: the latest has expired")
-        skipped_steps = self.checkpoints[latest_id].skipped_steps
-        check_equal(set(entry.skipped_steps if entry else ()), skipped_steps, "skipped_steps")
-        has_pending_skips = self.checkpoints[latest_id].pending_skips
-        self.required_step_settings.append(entry.skip_settings if has_pending_skips else None)
+        skipped_steps = (
+            {k for bounds in entry.skipped_steps for k in range(*bounds)} if entry else set()
+        )
+        check_equal(skipped_steps, set(self.checkpoints[latest_id].skipped_rows), "skipped_steps")
+        self._saved_by_entry[entry] = self.checkpoints[latest_id]
 
     def _transfer_ownership(self, run, checkpoint_id):
         self._owner = run
@@ -237,9 +261,8 @@ class Monitor:
         checkpoint_id = self.latest_ids[-1] if requested_id is None else requested_id or None
         check_equal(run.run_number, 0, "the number of a run's earlier start record")
         check_condition(requested_id not in self.discarded_ids, "a start undid a rollback")
-        run.run_number = record.number
-        first_step = self.checkpoints[checkpoint_id].state.step
-        self._started_jobs.append((first_step, run.launch.settings.job))
+        run.run_number, run.record = record.number, record
+        self._started_runs.append(run)
         self._transfer_ownership(run, checkpoint_id)
         self._resume_run(run, checkpoint_id, self._exclusion_levels[-1])
 
@@ -250,11 +273,11 @@ class Monitor:
             launch.discarded_ids |= self.discarded_ids
         if (steps := rollback.skip_steps) is not None:
             saved = self.checkpoints[rollback.checkpoint_id]
-            step = saved.state.step
-            skipped_steps = {(a, min(b, step)) for a, b in saved.skipped_steps if a < step}
-            if steps:
-                skipped_steps = saved.skipped_steps | {(steps.start, steps.stop)}
-            self.checkpoints[rollback.checkpoint_id] = saved._replace(skipped_steps=skipped_steps)
+            rows = {step: self._list_skipped_rows(saved, step) for step in steps}
+            for step, saved_rows in saved.skipped_rows.items():
+                if steps or step < saved.state.step or step in saved.state.model.omitted_steps:
+                    rows[step] = saved_rows
+            self.checkpoints[rollback.checkpoint_id] = saved._replace(skipped_rows=rows)
         self._transfer_ownership(None, rollback.checkpoint_id)
 
     def _apply_commit(self, entry, run):
@@ -275,7 +298,9 @@ class Monitor:
         listed = (*parent.listed_bad_rows, *self._read_bad_rows(entry))
         check_equal(sorted(listed), state.list_bad_rows(), "promises 3 and 8: the listed bad rows")
         check_equal(entry.bad_row_count, len(listed), "promise 3: bad_row_count")
-        self.checkpoints[entry.checkpoint_id] = SavedCheckpoint(state, listed, parent.skipped_steps)
+        self.checkpoints[entry.checkpoint_id] = parent._replace(
+            state=state, listed_bad_rows=listed, run=run
+        )
         root_id = self._root_ids.get(entry.parent_id, entry.checkpoint_id)
         self._root_ids[entry.checkpoint_id] = root_id
         self.latest_ids.append(entry.checkpoint_id)

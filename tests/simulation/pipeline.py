@@ -60,8 +60,9 @@ class SimulatedSource:
 class SimulatedPipeline:
     """Takes the role of `Prefetcher`, `BlockReader` and `RowProcessor`."""
 
-    def __init__(self, process, state, generation):
+    def __init__(self, process, state, generation, job):
         run, random = process.launch.settings, process.simulation.random
+        run = replace(run, job=job or run.job)
         self._sources = {
             s.name: SimulatedSource(s.row_count, random.choice([2, 7, 40]), random.random() < 0.3)
             for s in run.job.sources

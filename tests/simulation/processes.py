@@ -1,7 +1,6 @@
 """The simulated counterparts of `NetworkThread`, `CoordinatorServer` and the rollback command."""
 
 import math
-import re
 from functools import partial
 
 from exactstream.checkpoint.history import append_rollback
@@ -238,14 +237,7 @@ class RollbackProcess(Process):
         if error := future.exception():
             monitor = self.launch.simulation.monitor
             is_expired = self.checkpoint_id in monitor.expired_ids
-            is_beyond_change = (
-                self.skip_steps
-                and (match := re.search(r"changed at step (\d+)", str(error)))
-                and int(match[1]) < self.skip_steps.stop
-                and monitor.has_settings_change(self.checkpoint_id, int(match[1]))
-            )
-            is_refusal = (is_expired and type(error) is CheckpointError) or is_beyond_change
-            is_refusal = is_refusal and not self.record_count
+            is_refusal = is_expired and type(error) is CheckpointError and not self.record_count
             check_condition(is_refusal or "injected" in str(error), f"rollback raised {error!r}")
         else:
             check_condition(self.record_count == 1, "a rollback did not append exactly one record")

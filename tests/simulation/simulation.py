@@ -72,25 +72,33 @@ class Simulation:
                 self.start_launch()
                 self._wait_for_exits()
             self._run_remaining_events()
-            self._cancel_pending_skips()
+            self._run_launches_with_skips()
             self.start_launch(is_last=True)
             self._wait_for_exits()
+            while (launch := self.launches[-1]).cannot_replay_skips:
+                RollbackProcess(launch, self.monitor.latest_ids[-1], range(0))
+                self._run_remaining_events()
+                self.start_launch(is_last=True)
+                self._wait_for_exits()
             self._check_completion()
         finally:
             for process in list(self.scheduler.processes):
                 process.terminate()
+
+    def _run_launches_with_skips(self):
+        """Few schedules draw a rollback as a fault, and fewer still a fault in its replay."""
+        for _ in range(self.random.choice([0, 0, 0, 1, 3])):
+            if self.monitor.list_retained_ids():
+                self.start_rollback(self.launches[-1])
+                self._run_remaining_events()
+                self.start_launch()
+                self._run_remaining_events()
 
     def _run_remaining_events(self):
         """Late writes and relaunches are faults too, so they precede the last launch."""
         while self.scheduler.has_events:
             self.scheduler.run_until(lambda: self.scheduler.processes)
             self._wait_for_exits()
-
-    def _cancel_pending_skips(self):
-        """The last launch activates every source, which pending skips would forbid."""
-        while self.monitor.checkpoints[latest_id := self.monitor.latest_ids[-1]].pending_skips:
-            RollbackProcess(self.launches[-1], latest_id, range(0))
-            self._run_remaining_events()
 
     def _wait_for_exits(self):
         scheduler, deadline = self.scheduler, self.scheduler.time + _HANG_SECONDS
@@ -107,7 +115,7 @@ class Simulation:
                 launch.may_fail
                 or launch.may_be_superseded
                 or is_expired
-                or launch.conflicts_with_skips
+                or launch.cannot_replay_skips
                 or launch.may_undo_rollback
             ):
                 message = f"liveness: the finished workers of launch {launch.number}"

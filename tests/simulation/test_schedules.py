@@ -23,6 +23,8 @@ REQUIRED_STATES = {
     "storage: write rollback record",
     "storage: delete manifests",
     "worker: start run",
+    "worker: start replay",
+    "worker: report replay",
     "worker: reconnect",
     "worker: take unconfirmed step",
     "worker: apply rebalance",

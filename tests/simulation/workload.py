@@ -41,7 +41,7 @@ class Workload:
 
     def __init__(self, random):
         self._random = random
-        self.order_version = random.choice([1, 2, 2])
+        self.order_version = random.choice([1, 2, 3])
         is_mixture, is_packed = random.random() < 0.35, random.random() < 0.35
         names = ["a", "b", "c"][: random.randint(2, 3)] if is_mixture else ["default"]
         packing = (

@@ -8,12 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import patch
 
 from exactstream import build_index, list_checkpoints, roll_back_to_checkpoint
-from exactstream.checkpoint.log import read_records
-from exactstream.checkpoint.records import StartRecord
-from exactstream.checkpoint.skips import list_pending_skips
 from exactstream.cli import main
-from exactstream.errors import ConfigurationError
-from exactstream.storage import open_store
 from exactstream.testing.corpus import generate_corpus
 from exactstream.testing.events import LOG_FILE_PATTERN
 from exactstream.testing.verification.expected_rows import DataFiles
@@ -89,13 +84,9 @@ class ConsumeJob:
         packing = generator.choice(["", "", "--sequence-length 200 --separator-token-id 0"])
         drop_last = generator.choice(["", "", "--drop-last"])
         job_options = f"{generator.choice(epoch_options)} {packing} {drop_last}"
-        earlier_settings = []
         for stop_step in [*sorted(generator.sample(range(3, 20), 3)), 10**6]:
             batch_size = generator.choice([12, 12, 12, 5])
             weights = {name: generator.choice([1, 1, 1, 3]) for name in names if name != "default"}
-            if (run_index := self._find_run_of_pending_skips()) is not None:
-                batch_size, weights = earlier_settings[run_index]
-            earlier_settings.append((batch_size, weights))
             options = (
                 f"{job_options} --stop-step {stop_step} --checkpoint-interval 3 "
                 f"--global-batch-size {batch_size} {'--no-final-checkpoint' * (stop_step < 20)}"
@@ -104,24 +95,13 @@ class ConsumeJob:
             if stop_step < 20 and generator.random() < 0.4:
                 self._roll_back_at_random(generator)
 
-    def _find_run_of_pending_skips(self):
-        """Return the index of a run whose settings the next one must keep, if there is one."""
-        records = read_records(open_store(self.checkpoint_location))
-        if records and (latest := records[-1].latest) and list_pending_skips(latest):
-            starts = [record for record in records if isinstance(record, StartRecord)]
-            return [record.step_settings for record in starts].index(latest.skip_settings)
-        return None
-
     def _roll_back_at_random(self, generator):
         if checkpoints := list_checkpoints(self.checkpoint_location):
             checkpoint = generator.choice(checkpoints)
             start = checkpoint.step + generator.randrange(3)
             steps = generator.choice([None, range(start, start + generator.randint(1, 3))])
             location = self.checkpoint_location
-            try:
-                roll_back_to_checkpoint(location, checkpoint.checkpoint_id, skip_steps=steps)
-            except ConfigurationError:  # The settings changed before those steps.
-                roll_back_to_checkpoint(location, checkpoint.checkpoint_id)
+            roll_back_to_checkpoint(location, checkpoint.checkpoint_id, skip_steps=steps)
 
     def verify_logs(self, **options):
         defaults = {"transform": self.transform, "checkpoint_location": self.checkpoint_location}

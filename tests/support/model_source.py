@@ -45,17 +45,50 @@ class ModelSource:
         default_factory=dict
     )  # The identities that they were delivered with.
     passed_rows: tuple = ()  # (epoch, position, "bad", "dropped" or "filtered")
+    # By epoch and position, the identity and the token offsets of a row in skipped steps. `lengths`
+    # and all other offsets count only the remaining tokens.
+    withheld: dict = field(default_factory=dict)
 
     def __post_init__(self):
-        self.lengths = self.get_lengths(0)
+        self.lengths = self.whole_lengths = self.get_lengths(0)
 
     def set_variant(self, variant):
         self.variant = variant
-        self.lengths = variant.vary_lengths(self.get_lengths(self.epoch), self.is_packed)
+        self.whole_lengths = variant.vary_lengths(self.get_lengths(self.epoch), self.is_packed)
+        self.lengths = list(self.whole_lengths)
+        for (epoch, position), (identity, offsets) in self.withheld.items():
+            if epoch == self.epoch and (length := self.lengths[position]):
+                is_same = identity == self.get_identity(position)
+                self.lengths[position] = (is_same and length - len(offsets)) or EXCLUDED
+
+    def withhold_tokens(self, epoch, position, identity, offsets):
+        old_identity, old_offsets = self.withheld.get((epoch, position), (identity, set()))
+        offsets = old_offsets | offsets
+        start = self.list_first_offsets().get(position, 0) if epoch == self.epoch else 0
+        is_whole = identity != old_identity or start + len(offsets) >= identity[1]
+        entry = (None if is_whole else identity, offsets)
+        self.withheld = self.withheld | {(epoch, position): entry}
+
+    def convert_offset(self, position, offset):
+        """Return the offset in the whole row of a row's remaining token `offset`."""
+        for withheld_offset in sorted(self.withheld.get((self.epoch, position), (None, ()))[1]):
+            offset += withheld_offset <= offset
+        return offset
+
+    def list_first_offsets(self):
+        """Return the first undelivered token of each remaining position."""
+        starts = {}
+        for split, token_offset in zip(self.splits, self.token_offsets, strict=True):
+            for index, position in enumerate(split):
+                start = self.get_offsets(position).start + (0 if index else token_offset)
+                starts[int(position)] = min(start, starts.get(position, start))
+        return starts
 
     def get_identity(self, position):
         """Return a value that changes whenever the row's tokens do."""
-        return type(self.lengths[position]), self.lengths[position]
+        is_excluded = self.lengths[position] is EXCLUDED
+        length = EXCLUDED if is_excluded else self.whole_lengths[position]
+        return type(length), length
 
     def is_dropped(self, position):
         identity = self.get_identity(position)
@@ -216,14 +249,9 @@ class ModelSource:
     def distribute_tail(self, item_length, split_ids):
         """Pack the rest of all rows in one stream, and give each item to the next split ID."""
         self.is_in_tail = self.was_in_tail = True
-        starts = {}
-        for split, token_offset in zip(self.splits, self.token_offsets, strict=True):
-            for index, position in enumerate(split):
-                start = self.get_offsets(position).start + (0 if index else token_offset)
-                starts[int(position)] = min(start, starts.get(position, start))
         rests = {
             position: range(start, 0 if self.is_dropped(position) else self.lengths[position] or 0)
-            for position, start in starts.items()
+            for position, start in self.list_first_offsets().items()
         }
         if not any(rests.values()):
             return

@@ -1,6 +1,6 @@
 """The specification of the row order, one slot at a time and without workers.
 
-It shares only the hash function with the package. `SequentialModel` is order version 2.
+It shares only the hash function with the package. `SequentialModel` is order version 3.
 """
 
 import copy
@@ -48,6 +48,7 @@ class BaseModel:
     """A job whose only source is named "default" is not a mixture."""
 
     known_names = frozenset()  # Of the sources that some run has had.
+    omitted_steps = frozenset()
 
     def __init__(self, sources, split_count, sequence_length=None):
         self.sources = dict(sorted(sources.items()))
@@ -81,12 +82,18 @@ class BaseModel:
         return {n: max(1, int(Fraction(s.weight) / total * 2**30)) for n, s in active.items()}
 
     def set_sources(self, settings, step):
+        """Adopt the weights of `step`, or else the next ones that deliver or end the job."""
+        self.weight_step = step
         for source in self.sources.values():
             source.weight = 0
         for requested in settings.sources:
             source = self.sources[requested.name]
             source.weight = get_value(requested.weight, requested.weight_changes, step)
             source.epoch_count = requested.epoch_count
+        has_ended = any(source.weight and source.ends_job for source in self.sources.values())
+        later_steps = [k for s in settings.sources for k, _ in s.weight_changes if k > step]
+        if later_steps and not (self.get_shares() or has_ended):
+            self.set_sources(settings, min(later_steps))
 
     def set_item_format(self, settings):
         """Adopt `sequence_length`. Return whether it has changed."""
@@ -115,7 +122,25 @@ class BaseModel:
             self.advance_plan()
         split_id, name = self.remaining_slots.pop(0)
         source = self.sources[name]
-        return Item(name, source.epoch, split_id, source.take_item(split_id, self.item_length))
+        tokens = source.take_item(split_id, self.item_length)
+        tokens = tuple((position, source.convert_offset(position, i)) for position, i in tokens)
+        return Item(name, source.epoch, split_id, tokens)
+
+    def get_next_step(self, step):
+        return next(k for k in itertools.count(step) if k not in self.omitted_steps)
+
+    def omit_step(self, step, rows):
+        """Before `start_run`, withhold `rows`: (source, epoch, position, identity, offsets)."""
+        self.omitted_steps |= {step}
+        for name, *row in rows:
+            source = self.sources[name]
+            source.withhold_tokens(*row)
+            source.set_variant(source.variant)
+
+    def restart_round(self):
+        self.remaining_slots = []
+        for source in self.sources.values():
+            source.is_in_tail = False
 
     def finish_epoch(self):
         """Go from the last item of the job's epoch to the start of the next, or the job's end."""
@@ -155,26 +180,39 @@ class SequentialModel(BaseModel):
         """Apply the `JobSettings` of a run that starts with `step`."""
         self.set_variants(settings)
         mix, stop_items = (self.get_shares(), self.period), self.list_stop_items()
-        sizes = [settings.global_batch_size, *dict(settings.batch_size_changes).values()]
-        self.period = math.gcd(self.split_count, *sizes) if self.is_mixture else 1
         self.settings, has_other_items = settings, self.set_item_format(settings)
         steps = {s for source in settings.sources for s, _ in source.weight_changes if s >= step}
-        self.weight_changes = [
-            (self.next_item + sum(get_batch_size(settings, k) for k in range(step, s)), s)
-            for s in sorted(steps)
+        steps |= {
+            s
+            for s, _ in settings.batch_size_changes
+            if s >= step and self.compute_period(s) != self.compute_period(s - 1)
+        }
+        sizes = [
+            get_batch_size(settings, k) * (k not in self.omitted_steps)
+            for k in range(max(steps, default=0))
         ]
-        if step in steps:
-            self.set_sources(settings, step - 1)
+        changes = {self.next_item + sum(sizes[step:s]): s for s in sorted(steps)}
+        self.weight_changes = list(changes.items())
+        if self.next_item in changes:
+            self.set_mix(step - 1)
             is_pending = stop_items == [self.next_item] and not has_other_items
             if is_pending and (self.get_shares(), self.period) == mix:
                 return
             self.weight_changes = self.weight_changes[1:]
-        self.set_sources(settings, step)
+        self.set_mix(self.get_next_step(step))
         if has_other_items or (self.get_shares(), self.period) != mix:
             self.reset_placement()
         if self.list_stop_items() != stop_items:
             self.remaining_slots = []
         self.start_passes()
+
+    def compute_period(self, step):
+        batch_size = get_batch_size(self.settings, step)
+        return math.gcd(self.split_count, batch_size) if self.is_mixture else 1
+
+    def set_mix(self, step):
+        self.set_sources(self.settings, step)
+        self.period = self.compute_period(step)
 
     def take_item(self):
         item = super().take_item()
@@ -224,10 +262,10 @@ class SequentialModel(BaseModel):
     def advance_plan(self):
         """Change the weights, end passes, rebalance, or else fix the rest of the round."""
         self.start_passes()
-        shares = self.get_shares()
+        shares, period = self.get_shares(), self.period
         if self.list_stop_items() == [self.next_item]:
             (_, step), *self.weight_changes = self.weight_changes
-            self.set_sources(self.settings, step)
+            self.set_mix(step)
         elif not self.end_passes():
             stale = [n for n in shares if self.sources[n].was_in_tail > self.sources[n].is_in_tail]
             slots = self.list_round_slots()
@@ -235,9 +273,11 @@ class SequentialModel(BaseModel):
             self.remaining_slots = [] if exhausted else slots
             for name in exhausted:
                 self.rebalance_source(name)
-        elif not self.is_mixture and not self.sources["default"].positions.start:
+        elif self.is_mixture:
+            self.set_sources(self.settings, self.weight_step)
+        elif not self.sources["default"].positions.start:
             self.next_item += -self.next_item % self.split_count
-        if self.get_shares() != shares:
+        if (self.get_shares(), self.period) != (shares, period):
             self.reset_placement()
         self.start_passes()
 
@@ -285,6 +325,12 @@ class SequentialModel(BaseModel):
             lengths |= {i: grants[i] + part for i, part in zip(rates, parts, strict=True)}
         source.resize_splits({i: fixed[i] + length for i, length in lengths.items()})
         source.is_remixed = False
+
+
+class SequentialModelV2(SequentialModel):
+    def compute_period(self, step):
+        """The period divides the batch sizes of all steps."""
+        return math.gcd(*map(super().compute_period, [0, *dict(self.settings.batch_size_changes)]))
 
 
 class SequentialModelV1(BaseModel):
@@ -363,4 +409,4 @@ class SequentialModelV1(BaseModel):
         return sorted((split_id, name) for split_id, name in names.items() if name is not None)
 
 
-MODELS = {1: SequentialModelV1, 2: SequentialModel}
+MODELS = {1: SequentialModelV1, 2: SequentialModelV2, 3: SequentialModel}

@@ -95,12 +95,6 @@ def extend_exclusions(
     return replace(settings, sources=tuple(sources)), dict(sorted(exclusions.items()))
 
 
-def list_extended_sources(recorded: JobExclusions, exclusions: JobExclusions) -> list[str]:
-    """Return the sources of which `exclusions` has rows that `recorded` lacks."""
-    keys = {name: compute_exclusion_key(value) for name, value in exclusions.items()}
-    return [name for name, key in keys.items() if key != compute_exclusion_key(recorded.get(name))]
-
-
 def _activate_build(exclusions: JobExclusions, source_name: str, fingerprint: str) -> None:
     """Make the entry under `source_name` that of `fingerprint`, and keep that of another build."""
     if (entry := exclusions.get(source_name)) and entry.fingerprint != fingerprint:

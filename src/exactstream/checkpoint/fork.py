@@ -20,6 +20,7 @@ from exactstream.checkpoint.log import (
 )
 from exactstream.checkpoint.manifest import add_manifest, read_settings_changes
 from exactstream.checkpoint.records import Checkpoint, CheckpointEntry, ForkRecord
+from exactstream.checkpoint.skips import SkipStore
 from exactstream.errors import ConfigurationError
 from exactstream.storage import Location, StorageOptions, Store, open_store
 
@@ -97,8 +98,9 @@ def _copy_checkpoint(
     objects.write_objects(target)
     fingerprints = {phase.settings.fingerprint for phase in manifest.state.phase.sources}
     exclusions = read_exclusions(source, read_last_record(source), manifest.state.exclusions)
-    for fingerprint in fingerprints.union(entry.fingerprint for entry in exclusions.values()):
-        name = names.get_file_table_name(fingerprint)
+    fingerprints.update(excluded.fingerprint for excluded in exclusions.values())
+    skip_names = SkipStore(source).iterate_object_names(entry.skips)
+    for name in {*map(names.get_file_table_name, fingerprints), *skip_names}:
         with suppress(FileNotFoundError):
             target.write_object(name, source.read_object(name))
     return replace(

@@ -18,13 +18,11 @@ from exactstream.checkpoint.names import parse_record_number
 from exactstream.checkpoint.records import (
     Checkpoint,
     CheckpointEntry,
-    CommitRecord,
     ExpiryRecord,
     LogRecord,
     RollbackRecord,
-    StartRecord,
 )
-from exactstream.checkpoint.skips import add_skipped_steps
+from exactstream.checkpoint.skip_definition import add_skipped_steps
 from exactstream.errors import CheckpointError, ConfigurationError, DamagedCheckpointError
 from exactstream.order.state import BadRow
 from exactstream.storage import Location, StorageOptions, Store, open_store
@@ -152,9 +150,7 @@ def append_rollback(store: Store, checkpoint_id: str, skip_steps: range | None) 
     while True:
         entry, manifest = read_checkpoint(store, last, checkpoint_id)
         if skip_steps is not None:
-            starts = _read_start_records(store, last, entry.run_number)
-            saved_settings = manifest.settings_changes[-1].settings
-            entry = add_skipped_steps(entry, skip_steps, saved_settings, starts)
+            entry = add_skipped_steps(store, last, entry, manifest, skip_steps)
         record = RollbackRecord(
             last.number + 1,
             secrets.token_hex(16),
@@ -167,19 +163,6 @@ def append_rollback(store: Store, checkpoint_id: str, skip_steps: range | None) 
             write_hint(store, record)
             return entry
         last = read_record(store, record.number)
-
-
-def _read_start_records(store: Store, last: LogRecord, run_number: int) -> list[StartRecord]:
-    """Return the start records of the runs after `run_number`, with a few reads for each."""
-    starts, record = [], last
-    while record.number > run_number:
-        if isinstance(record, StartRecord):
-            starts.append(record)
-        if isinstance(record, CommitRecord | ExpiryRecord) and record.latest:
-            record = read_record(store, record.latest.run_number)
-        else:
-            record = read_record(store, record.number - 1)
-    return starts[::-1]
 
 
 def list_checkpoints(
@@ -211,16 +194,16 @@ def roll_back_to_checkpoint(
     Args:
         checkpoint_location: As passed to `Loader`.
         checkpoint_id: As `list_checkpoints` returns it.
-        skip_steps: Later runs consume the rows of these steps without delivering them; all other
-            steps keep their numbers and rows. Until the job has passed them, a resume with
-            settings that would put other rows in them is refused. The skips belong to this
-            checkpoint and its descendants. An empty range cancels those ahead of it.
+        skip_steps: Later runs deliver neither these steps nor, in that epoch, the rows that they
+            had, whatever settings change. With unchanged settings, all other steps keep their rows.
+            The next run finds the rows by reading up to these steps before its first batch. The
+            skips belong to this checkpoint and its descendants. An empty range cancels those ahead
+            of it, unless it was saved after a change that moved their rows.
         storage_options: Retry and connection settings.
 
     Raises:
         CheckpointError: The checkpoint is unknown, expired or damaged.
-        ConfigurationError: `skip_steps` starts before the checkpoint, or the batch size or the
-            mix changed between the checkpoint and those steps.
+        ConfigurationError: `skip_steps` starts before the checkpoint.
 
     Example:
         checkpoint = next(c for c in list_checkpoints("run") if c.step == 500)

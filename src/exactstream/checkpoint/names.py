@@ -9,6 +9,8 @@ BAD_ROW_DIRECTORY = "bad-rows"
 SETTINGS_DIRECTORY = "settings"
 FILE_TABLE_DIRECTORY = "corpora"
 EXCLUSION_DIRECTORY = "exclusions"
+SKIP_DIRECTORY = "skips"
+SKIPPED_ROW_DIRECTORY = "skipped-rows"
 STATUS_DIRECTORY = "status"
 # Holds the number of some record. It saves a listing, and reveals a deleted end of the log.
 HINT_NAME = "log-hint"

@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from exactstream.checkpoint.encoding import ObjectReference
 from exactstream.errors import ConfigurationError
+from exactstream.order.state import JobSettings, JobState
 
 MAX_METADATA_BYTES = 1 << 20
 # The metadata of a checkpoint that `Loader.state_dict` committed.
@@ -15,7 +16,7 @@ STATE_DICT_METADATA = {"saved_by": "Loader.state_dict"}
 # A further key of that metadata: the step of the last state passed to `Loader.mark_state_saved`.
 SAVED_MODEL_STEP_KEY = "saved_model_step"
 
-# By argument name, the values that determine which rows a step number selects.
+# In format 2, by argument name, the values that determine which rows a step number selects.
 StepSettings = dict[str, str]
 
 
@@ -49,6 +50,28 @@ class Checkpoint:
     global_batch_size: int
 
 
+class Skip(Struct, frozen=True):
+    """Skipped steps whose rows are stored under `key`. See `checkpoint.skips`.
+
+    Attributes:
+        withheld_step: The step at which a run with another order began to withhold the rows.
+        is_passed: Whether the cursors have passed all withheld rows, so that no run reads them.
+    """
+
+    start: int
+    stop: int
+    key: str
+    withheld_step: int | None = None
+    is_passed: bool = False
+
+    @property
+    def is_withheld(self) -> bool:
+        return self.withheld_step is not None
+
+    def is_omitted(self, state: JobState) -> bool:
+        return any((s.start, s.stop) == (self.start, self.stop) for s in state.omitted_steps)
+
+
 class CheckpointEntry(Struct, frozen=True):
     """The stored form of `Checkpoint`, with references to its objects."""
 
@@ -67,8 +90,12 @@ class CheckpointEntry(Struct, frozen=True):
     bad_row_segment: ObjectReference | None
     # The run that started this checkpoint's ancestry from step 0; 0 in format 1 and in a fork.
     root_run_number: int = 0
-    # The settings under which `skipped_steps` select their rows. None means the manifest's.
+    # In format 2, the settings that `skipped_steps` refer to. None means the manifest's.
     skip_settings: StepSettings | None = None
+    skips: tuple[Skip, ...] = ()  # The pending and the withheld ones. Their steps are disjoint.
+
+    def list_pending_skips(self) -> list[Skip]:
+        return [skip for skip in self.skips if skip.stop > self.step]
 
     def to_checkpoint(self) -> Checkpoint:
         return Checkpoint(
@@ -98,7 +125,8 @@ class _Record(Struct, frozen=True):
 class StartRecord(_Record, frozen=True, tag="start"):
     """A run took over the location. `time` is when its coordinator was launched."""
 
-    step_settings: StepSettings | None = None
+    settings: JobSettings | None = None
+    step_settings: StepSettings | None = None  # Format 2 has these instead.
 
 
 class CommitRecord(_Record, frozen=True, tag="commit"):

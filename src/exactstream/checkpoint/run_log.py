@@ -5,7 +5,6 @@ import time
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -20,7 +19,6 @@ from exactstream.checkpoint.corpora import (
 from exactstream.checkpoint.encoding import ObjectReference, PendingObjects, encode_object
 from exactstream.checkpoint.exclusions import (
     extend_exclusions,
-    list_extended_sources,
     read_exclusions,
     write_exclusions,
 )
@@ -53,14 +51,12 @@ from exactstream.checkpoint.records import (
     RollbackRecord,
     StartRecord,
 )
+from exactstream.checkpoint.resumption import ResumePoint, Resumption
 from exactstream.checkpoint.retention import list_unused_manifests, select_expired
 from exactstream.checkpoint.rollback_guard import check_rollback_holds
-from exactstream.checkpoint.skips import (
-    check_added_exclusions,
-    check_pending_skips,
-    describe_step_settings,
-    list_pending_skips,
-)
+from exactstream.checkpoint.skip_definition import upgrade_skips
+from exactstream.checkpoint.skip_replay import ReplayResult
+from exactstream.checkpoint.skips import SkipStore
 from exactstream.errors import (
     CheckpointLocationLostError,
     CheckpointOutcomeUnknownError,
@@ -69,10 +65,12 @@ from exactstream.errors import (
 )
 from exactstream.order.changes import check_consumed_steps
 from exactstream.order.invariants import check_state
-from exactstream.order.resume import create_initial_state, create_resumed_state
+from exactstream.order.resume import create_initial_state
 from exactstream.order.state import JobSettings, JobState, get_job_epoch
 from exactstream.storage import Store, check_conditional_create
 from exactstream.threads import map_requests
+
+__all__ = ["NO_CHECKPOINT", "ResumePoint", "RunLog", "RunLogSettings"]
 
 NO_CHECKPOINT = ""  # As `requested_checkpoint_id`: start from step 0.
 
@@ -90,11 +88,6 @@ class RunLogSettings:
     corpora: Mapping[str, CorpusFiles] = field(default_factory=dict)
 
 
-class ResumePoint(NamedTuple):
-    entry: CheckpointEntry | None
-    state: JobState
-
-
 class RunLog:
     """Appends one run's records to the commit log. Only the coordinator uses it.
 
@@ -110,6 +103,7 @@ class RunLog:
         self._unresolved: LogRecord | None = None
         self._changes: list[SettingsChange] = []
         self._exclusions: JobExclusions = {}
+        self._resumption: Resumption | None = None
         self._uncommitted_chunks: list[BadRowChunk] = []
         self._attempt_count = 0
         self._retained: RetainedCheckpoints | None = None
@@ -128,6 +122,8 @@ class RunLog:
         while True:
             if self._run.requested_checkpoint_id is not None:
                 check_rollback_holds(self.store, self._last, point.entry)
+            if self._resumption:
+                self._resumption.skip_store.write_objects()
             record = StartRecord(
                 self._next_number,
                 self._run.writer_id,
@@ -135,15 +131,24 @@ class RunLog:
                 point.entry,
                 self._snapshot_number,
                 write_exclusions(self.store, self._last, self._exclusions),
-                describe_step_settings(self._run.settings),
+                self._changes[-1].settings,
             )
             if append_record(self.store, record):
                 break
             self._pass_record(read_record(self.store, record.number), is_starting=True)
             point = self._load_resume_point(is_starting=True)
-        check_conditional_create(self.store, get_record_name(record.number), encode_object(record))
+        probed = self._last or record  # GCS allows one write per second to a name.
+        check_conditional_create(self.store, get_record_name(probed.number), encode_object(probed))
         self._last, self.run_number = record, record.number
         return point
+
+    def finish_replay(self, result: ReplayResult) -> ResumePoint:
+        """Return the point after a replay. A run with a start record stores the skipped rows."""
+        assert self._resumption
+        self._resumption.add_result(result)
+        if self.run_number:
+            self._resumption.skip_store.write_objects()
+        return self._resumption.create_point()
 
     def write_file_tables(self) -> None:
         """Store the sources' file tables. If this fails at the start, each commit tries again."""
@@ -307,7 +312,8 @@ class RunLog:
                     raise
                 self._pass_record(record, is_starting=is_starting)
             else:
-                return ResumePoint(entry, self._resume_manifest(entry, manifest))
+                return self._resume_manifest(entry, manifest)
+        self._resumption = None
         recorded = read_exclusions(self.store, self._last)
         settings, self._exclusions = extend_exclusions(
             self.store, self._run.settings, recorded, self._run.corpora
@@ -325,7 +331,7 @@ class RunLog:
             return None
         return read_entry(self.store, self._last, requested_id)
 
-    def _resume_manifest(self, entry: CheckpointEntry, manifest: Manifest) -> JobState:
+    def _resume_manifest(self, entry: CheckpointEntry, manifest: Manifest) -> ResumePoint:
         settings, saved = self._run.settings, manifest.settings_changes[-1].settings
         settings = pin_sources(settings, manifest.state, self._run.corpora)
         check_corpora(self.store, settings, saved, manifest.state, self._run.corpora)
@@ -333,16 +339,16 @@ class RunLog:
         settings, self._exclusions = extend_exclusions(
             self.store, settings, recorded, self._run.corpora, manifest
         )
-        check_added_exclusions(entry, list_extended_sources(recorded, self._exclusions))
-        check_pending_skips(entry, saved, settings)
         self._changes = manifest.settings_changes
         if settings != saved:
             if settings.batch_size_changes or any(s.weight_changes for s in settings.sources):
                 history = {c.step: c.settings for c in read_settings_changes(self.store, manifest)}
                 check_consumed_steps(settings, history, manifest.state.step)
             self._changes = [*self._changes, SettingsChange(manifest.state.step, settings)]
-        state = create_resumed_state(settings, saved, manifest.state)
-        return replace(state, exclusions=self._exclusions)
+        skip_store = SkipStore(self.store)
+        entry = upgrade_skips(skip_store, entry, manifest, recorded, settings)
+        self._resumption = Resumption(skip_store, entry, manifest, settings, self._exclusions)
+        return self._resumption.create_point()
 
     def _write_checkpoint_objects(self, state: JobState, metadata_json: str) -> CheckpointEntry:
         # No other run or attempt uses these names, so a delayed write cannot replace an object.
@@ -380,9 +386,5 @@ class RunLog:
             manifest=reference,
             bad_row_segment=segment,
             root_run_number=parent.root_run_number if parent else self.run_number,
-            skip_settings=(
-                describe_step_settings(run.settings)
-                if parent and list_pending_skips(parent)
-                else None
-            ),
+            skips=self._resumption.skips if self._resumption else (),
         )

@@ -1,142 +1,222 @@
-"""Ties the steps that a rollback skips to the rows that those steps had."""
+"""The stored rows of skipped steps, and how each run withholds them.
 
-import msgspec
+A rollback stores a `SkipDefinition`. The next run replays it and stores a `SkipResolution`. A run
+that has the same order as the definition consumes the steps without delivering them, so all other
+steps keep their rows. Any other run withholds the stored rows and omits the steps' numbers.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
+
+import numpy as np
+from msgspec import Struct
 from msgspec.structs import replace
 
-from exactstream.checkpoint.encoding import compute_checksum
-from exactstream.checkpoint.records import CheckpointEntry, StartRecord, StepSettings
-from exactstream.errors import ConfigurationError
-from exactstream.order.state import JobSettings
+from exactstream.checkpoint import encoding
+from exactstream.checkpoint.corpora import JobExclusions
+from exactstream.checkpoint.names import SKIP_DIRECTORY, SKIPPED_ROW_DIRECTORY
+from exactstream.checkpoint.records import CheckpointEntry, Skip
+from exactstream.errors import ConfigurationError, DamagedCheckpointError
+from exactstream.order import step_rows
+from exactstream.order.comparison import have_same_steps
+from exactstream.order.resume import create_resumed_state
+from exactstream.order.row_changes import restart_round
+from exactstream.order.row_ranges import RowRanges
+from exactstream.order.shuffle import IntArray
+from exactstream.order.state import JobSettings, JobState, OmittedSteps, SourcePhase, SourceSettings
+from exactstream.storage import Store
 
-_MAX_DESCRIPTION_LENGTH = 400
-_STEP_SEPARATOR = " from step "
+
+class RunOrder(Struct, frozen=True):
+    """What determines the order of a run that starts at `step`, besides its checkpoint."""
+
+    step: int
+    settings: JobSettings
+    exclusions: JobExclusions
+    withheld_skips: tuple[Skip, ...]
 
 
-def describe_step_settings(settings: JobSettings) -> StepSettings:
-    """Return the settings that may change at a resume and that move rows to other steps.
+class SkipDefinition(Struct, frozen=True):
+    """The order in which the steps from `start` up to `stop` have the rows to skip.
 
-    Each later value of a schedule has its own key, such as "global_batch_size from step 100".
+    Attributes:
+        runs: Each change of the order from the rollback's checkpoint on.
+        first_run_index: The run with which a replay starts.
+        state, saved_settings: Those of the checkpoint that this run resumed.
     """
-    described = {
-        "global_batch_size": str(settings.global_batch_size),
-        "drop_last": str(settings.drop_last),
-        "sequence_length": str(settings.packing and settings.packing.sequence_length),
-        "sources": _describe_sources(settings, 0),
-        "transform_version": repr(settings.transform_version),
-    }
-    for source in settings.sources:
-        if source.columns:
-            described[f"columns of source {source.name!r}"] = repr(list(source.columns))
-        if source.has_filter:
-            described[f"filter of source {source.name!r}"] = "a filter"
-    for step, batch_size in settings.batch_size_changes:
-        described[f"global_batch_size{_STEP_SEPARATOR}{step}"] = str(batch_size)
-    for step in sorted({step for source in settings.sources for step, _ in source.weight_changes}):
-        described[f"sources{_STEP_SEPARATOR}{step}"] = _describe_sources(settings, step)
-    return described
+
+    start: int
+    stop: int
+    checkpoint_id: str
+    runs: list[RunOrder]
+    first_run_index: int
+    state: JobState
+    saved_settings: JobSettings
 
 
-def _describe_sources(settings: JobSettings, step: int) -> str:
-    if not settings.is_mixture:
-        return "a single index"
-    total_weight = sum(source.get_weight(step) for source in settings.sources)
-    text = ", ".join(
-        f"{source.name} (share={weight / total_weight:.12g}, epoch_count={source.epoch_count})"
-        for source in settings.sources
-        if (weight := source.get_weight(step))
-    )
-    if len(text) > _MAX_DESCRIPTION_LENGTH:
-        return f"the mix with checksum {compute_checksum(msgspec.json.encode(text))}"
-    return text
+class SkippedSource(Struct, frozen=True):
+    """One source's rows in the skipped steps, and its pass after the last of them."""
+
+    fragments: bytes  # See `order.step_rows`.
+    phase: SourcePhase
+    started_positions: bytes
+
+    def is_passed(self, state: JobState, source_index: int) -> bool:
+        """Return whether the cursors of `state` are known to have passed all of these rows."""
+        source, own = state.phase.sources[source_index], self.phase
+        if len({(s.pass_key, s.stripes, s.lane_count) for s in (source, own)}) > 1:
+            return source.epoch > own.epoch
+        remaining = step_rows.list_positions(state, source_index, are_started=False)
+        unrelated = remaining.subtract_rows(RowRanges.decode(self.started_positions))
+        return unrelated.row_count == remaining.row_count
 
 
-def _find_difference(first: StepSettings, second: StepSettings, stop_step: int) -> str | None:
-    """Return the key of a setting that differs and applies before `stop_step`."""
-    for key in first | second:
-        suffix = key.rpartition(_STEP_SEPARATOR)[2]
-        first_step = int(suffix) if suffix.isdecimal() else 0
-        if first_step < stop_step and first.get(key) != second.get(key):
-            return key
-    return None
+class SkipResolution(Struct, frozen=True):
+    """The result of replaying a `SkipDefinition`."""
+
+    sources: dict[str, SkippedSource]
+    is_exhausted: bool  # Whether the scheduled sources ended, after which later weights apply.
 
 
-def list_pending_skips(entry: CheckpointEntry) -> list[tuple[int, int]]:
-    return [(start, stop) for start, stop in entry.skipped_steps if stop > entry.step]
+class SkipStore:
+    """Reads, caches and writes the skip objects of a checkpoint location."""
 
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._definitions: dict[str, SkipDefinition] = {}
+        self._resolutions: dict[str, SkipResolution] = {}
+        self._unwritten: dict[str, bytes] = {}
 
-def check_pending_skips(entry: CheckpointEntry, saved: JobSettings, settings: JobSettings) -> None:
-    """Raise if resuming `entry` with `settings` would skip other rows than the rollback named."""
-    if not (pending := list_pending_skips(entry)):
-        return
-    expected = entry.skip_settings or describe_step_settings(saved)
-    actual, stop_step = describe_step_settings(settings), max(stop for _, stop in pending)
-    if key := _find_difference(expected, actual, stop_step):
-        steps = ",".join(f"{start}:{stop}" for start, stop in pending)
-        raise ConfigurationError(
-            f"{key} mismatch: skip_steps {steps} name the rows that those steps have with "
-            f"{expected.get(key, 'no change')}, loader has {actual.get(key, 'no change')}. Make "
-            f"the change from step {stop_step} on, with a schedule such as {{0: old, {stop_step}: "
-            "new} or at a later resume, or remove the skips with `exactstream rollback "
-            "--cancel-skips`"
+    def add_definition(self, definition: SkipDefinition) -> Skip:
+        key = encoding.compute_checksum(data := encoding.encode_object(definition))
+        self._definitions[key], self._unwritten[f"{SKIP_DIRECTORY}/{key}"] = definition, data
+        return Skip(definition.start, definition.stop, key)
+
+    def add_resolution(self, skip: Skip, resolution: SkipResolution) -> None:
+        self._resolutions[skip.key] = resolution
+        self._unwritten[f"{SKIPPED_ROW_DIRECTORY}/{skip.key}"] = encoding.encode_object(resolution)
+
+    def write_objects(self) -> None:
+        """Store what was added. All writers of a name have the same rows, so the first one wins."""
+        while self._unwritten:
+            self._store.create_object(*self._unwritten.popitem())
+
+    def read_definition(self, skip: Skip) -> SkipDefinition:
+        if (key := skip.key) not in self._definitions:
+            reference = encoding.ObjectReference(f"{SKIP_DIRECTORY}/{key}", key)
+            definition = encoding.read_referenced_object(self._store, reference, SkipDefinition)
+            self._definitions[key] = definition
+        return self._definitions[key]
+
+    def find_resolution(self, skip: Skip) -> SkipResolution | None:
+        """Return None if no run has replayed `skip` yet."""
+        if (key := skip.key) not in self._resolutions:
+            with suppress(FileNotFoundError):
+                name = f"{SKIPPED_ROW_DIRECTORY}/{key}"
+                self._resolutions[key] = encoding.read_object(self._store, name, SkipResolution)
+        return self._resolutions.get(key)
+
+    def iterate_object_names(self, skips: Iterable[Skip]) -> Iterator[str]:
+        """Yield the objects that a fork with `skips` needs. A resolution may not exist yet."""
+        for skip in skips:
+            yield from (f"{SKIP_DIRECTORY}/{skip.key}", f"{SKIPPED_ROW_DIRECTORY}/{skip.key}")
+            others = {s for run in self.read_definition(skip).runs for s in run.withheld_skips}
+            yield from (f"{SKIPPED_ROW_DIRECTORY}/{other.key}" for other in others)
+
+    def select_skips(self, entry: CheckpointEntry, settings: JobSettings) -> tuple[Skip, ...]:
+        """Return the skips of a run that resumes `entry`, with `withheld_step` if they moved."""
+        skips = [s for s in entry.skips if s.is_withheld or s.stop > entry.step]
+        # Withholding the rows of one skip changes the order for all others.
+        while moved := next((s for s in skips if self._has_moved(s, skips, settings)), None):
+            skips[skips.index(moved)] = replace(moved, withheld_step=entry.step)
+        return tuple(skips)
+
+    def mark_passed_skips(self, skips: Iterable[Skip], state: JobState) -> tuple[Skip, ...]:
+        return tuple(
+            replace(skip, is_passed=True)
+            if skip.is_withheld and skip.is_omitted(state) and not self._list_remaining(skip, state)
+            else skip
+            for skip in skips
         )
 
+    def resume_state(self, run: RunOrder, saved: JobSettings, state: JobState) -> JobState:
+        """Return the first state of `run`, from a checkpoint's settings `saved` and its `state`.
 
-def check_added_exclusions(entry: CheckpointEntry, source_names: list[str]) -> None:
-    """Raise if a run that resumes `entry` excludes further rows while skips are pending."""
-    if source_names and (pending := list_pending_skips(entry)):
-        steps = ",".join(f"{start}:{stop}" for start, stop in pending)
-        raise ConfigurationError(
-            f"source {source_names[0]!r}: further exclusions would put other rows in skip_steps "
-            f"{steps}. Add them after those steps; or run `exactstream rollback --cancel-skips`, "
-            "start with the exclusions, and then roll back with the steps to skip"
+        Raises:
+            ConfigurationError: The settings of `run` would repeat or lose rows.
+        """
+        parts: defaultdict[str, list[IntArray]] = defaultdict(list)
+        for skip in run.withheld_skips:
+            fragments = dict(self.iterate_fragments(skip, self._list_remaining(skip, state)))
+            for name, matrix in fragments.items():
+                _check_fingerprint(run.settings, self._read_sources(skip)[name].phase.settings)
+                parts[name].append(matrix[matrix[:, step_rows.STEP] >= (skip.withheld_step or 0)])
+            if not skip.is_omitted(state):
+                steps = OmittedSteps(skip.start, skip.stop, sum(map(len, fragments.values())))
+                state = replace(state, omitted_steps=tuple(sorted((*state.omitted_steps, steps))))
+                state = restart_round(
+                    state, [source.settings.name for source in state.phase.sources]
+                )
+        merged = (step_rows.merge_fragments(n, np.concatenate(p)) for n, p in parts.items())
+        return replace(
+            create_resumed_state(run.settings, saved, state),
+            exclusions=run.exclusions,
+            withheld_rows=tuple(rows for epochs in merged for rows in epochs),
         )
 
+    def iterate_fragments(
+        self, skip: Skip, source_names: Iterable[str]
+    ) -> Iterator[tuple[str, IntArray]]:
+        """Yield those of `source_names` that the skip's resolution has, with their fragments."""
+        for name in source_names:
+            if source := self._read_sources(skip).get(name):
+                matrix = step_rows.decode_fragments(source.fragments)
+                steps = matrix[:, step_rows.STEP]
+                yield name, matrix[(skip.start <= steps) & (steps < skip.stop)]
 
-def add_skipped_steps(
-    entry: CheckpointEntry, steps: range, saved: JobSettings, later_starts: list[StartRecord]
-) -> CheckpointEntry:
-    """Return `entry` with `steps` skipped. An empty range cancels the skips ahead of it.
-
-    Args:
-        saved: The settings in the checkpoint's manifest.
-        later_starts: The start records of all later runs, which show how `steps` were cut.
-    """
-    if (
-        not isinstance(steps, range)
-        or steps.step != 1
-        or steps.start > steps.stop
-        or (steps and steps.start < entry.step)
-    ):
-        raise ConfigurationError(
-            f"skip_steps must be a range of consecutive steps from the checkpoint's step "
-            f"{entry.step} on, got {steps!r}"
+    def _read_sources(self, skip: Skip) -> dict[str, SkippedSource]:
+        if resolution := self.find_resolution(skip):
+            return resolution.sources
+        raise DamagedCheckpointError(
+            f"{self._store.location}/{SKIPPED_ROW_DIRECTORY}/{skip.key} holds the rows of "
+            f"skip_steps {skip.start}:{skip.stop} but is missing"
         )
-    if not steps:
-        passed = {(start, min(stop, entry.step)) for start, stop in entry.skipped_steps}
-        skipped = sorted((start, stop) for start, stop in passed if start < stop)
-        return replace(entry, skipped_steps=tuple(skipped), skip_settings=None)
-    if not list_pending_skips(entry):
-        entry = replace(entry, skip_settings=_find_skip_settings(entry, steps, saved, later_starts))
-    skipped = sorted({*entry.skipped_steps, (steps.start, steps.stop)})
-    return replace(entry, skipped_steps=tuple(skipped))
 
+    def _list_remaining(self, skip: Skip, state: JobState) -> list[str]:
+        """Return the sources that can have rows of `skip` ahead of the cursors of `state`."""
+        indices = {source.settings.name: i for i, source in enumerate(state.phase.sources)}
+        return [
+            name
+            for name, source in ({} if skip.is_passed else self._read_sources(skip)).items()
+            if name not in indices or not source.is_passed(state, indices[name])
+        ]
 
-def _find_skip_settings(
-    entry: CheckpointEntry, steps: range, saved: JobSettings, later_starts: list[StartRecord]
-) -> StepSettings:
-    """Return the settings with which the job last ran from `entry` through `steps`."""
-    settings_by_step = {entry.step: describe_step_settings(saved)}
-    for record in later_starts:
-        if record.step_settings and record.latest:
-            start_step = record.latest.step
-            if entry.step <= start_step < steps.stop:
-                settings_by_step = {s: v for s, v in settings_by_step.items() if s < start_step}
-                settings_by_step[start_step] = record.step_settings
-    for step, settings in settings_by_step.items():
-        if key := _find_difference(settings_by_step[entry.step], settings, steps.stop):
-            raise ConfigurationError(
-                f"{key} changed at step {step}, so a run from step {entry.step} would have "
-                f"other rows in skip_steps {steps.start}:{steps.stop}. Roll back to the checkpoint "
-                f"at step {step} to skip later steps, or skip only steps before it"
+    def _has_moved(self, skip: Skip, skips: Sequence[Skip], settings: JobSettings) -> bool:
+        """Return whether a run with `skips` and `settings` would consume other rows in `skip`."""
+        if skip.is_withheld:
+            return False
+        definition, resolution = self.read_definition(skip), self.find_resolution(skip)
+        stop_step = definition.stop if resolution and not resolution.is_exhausted else None
+        withheld = {(s.start, s.stop, s.key) for s in list_withheld_skips(skips)}
+        return not all(
+            {(s.start, s.stop, s.key) for s in run.withheld_skips} == withheld
+            and have_same_steps(
+                run.settings, settings, definition.state, definition.runs[0].step, stop_step
             )
-    return settings_by_step[entry.step]
+            for run in definition.runs
+        )
+
+
+def _check_fingerprint(settings: JobSettings, skipped: SourceSettings) -> None:
+    """The checkpoint pins no build for a source that was added between it and the skipped steps."""
+    for source in settings.sources:
+        if source.name == skipped.name and source.fingerprint != skipped.fingerprint:
+            raise ConfigurationError(
+                f"source {source.name!r}: corpus fingerprint mismatch: the row IDs of skip_steps "
+                f"refer to {skipped.fingerprint!r}, loader has {source.fingerprint!r}"
+            )
+
+
+def list_withheld_skips(skips: Iterable[Skip]) -> tuple[Skip, ...]:
+    return tuple(skip for skip in skips if skip.is_withheld)

@@ -6,6 +6,8 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from exactstream.checkpoint.bad_rows import BadRowChunk
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.status import PendingCheckpointStatus
@@ -115,12 +117,10 @@ class CheckpointCollector:
             reports = self._pending[key].reports
             if len(reports) < self._settings.worker_count:
                 return
-            phase_index = reports[0].phase_index
-            if phase_index is None:
-                phase_index = self._planner.find_phase_index(reports[0].slot)
+            phase_index = self._planner.find_phase_index(reports[0].slot, reports[0].phase_index)
             if phase_index is None:
                 return
-            if deviating := self._list_deviating_workers(reports):
+            if deviating := list_deviating_workers(reports, self._settings.world_size):
                 names = self._settings.describe_workers(deviating)
                 self._refuse(key, f"{names} consumed other rows; is the transform deterministic?")
             elif self._pass_audit(key, phase_index):
@@ -196,50 +196,56 @@ class CheckpointCollector:
             counts[chunk.source, chunk.epoch] += chunk.row_count
         return counts
 
-    def _list_deviating_workers(self, reports: dict[int, CursorReport]) -> list[int]:
-        return [
-            worker
-            for worker, report in reports.items()
-            if (report.slot, report.phase_index) != (reports[0].slot, reports[0].phase_index)
-            or report.cursors != reports[worker % self._settings.world_size].cursors
-        ]
-
     def _merge_reports(
         self, reports: dict[int, CursorReport], phase_index: int
     ) -> MergedCheckpoint:
-        key, split_count = reports[0].key, self._planner.start.split_count
-        phase, split_tables, token_ranges = self._planner.release_phases(phase_index)
-        rank_cursors = [reports[rank].cursors for rank in range(self._settings.world_size)]
-        cursors = [_merge_cursors(c, split_count) for c in zip(*rank_cursors, strict=True)]
+        key, ranks = reports[0].key, range(self._settings.world_size)
+        state = merge_state(self._planner, phase_index, [reports[rank] for rank in ranks])
         self._bad_row_counts = self._count_bad_rows(key)
-        chunks = self._take_chunks(key)
-        counts = [self._bad_row_counts[s.settings.name, s.epoch] for s in phase.sources]
-        filtered_counts = Counter(self._planner.start.filtered_row_counts)
-        resume_blocks: BlockRecords = {}
-        for rank in range(self._settings.world_size):
-            for name, blocks in reports[rank].resume_blocks.items():
-                resume_blocks.setdefault(name, {}).update(blocks)
-            if rank_counts := reports[rank].filtered_row_counts:
-                filtered_counts.update(rank_counts)
-        state = JobState(
-            split_count,
-            key[0],
-            reports[0].slot,
-            phase,
-            split_tables,
-            cursors,
-            counts,
-            self._planner.auditor.samples,
-            token_ranges,
-            filtered_row_counts=dict(filtered_counts),
-            resume_blocks=resume_blocks,
-        )
-        return MergedCheckpoint(key, state, reports[0].metadata_json, chunks)
+        counts = [self._bad_row_counts[s.settings.name, s.epoch] for s in state.phase.sources]
+        state = replace(state, bad_row_counts=counts)
+        return MergedCheckpoint(key, state, reports[0].metadata_json, self._take_chunks(key))
 
     def _take_chunks(self, key: CheckpointKey) -> list[BadRowChunk]:
         entries = sorted((e for e in self._chunks if e[0] <= key), key=lambda entry: entry[:2])
         self._chunks = [entry for entry in self._chunks if entry[0] > key]
         return [chunk for entry in entries for chunk in entry[2]]
+
+
+def list_deviating_workers(reports: dict[int, CursorReport], world_size: int) -> list[int]:
+    return [
+        worker
+        for worker, report in reports.items()
+        if (report.slot, report.phase_index) != (reports[0].slot, reports[0].phase_index)
+        or report.cursors != reports[worker % world_size].cursors
+    ]
+
+
+def merge_state(planner: Planner, phase_index: int, reports: Sequence[CursorReport]) -> JobState:
+    """Return the state that `reports` of all ranks describe, with `bad_row_counts` of 0."""
+    start, (phase, split_tables, token_ranges) = planner.start, planner.get_phase(phase_index)
+    source_cursors = zip(*(report.cursors for report in reports), strict=True)
+    filtered_counts = Counter(start.filtered_row_counts)
+    resume_blocks: BlockRecords = {}
+    for report in reports:
+        for name, blocks in report.resume_blocks.items():
+            resume_blocks.setdefault(name, {}).update(blocks)
+        if report.filtered_row_counts:
+            filtered_counts.update(report.filtered_row_counts)
+    return JobState(
+        start.split_count,
+        reports[0].key[0],
+        reports[0].slot,
+        phase,
+        split_tables,
+        [_merge_cursors(cursors, start.split_count) for cursors in source_cursors],
+        [0] * len(phase.sources),
+        planner.auditor.samples,
+        token_ranges,
+        filtered_row_counts=dict(filtered_counts),
+        resume_blocks=resume_blocks,
+        omitted_steps=start.omitted_steps,
+    )
 
 
 def _merge_cursors(rank_cursors: Sequence[SourceCursors], split_count: int) -> SourceCursors:

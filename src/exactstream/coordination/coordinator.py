@@ -34,11 +34,15 @@ from exactstream.coordination.messages import (
     Liveness,
     Probe,
     ProbeReply,
+    Reassignment,
+    ReassignmentReply,
     Reconnection,
     Rejection,
+    ReplayReport,
     RunSettings,
     StopProposal,
 )
+from exactstream.coordination.replay_collector import ReplayCollector
 from exactstream.coordination.run_status import create_run_status
 from exactstream.coordination.stopping import StopCollector
 from exactstream.errors import (
@@ -74,6 +78,9 @@ class Coordinator:
     `now` is a monotonic time in seconds. A run that saves no checkpoints appends no start record,
     so it starts without waiting for all workers. `submit_task` runs the methods of `run_log` that
     read or append records. `submit_maintenance` runs the writes that no commit should wait for.
+
+    After a rollback with skipped steps, the workers first run the `ReplayTask`s of `run_log`. Each
+    has its own planner, and ends with a `Reassignment`.
     """
 
     def __init__(
@@ -90,6 +97,7 @@ class Coordinator:
         self._settings = settings
         self._timeouts = timeouts
         self._run_log = run_log if settings.saves_checkpoints else None
+        self._resumed_log = run_log  # Also that of a run that saves no checkpoints.
         self._submit_task = submit_task
         self._submit_maintenance = submit_maintenance or submit_task
         self._start_blocker: str | None = None
@@ -100,6 +108,8 @@ class Coordinator:
         self._planner: Planner | None = None
         self._collector: CheckpointCollector | None = None
         self._departures: Departures | None = None
+        self._replay_collector: ReplayCollector | None = None
+        self._reassigned_workers: set[int] = set()  # Their events are still for an earlier planner.
         self._liveness_check = LivenessCheck(self.membership, self._check_fence)
         self._unfinished_commit_count = 0
         self._stop_collector = StopCollector(settings, self.membership, timeouts.checkpoint_seconds)
@@ -254,6 +264,11 @@ class Coordinator:
             self.membership.remove_connection(member.channel.connection)
         elif self.error or self._is_dismissed or member.has_exited:
             return
+        elif isinstance(message, Leave) and self._replay_collector:
+            name = self._settings.describe_workers([member.worker])
+            if message.error:
+                raise message.error.to_error()
+            raise CoordinationError(f"{name} closed during the replay of skip_steps")
         elif isinstance(message, Leave) and self._departures and not member.leave:
             self._departures.add_leave(member, message)
             if message.error and message.error.type_name == TooManyBadRowsError.__name__:
@@ -265,8 +280,13 @@ class Coordinator:
             self._stop_collector.add_proposal(member.worker, message.step, now)
         elif isinstance(message, CursorReport) and self._collector and self._run_log:
             self._collector.add_report(member.worker, message, now)
+        elif isinstance(message, ReplayReport) and self._replay_collector:
+            self._replay_collector.reports[member.worker] = message
+        elif isinstance(message, ReassignmentReply):
+            self._reassigned_workers.discard(member.worker)
         elif isinstance(message, SequencerEvent) and self._planner:
-            self._planner.handle_event(member.worker, message)
+            if member.worker not in self._reassigned_workers:
+                self._planner.handle_event(member.worker, message)
         else:
             name = self._settings.describe_workers([member.worker])
             raise CoordinationError(f"{name} sent an unexpected {type(message).__name__} message")
@@ -309,6 +329,8 @@ class Coordinator:
         member.channel.send_unnumbered(HeartbeatReply(awaited))
 
     def _describe_awaited_workers(self) -> str:
+        if self._replay_collector and self._replay_collector.reports:
+            return self._settings.describe_workers(self._replay_collector.list_missing_workers())
         if self._planner:
             return self._settings.describe_workers(self._planner.list_awaited_workers())
         absent = self._settings.describe_workers(self.membership.list_absent_workers())
@@ -316,9 +338,12 @@ class Coordinator:
 
     def _send_assignment(self, member: Member) -> None:
         if (point := self._resume_point) and member.worker not in self._prefetch_times:
-            world_size = self._settings.world_size
-            state = point.state.select_rank(member.worker % world_size, world_size)
-            member.channel.send_unnumbered(Assignment(point.entry, state, self._run_number))
+            member.channel.send_unnumbered(self._create_assignment(point, member.worker))
+
+    def _create_assignment(self, point: ResumePoint, worker: int) -> Assignment:
+        world_size = self._settings.world_size
+        state = point.state.select_rank(worker % world_size, world_size)
+        return Assignment(point.entry, state, self._run_number, point.replay)
 
     def _allow_prefetch(self, now: float) -> None:
         if self.membership.is_fixed:  # The start record is being written.
@@ -357,12 +382,21 @@ class Coordinator:
             self._start_run(future.result())
 
     def _start_run(self, point: ResumePoint) -> None:
-        settings, send_message = self._settings, self.membership.send_message
         self.membership.is_fixed = True
         self._prefetch_times.clear()
         self._run_number = self._run_log.run_number if self._run_log else 0
+        self._start_planner(point)
+        self._announce_resume_point(point)
+        if self._run_log:
+            self._submit_task(self._run_log.maintain_location, self._finish_maintenance)
+            self._submit_maintenance(self._run_log.write_file_tables, self._finish_maintenance)
+            self._submit_maintenance(self._run_log.delete_row_caches, self._finish_maintenance)
+
+    def _start_planner(self, point: ResumePoint) -> None:
+        settings, send_message = self._settings, self.membership.send_message
+        job = (point.replay.settings if point.replay else None) or settings.job
         self._planner = Planner(
-            settings.job, point.state, settings.world_size, send_message, settings.replica_count
+            job, point.state, settings.world_size, send_message, settings.replica_count
         )
         self._collector = CheckpointCollector(
             settings, self._planner, self._timeouts.checkpoint_seconds, send_message
@@ -370,17 +404,39 @@ class Coordinator:
         self._departures = Departures(
             settings, self.membership, self._planner, self._collector, self._stop_collector
         )
-        self._announce_resume_point(point)
-        if self._run_log:
-            self._submit_task(self._run_log.maintain_location, self._finish_maintenance)
-            self._submit_maintenance(self._run_log.write_file_tables, self._finish_maintenance)
-            self._submit_maintenance(self._run_log.delete_row_caches, self._finish_maintenance)
+        self._replay_collector = ReplayCollector(settings, self._planner) if point.replay else None
+
+    def _advance_replay(self, collector: ReplayCollector, run_log: RunLog) -> None:
+        if self._departures and self._departures.leave_count:
+            exited = (m.worker for m in self.membership.members.values() if m.has_exited)
+            names = self._settings.describe_workers(exited)
+            self.abort_run(CoordinationError(f"{names} exited during the replay of skip_steps"))
+        elif result := collector.take_result():
+            has_kept_steps = all(report.has_kept_steps for report in collector.reports.values())
+            task = partial(run_log.finish_replay, result)
+            self._submit_task(task, partial(self._reassign_workers, has_kept_steps))
+
+    def _reassign_workers(self, has_kept_steps: bool, future: Future[ResumePoint]) -> None:
+        if error := future.exception():
+            self.abort_run(error)
+        if self.error or self._is_dismissed or not self._planner:
+            return
+        point, self._replay_collector = future.result(), None
+        keeps_steps = has_kept_steps and not point.replay and point.state == self._planner.start
+        if not keeps_steps:
+            self._reassigned_workers = set(self.membership.members)
+            self._start_planner(point)
+        for worker in self.membership.members:
+            assignment = self._create_assignment(point, worker)
+            self.membership.send_message(worker, Reassignment(assignment, keeps_steps))
 
     def _advance_run(self) -> None:
         """Commit the checkpoints and release the workers that no longer wait for anything."""
         if self.error or not (self._planner and self._collector and self._departures):
             return
-        if self._run_log:
+        if self._replay_collector and self._resumed_log:
+            self._advance_replay(self._replay_collector, self._resumed_log)
+        elif self._run_log:
             for merged in self._collector.take_merged():
                 task = partial(self._run_log.commit_checkpoint, *merged[1:])
                 self._unfinished_commit_count += 1

@@ -9,10 +9,11 @@ import msgspec
 from exactstream import errors
 from exactstream.checkpoint.bad_rows import BadRowChunk
 from exactstream.checkpoint.records import CheckpointEntry
+from exactstream.checkpoint.skip_replay import ReplayTask
 from exactstream.order.events import Message, PlannerEvent, SequencerEvent
 from exactstream.order.state import BlockRecords, JobSettings, JobState, SourceCursors
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 # Descriptions are sent to every worker, so a complete list would make the traffic quadratic.
 _MAX_RANK_LIST_CHARACTERS = 400
 
@@ -109,6 +110,18 @@ class CursorReport(Message, frozen=True):
     resume_blocks: BlockRecords = msgspec.field(default_factory=dict)
 
 
+class ReplayReport(Message, frozen=True):
+    """The result of a worker's `ReplayTask`."""
+
+    cursors: CursorReport
+    fragments: dict[str, bytes]  # By source name. See `order.step_rows`.
+    has_kept_steps: bool  # Whether the worker can deliver the replayed steps.
+
+
+class ReassignmentReply(Message, frozen=True):
+    """The worker's later events belong to its new assignment."""
+
+
 class Leave(Message, frozen=True):
     """The worker will exit once the rounds that it has consumed are confirmed for the others."""
 
@@ -138,6 +151,12 @@ class Assignment(Message, frozen=True):
     checkpoint: CheckpointEntry | None
     state: JobState
     run_number: int | None
+    replay: ReplayTask | None = None  # If set, a `Reassignment` follows the workers' reports.
+
+
+class Reassignment(Message, frozen=True):
+    assignment: Assignment
+    keeps_steps: bool  # Whether the prefetch continues, and the replayed steps are delivered.
 
 
 class HeartbeatReply(Message, frozen=True):
@@ -193,11 +212,21 @@ class ProbeReply(Message, frozen=True):
 
 
 WorkerMessage = (
-    Join | Probe | Heartbeat | Reconnection | CursorReport | Leave | StopProposal | SequencerEvent
+    Join
+    | Probe
+    | Heartbeat
+    | Reconnection
+    | CursorReport
+    | Leave
+    | StopProposal
+    | ReplayReport
+    | ReassignmentReply
+    | SequencerEvent
 )
 CoordinatorMessage = (
     Rejection
     | Assignment
+    | Reassignment
     | ProbeReply
     | HeartbeatRequest
     | HeartbeatReply

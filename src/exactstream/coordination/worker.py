@@ -6,6 +6,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from exactstream.checkpoint.records import CheckpointEntry
+from exactstream.checkpoint.skip_replay import ReplayTask
 from exactstream.coordination.channel import (
     Channel,
     Connection,
@@ -27,9 +28,12 @@ from exactstream.coordination.messages import (
     HeartbeatRequest,
     Join,
     Leave,
+    Reassignment,
+    ReassignmentReply,
     Reconnection,
     Rejection,
     Release,
+    ReplayReport,
     RunSettings,
     StopDecision,
     StopQuery,
@@ -45,7 +49,7 @@ from exactstream.errors import (
 )
 from exactstream.options import TimeoutOptions
 from exactstream.order.events import Confirmation, Message, PlannerEvent, SequencerEvent
-from exactstream.order.state import JobState
+from exactstream.order.state import JobSettings, JobState
 
 # A leaving worker stops waiting for a coordinator that has been silent for this long.
 _LEAVE_IDLE_SECONDS = 40.0
@@ -54,8 +58,14 @@ _LEAVE_IDLE_SECONDS = 40.0
 class WorkerListener(Protocol):
     """The loader's side of a `WorkerSession`. No method may block."""
 
-    def start_prefetch(self, state: JobState, generation: int) -> None:
-        """Discard any earlier prefetch. Pass `generation` to `send_event`."""
+    def start_prefetch(self, state: JobState, generation: int, job: JobSettings | None) -> None:
+        """Discard any earlier prefetch. Pass `generation` to `send_event`.
+
+        `job` replaces the loader's settings during a replay.
+        """
+
+    def start_replay(self, task: ReplayTask) -> None:
+        """Take the steps of `task` from the last prefetch, and then call `report_replay`."""
 
     def start_run(self, checkpoint: CheckpointEntry | None, run_number: int) -> None:
         """The last prefetch is final, and its steps may be delivered."""
@@ -98,6 +108,7 @@ class WorkerSession:
         self.is_finished = False
         self.admission_count = 0
         self.confirmed_round = 0
+        self.replay_count = 0  # The finished ones. It is the same on all workers.
         self.token = ""  # The secret of the attached coordinator, which identifies its run.
         self.connection_problem = "it has published no address"
         self._settings = settings
@@ -109,7 +120,9 @@ class WorkerSession:
         self._create_time = self._attach_time = self._receive_time = self._heartbeat_time = now
         self._timer_time = self._commit_time = now
         self._leave_time: float | None = None
+        self._replay_report_time: float | None = None  # Until the next `Reassignment`.
         self._state: JobState | None = None
+        self._replay: ReplayTask | None = None
         self._generation = 0
         self._held_events: list[SequencerEvent] = []
         self._report_times: dict[CheckpointKey, float] = {}  # Of those without an outcome.
@@ -167,13 +180,16 @@ class WorkerSession:
             self._report_times[report.key] = self._timer_time
             self.channel.send_message(report)
 
+    def report_replay(self, report: ReplayReport) -> None:
+        self._replay_report_time = self._timer_time
+        self.channel.send_message(report)
+
     def request_stop(self) -> None:
         if self.is_started and (proposal := self.stop_participant.create_proposal()):
             self.channel.send_message(proposal)
 
     def send_heartbeat(self) -> None:
-        heartbeat = self._listener.get_heartbeat()
-        self.channel.send_unnumbered(replace(heartbeat, is_failing=self.is_failing))
+        self.channel.send_unnumbered(replace(self._get_heartbeat(), is_failing=self.is_failing))
 
     def leave_run(self, leave: Leave, now: float) -> None:
         self._leave_time, self.is_closing = now, True
@@ -188,7 +204,7 @@ class WorkerSession:
             return
         self._timer_time = now
         self._listener.check_timers(now)
-        heartbeat, receive_idle_seconds = self._listener.get_heartbeat(), now - self._receive_time
+        heartbeat, receive_idle_seconds = self._get_heartbeat(), now - self._receive_time
         if now - self._heartbeat_time >= get_heartbeat_seconds(self._timeouts):
             self._heartbeat_time = now
             self.send_heartbeat()
@@ -217,6 +233,12 @@ class WorkerSession:
         self.stop_participant.set_decision(None, error)
         self._listener.finish_session(error)
 
+    def _get_heartbeat(self) -> Heartbeat:
+        heartbeat = self._listener.get_heartbeat()
+        if self._replay_report_time is None:
+            return heartbeat
+        return Heartbeat(heartbeat.step, self._timer_time - self._replay_report_time, True)
+
     def _handle_message(self, message: Message) -> None:
         if isinstance(message, PlannerEvent):
             if isinstance(message, Confirmation):
@@ -224,6 +246,8 @@ class WorkerSession:
             self._listener.handle_event(message)
         elif isinstance(message, Assignment):
             self._handle_assignment(message)
+        elif isinstance(message, Reassignment):
+            self._handle_reassignment(message)
         elif isinstance(message, HeartbeatReply):
             self._awaited = message.awaited
         elif isinstance(message, ConfirmationEnd):
@@ -264,11 +288,8 @@ class WorkerSession:
     def _handle_assignment(self, assignment: Assignment) -> None:
         if self.is_started:
             return
-        if assignment.state != self._state:
-            self._state = assignment.state
-            self._generation += 1
-            self._held_events.clear()
-            self._listener.start_prefetch(assignment.state, self._generation)
+        if (assignment.state, assignment.replay) != (self._state, self._replay):
+            self._start_prefetch(assignment)
         if assignment.run_number is not None:
             self.is_started = True
             self._awaited = ""
@@ -276,7 +297,31 @@ class WorkerSession:
                 self.channel.send_message(event)
             if self.stop_participant.is_requested:
                 self.request_stop()
-            self._listener.start_run(assignment.checkpoint, assignment.run_number)
+            self._start_assignment(assignment)
+
+    def _handle_reassignment(self, message: Reassignment) -> None:
+        if self.is_closing:
+            return
+        self._replay_report_time = None
+        self.replay_count += 1
+        if not message.keeps_steps:
+            self.channel.send_message(ReassignmentReply())
+            self._start_prefetch(message.assignment)
+        self._start_assignment(message.assignment)
+
+    def _start_prefetch(self, assignment: Assignment) -> None:
+        self._state, self.confirmed_round = assignment.state, 0
+        self._generation += 1
+        self._held_events.clear()
+        self._replay = replay = assignment.replay
+        job = replay.settings if replay else None
+        self._listener.start_prefetch(assignment.state, self._generation, job)
+
+    def _start_assignment(self, assignment: Assignment) -> None:
+        if assignment.replay:
+            self._listener.start_replay(assignment.replay)
+        else:
+            self._listener.start_run(assignment.checkpoint, assignment.run_number or 0)
 
     def describe_awaited(self) -> str:
         if self.is_admitted:

@@ -32,12 +32,13 @@ from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.order.state import DROPPED_STAGE, BadRow, PackingSettings
 from exactstream.order.token_ranges import RowPart, TokenRangeTable
 from exactstream.order.whole_rows import compute_padding
+from exactstream.order.withheld import WithheldRowTable
 
 # A record describes one position. Its length counts the units that the row gives its queue: tokens
 # when packing, and otherwise 1. A row that is not delivered has length 0. Only packing has the last
-# three fields; the checksum is 0 until it is needed. The length includes the padding, which ends
-# the previous sequence if the row must start a new one.
-_ROW_ID, _LENGTH, _STATUS, _FIRST_TOKEN, _CHECKSUM, _PADDING = range(6)
+# four fields; the checksum is 0 until it is needed. The length includes the padding, which ends
+# the previous sequence if the row must start a new one, and excludes withheld tokens.
+_ROW_ID, _LENGTH, _STATUS, _FIRST_TOKEN, _CHECKSUM, _PADDING, _WITHHELD_COUNT = range(7)
 # A good row has status 0. Bad rows are numbered upward from there, and dropped ones below these.
 _EXCLUDED, _FILTERED = -1, -2
 _MAX_EXTRA_ROW_COUNT = 256
@@ -86,14 +87,21 @@ class TakenItems(NamedTuple):
 class ResultBuffer:
     """Holds a record and a value for each index from a queue's cursor up to its *stop index*."""
 
-    def __init__(self, queues: QueueTable, source_count: int, packing: PackingSettings | None):
+    def __init__(
+        self,
+        queues: QueueTable,
+        source_count: int,
+        packing: PackingSettings | None,
+        withheld_rows: WithheldRowTable,
+    ) -> None:
+        self.withheld_rows = withheld_rows
         self.token_ranges = TokenRangeTable()
         self.item_length = packing.sequence_length if packing else 1
         self.unit_counts = EMPTY_INTEGERS  # Including the consumed tokens of the row at the cursor.
         self._queues = queues
         self._packing = packing
         self._separator_length = int(bool(packing and packing.separator_token_id is not None))
-        self._table = RaggedQueues(_PADDING + 1 if packing else _FIRST_TOKEN)
+        self._table = RaggedQueues(_WITHHELD_COUNT + 1 if packing else _FIRST_TOKEN)
         self._batches: list[RowBatch] = []
         self._bad_rows: dict[int, BadRow] = {}
         self._last_bad_row_number = 0
@@ -162,6 +170,9 @@ class ResultBuffer:
             lengths[excluded], records[excluded, _STATUS] = 0, _EXCLUDED
             lengths[filtered], records[filtered, _STATUS] = 0, _FILTERED
             self._has_filtered_rows |= len(filtered) > 0
+        if self.withheld_rows:
+            has_skipped_rows = True
+            self._withhold_rows(results, records)
         if self._packing:
             part_offsets = self._apply_token_offsets(results, records)
             if not self._packing.split_documents:
@@ -275,7 +286,8 @@ class ResultBuffer:
             return [[records[rows, _LENGTH].tolist() for rows in slices]]
         is_good = (records[:, _STATUS] == 0) | (records[:, _STATUS] < _FILTERED)
         self._compute_checksums(expand_ranges(starts, counts))
-        lengths = ((self._get_tokens().lengths + self._separator_length) * is_good).tolist()
+        token_counts = self._get_tokens().lengths - records[:, _WITHHELD_COUNT]
+        lengths = ((token_counts + self._separator_length) * is_good).tolist()
         checksums = (records[:, _CHECKSUM] * is_good).tolist()
         pairs = zip(self._queues.cursors[queue_ids, TOKEN_CHECKSUM].tolist(), slices, strict=True)
         return [[lengths[rows] for rows in slices], [[c, *checksums[rows]] for c, rows in pairs]]
@@ -320,16 +332,6 @@ class ResultBuffer:
         if not (has_tokens := row_starts < part_stops).all():
             rows, sequences = rows[has_tokens], sequences[has_tokens]
             row_starts, part_stops = row_starts[has_tokens], part_stops[has_tokens]
-        sequence_starts = starts[sequences]
-        part_starts = np.maximum(row_starts, sequence_starts)
-        fragments = Fragments(
-            sequences,
-            part_starts - sequence_starts,
-            rows,
-            records[rows, _ROW_ID],
-            records[rows, _FIRST_TOKEN] + part_starts - row_starts,
-            part_stops - part_starts,
-        )
         is_partial = unit_offsets[stops] > ends
         stops -= is_partial
         cursors[:, TOKEN_OFFSET], cursors[:, TOKEN_CHECKSUM] = ends - unit_offsets[stops], 0
@@ -340,6 +342,22 @@ class ResultBuffer:
         if (is_padded := ends - starts < self.item_length).any():  # It consumes empty rows too.
             good_rows = (records[:, _STATUS] == 0).nonzero()[0]
             stops[is_padded] = good_rows[good_rows.searchsorted(queue_stops[is_padded]) - 1] + 1
+        if has_withheld_tokens := self.withheld_rows and records[rows, _WITHHELD_COUNT].any():
+            self._compute_checksums(rows[records[rows, _WITHHELD_COUNT] > 0])
+        sequence_starts = starts[sequences]
+        part_starts = np.maximum(row_starts, sequence_starts)
+        fragments = Fragments(
+            sequences,
+            part_starts - sequence_starts,
+            rows,
+            records[rows, _ROW_ID],
+            records[rows, _FIRST_TOKEN] + part_starts - row_starts,
+            part_stops - part_starts,
+            records[rows, _CHECKSUM],
+        )
+        if has_withheld_tokens:
+            sources = self._queues.source_indices[queue_ids[sequences]]
+            fragments = self.withheld_rows.expand_fragments(sources, fragments)
         return build_sequences(self._get_tokens(), fragments, packing), stops
 
     def _remove_delivered_padding(self, new_starts: IntArray) -> None:
@@ -364,6 +382,17 @@ class ResultBuffer:
         status = _FILTERED - number if bad_row.stage == DROPPED_STAGE else number
         self._bad_rows[status] = bad_row
         return status
+
+    def _withhold_rows(self, results: RowResults, records: IntArray) -> None:
+        """Shorten the rows that skipped steps held, and exclude those of which nothing is left."""
+        sources = self._queues.source_indices[results.queue_ids].repeat(results.counts)
+        counts = self.withheld_rows.count_withheld_units(
+            sources, results.row_ids, records[:, _LENGTH], cast(TokenBatch, results.values)
+        )
+        records[:, _LENGTH] -= counts
+        records[(counts > 0) & (records[:, _LENGTH] == 0), _STATUS] = _EXCLUDED
+        if self._packing:
+            records[:, _WITHHELD_COUNT] = counts
 
     def _apply_token_offsets(self, results: RowResults, records: IntArray) -> Container[int]:
         """Limit divided rows to their ranges, and drop the rest of a row that has changed.
@@ -397,7 +426,9 @@ class ResultBuffer:
         return parts
 
     def _apply_part(self, results: RowResults, offset: int, record: Any, part: RowPart) -> None:
-        row_id, length, status, _, checksum, _ = record.tolist()
+        row_id, length, status, _, checksum, _, withheld_count = record.tolist()
+        if withheld_count and length <= part.start + part.token_offset:
+            record[_STATUS] = status = _EXCLUDED
         if not status and part.matches_row(length, checksum):
             record[_FIRST_TOKEN], record[_LENGTH] = part.start, (part.stop or length) - part.start
             return

@@ -2,18 +2,20 @@
 
 import math
 from collections.abc import Iterator, Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
 from exactstream.errors import ConfigurationError
-from exactstream.order.state import Changes, JobSettings, Phase, get_scheduled_value
+from exactstream.order.state import Changes, JobSettings, JobState, Phase, get_scheduled_value
 
 _Schedule = tuple[float, Changes[float]]  # The value at step 0, and its changes.
 
 
-def check_weights(schedules: Sequence[_Schedule]) -> None:
-    """Raise `ConfigurationError` if all sources are paused at some step."""
-    for step in sorted({0, *(step for _, changes in schedules for step, _ in changes)}):
+def check_weights(schedules: Sequence[_Schedule], first_step: int = 0) -> None:
+    """Raise `ConfigurationError` if all sources are paused at some step from `first_step` on."""
+    steps = {max(first_step, step) for _, changes in schedules for step, _ in changes}
+    for step in sorted({first_step, *steps}):
         if not any(get_scheduled_value(*schedule, step) for schedule in schedules):
             raise ConfigurationError(
                 f"a mixture needs a source with a positive weight, but all are 0 at step {step}"
@@ -32,34 +34,64 @@ def count_items(settings: JobSettings, start_step: int, stop_step: int) -> int:
     return item_count
 
 
-def list_weight_changes(settings: JobSettings, step: int, item: int) -> dict[int, int]:
-    """Return each step from `step` on that has new weights, by its first item, in ascending order.
+def list_mix_changes(settings: JobSettings, state: JobState, item: int) -> dict[int, int]:
+    """Return each step from `state.step` on that has new weights or a new period, by first item.
 
-    `item` is the first item of `step`. Only a mixture's last step is short, so the rest follow.
+    The keys ascend. `item` is the first item of `state.step`. Only a mixture's last step is short,
+    so the batch sizes determine the first items of all later steps.
     """
-    steps = {s for source in settings.sources for s, _ in source.weight_changes if s >= step}
-    return {item + count_items(settings, step, s): s for s in sorted(steps)}
+    get_period = partial(
+        compute_step_period, settings, state.split_count, state.phase.order_version
+    )
+    steps = {step for source in settings.sources for step, _ in source.weight_changes}
+    steps.update(s for s, _ in settings.batch_size_changes if get_period(s) != get_period(s - 1))
+    return {
+        item + _count_built_items(settings, state, s): s for s in sorted(steps) if s >= state.step
+    }
+
+
+def _count_built_items(settings: JobSettings, state: JobState, stop_step: int) -> int:
+    return count_items(settings, state.step, stop_step) - sum(
+        count_items(settings, max(state.step, steps.start), min(stop_step, steps.stop))
+        for steps in state.omitted_steps
+    )
+
+
+def compute_step_period(
+    settings: JobSettings, split_count: int, order_version: int, step: int
+) -> int:
+    """Return the largest `Phase.period` that divides a round and the batch size of `step`."""
+    if order_version < 3 or not settings.is_mixture:
+        return compute_period(settings, split_count)
+    return math.gcd(split_count, settings.get_batch_size(step))
 
 
 def compute_period(settings: JobSettings, split_count: int) -> int:
-    """Return the largest `Phase.period` that divides a round and every step."""
+    """Return the largest `Phase.period` that divides a round and every scheduled batch size."""
     return math.gcd(split_count, *settings.batch_sizes) if settings.is_mixture else 1
 
 
 def apply_weights(settings: JobSettings, phase: Phase, step: int) -> Phase:
     """Give each source its settings at `step`. A source that `settings` omits is paused."""
-    requested = {source.name: source for source in settings.sources}
-    sources = []
-    for source in phase.sources:
-        if current := requested.get(source.settings.name):
-            current = replace(current, weight=current.get_weight(step), weight_changes=())
-        sources.append(replace(source, settings=current or replace(source.settings, weight=0.0)))
-    return replace(phase, sources=tuple(sources))
+    requested = {source.name: replace(source, weight_changes=()) for source in settings.sources}
+    sources = (
+        replace(s, settings=requested.get(s.settings.name, s.settings)) for s in phase.sources
+    )
+    return set_weights(settings, replace(phase, sources=tuple(sources)), step)
 
 
 def set_weights(settings: JobSettings, phase: Phase, step: int) -> Phase:
-    """Change only the weights, during a run. The phase keeps the indexes that its resume chose."""
-    weights = {source.name: source.get_weight(step) for source in settings.sources}
+    """Change only the weights, during a run. The phase keeps the indexes that its resume chose.
+
+    If all sources with a weight at `step` are finished and none has `ends_job`, the weights of the
+    next scheduled step apply early.
+    """
+    later_steps = {s for source in settings.sources for s, _ in source.weight_changes if s > step}
+    for weight_step in (step, *sorted(later_steps)):
+        weights = {source.name: source.get_weight(weight_step) for source in settings.sources}
+        enabled = (source for source in phase.sources if weights.get(source.settings.name))
+        if any(source.settings.ends_job or not source.is_finished for source in enabled):
+            break
     sources = (
         replace(s, settings=replace(s.settings, weight=weights.get(s.settings.name, 0.0)))
         for s in phase.sources

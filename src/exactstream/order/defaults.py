@@ -4,6 +4,7 @@ journal/shuffle-lanes.md has the measurements behind these limits.
 """
 
 import math
+import operator
 from collections.abc import Sequence
 
 from exactstream.order.changes import compute_period
@@ -35,8 +36,10 @@ def _compute_open_bytes(
 
 
 def _compute_mean(values: Sequence[float], sources: Sequence[SourceSettings]) -> float:
-    total = math.fsum(value * source.weight for value, source in zip(values, sources, strict=True))
-    return total / math.fsum(source.weight for source in sources)
+    weights = [source.weight for source in sources]
+    if not any(weights):  # All sources were added after step 0.
+        weights = [1.0] * len(sources)
+    return math.fsum(map(operator.mul, values, weights)) / math.fsum(weights)
 
 
 def choose_split_count(

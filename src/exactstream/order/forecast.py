@@ -5,7 +5,7 @@ from bisect import bisect_left
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from exactstream.order.changes import count_items, list_weight_changes
+from exactstream.order.changes import count_items
 from exactstream.order.state import JobSettings
 
 
@@ -43,14 +43,19 @@ def forecast_job(
     pairs = zip(sources, epoch_item_counts, strict=True)
     limits = [count * (source.epoch_count or math.inf) for source, count in pairs]
     stop_item = math.inf if stop_step is None else count_items(settings, 0, stop_step)
-    changes: dict[float, int] = dict(list_weight_changes(settings, 0, 0).items())
+    changes: dict[float, int] = {
+        count_items(settings, 0, step): step for s in sources for step, _ in s.weight_changes
+    }
     counts, last_steps, item, step = [0.0] * len(sources), dict[int, int](), 0.0, 0
     while item < stop_item:
         step = changes.pop(item, step)
         enabled = {i: weight for i, s in enumerate(sources) if (weight := s.get_weight(step))}
         weights = {i: weight for i, weight in enabled.items() if i not in last_steps}
-        if not weights or any(sources[i].ends_job for i in enabled.keys() - weights):
+        if not (weights or changes) or any(sources[i].ends_job for i in enabled.keys() - weights):
             break
+        if not weights:  # The next weights apply early.
+            step = changes.pop(min(changes))
+            continue
         total_weight = sum(weights.values())
         ends = {i: item + (limits[i] - counts[i]) * total_weight / w for i, w in weights.items()}
         if (next_item := min(stop_item, *changes, *ends.values())) == math.inf:

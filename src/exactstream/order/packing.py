@@ -123,7 +123,8 @@ class PackedSequences:
     Attributes:
         token_ids: A row per sequence.
         fragment_offsets: Each sequence's first row of `fragments`, followed by their number.
-        fragments: The row ID, the offset in that row, and the end in the sequence.
+        fragments: The row ID, the offset in that row, the end in the sequence, the row's length,
+            and its token checksum. That can be 0 if the fragment is the whole row.
         fields: Each sequence's other fields. It is empty if no row has any.
     """
 
@@ -147,7 +148,7 @@ class PackedSequences:
 
     def list_sequences(self) -> list[PackedSequence]:
         """Return an object per sequence, whose `token_ids` is a view of the matrix."""
-        row_ids, token_offsets, ends = self.fragments.T.tolist()
+        row_ids, token_offsets, ends = self.fragments[:, :3].T.tolist()
         offsets, length = self.fragment_offsets.tolist(), self.token_ids.shape[1]
         return [
             PackedSequence(
@@ -184,6 +185,7 @@ class Fragments:
     row_ids: IntArray
     token_offsets: IntArray
     lengths: IntArray  # The separator counts as a row's last token.
+    checksums: IntArray
 
 
 def build_sequences(
@@ -202,10 +204,14 @@ def build_sequences(
     sequence_ends = ends[offsets[1:] - 1]
     for index in (sequence_ends < packing.sequence_length).nonzero()[0].tolist():
         token_ids[index, sequence_ends[index] :] = packing.padding_token_id
-    table, fields = np.stack([fragments.row_ids, starts, ends], axis=1), []
+    row_lengths = rows.lengths[indices] + (packing.separator_token_id is not None)
+    table = np.stack([fragments.row_ids, starts, ends, row_lengths, fragments.checksums], axis=1)
+    fields = []
     if rows.has_fields:
         fields = [
-            build_fields(rows.list_rows(indices[start:stop]), table[start:stop].tolist(), tokens)
+            build_fields(
+                rows.list_rows(indices[start:stop]), table[start:stop, :3].tolist(), tokens
+            )
             for tokens, (start, stop) in zip(token_ids, pairwise(offsets.tolist()), strict=True)
         ]
     return PackedSequences(token_ids, offsets, table, fields)

@@ -39,7 +39,7 @@ def _create_rules(settings: JobSettings, state: JobState) -> TransitionRules:
     if state.phase.order_version == 1:
         return RulesV1(settings, state.split_count)
     following = create_schedule(state.phase, state.split_count).create_next_phase(state.slot)
-    return RulesV2(settings, state.split_count, state.step, following.first_item)
+    return RulesV2(settings, state, following.first_item)
 
 
 class Planner:
@@ -102,12 +102,17 @@ class Planner:
         slowest = Progress(self.phase_index, self.confirmed_round)
         return [worker for worker in workers if self._progress[worker] == slowest]
 
-    def find_phase_index(self, slot: int) -> int | None:
-        """Return the phase that includes `slot - 1`, or None until that round is confirmed."""
+    def find_phase_index(self, slot: int, reported_index: int | None = None) -> int | None:
+        """Return the phase of a `StepBoundary`, or None until its last round is confirmed."""
+        if reported_index is not None:
+            return reported_index
         split_count = self.start.split_count
         if slot > self.confirmed_round * split_count:
             return None
         return max(i for i, p in self._phases.items() if p.phase.first_round * split_count < slot)
+
+    def get_phase(self, phase_index: int) -> PhaseTables:
+        return self._phases[phase_index]
 
     def release_phases(self, phase_index: int) -> PhaseTables:
         """Return a phase and forget the earlier ones, which no later checkpoint can need."""
@@ -209,6 +214,8 @@ class Planner:
         source, settings = self._schedule.phase.sources[source_index], self._settings
         if source.position_count < source.settings.row_count:
             return  # A partial epoch may be shorter than a step.
+        if self.start.omitted_steps:
+            return  # So may an epoch whose rows are withheld.
         item_count = tail_count
         if any(s.cursor or s.token_offset for s in self._source_summaries[source_index].values()):
             item_count += (self.confirmed_round - source.epoch_first_round) * self.start.split_count

@@ -2,7 +2,12 @@
 
 from msgspec.structs import replace
 
-from exactstream.order.changes import apply_weights, compute_period, list_weight_changes
+from exactstream.order.changes import (
+    apply_weights,
+    check_weights,
+    compute_step_period,
+    list_mix_changes,
+)
 from exactstream.order.defaults import choose_lane_counts
 from exactstream.order.resume_checks import check_resumable
 from exactstream.order.row_changes import apply_row_changes
@@ -16,6 +21,7 @@ from exactstream.order.state import (
     Phase,
     SourceCursors,
     SourcePhase,
+    get_next_step,
 )
 from exactstream.order.transitions_v2 import reset_placement, start_passes
 
@@ -39,6 +45,7 @@ def create_resumed_state(settings: JobSettings, saved: JobSettings, state: JobSt
 
 def _apply_settings(settings: JobSettings, state: JobState, has_other_items: bool) -> JobState:
     """`has_other_items` says that the undelivered rows may give other items than before."""
+    check_weights([(s.weight, s.weight_changes) for s in settings.sources], state.step)
     state = _add_sources(settings, state)
     if state.phase.order_version == 1:
         return _resume_version_1(settings, state, has_other_items)
@@ -67,28 +74,31 @@ def _describe_mix(phase: Phase) -> dict[int, tuple[int, bool]]:
 def _resume_version_2(settings: JobSettings, state: JobState, has_other_items: bool) -> JobState:
     schedule = create_schedule(state.phase, state.split_count)
     following = schedule.create_next_phase(state.slot)
-    item, period = following.first_item, compute_period(settings, state.split_count)
-    change_items = list_weight_changes(settings, state.step, item)
+    item = following.first_item
+    change_items = list_mix_changes(settings, state, item)
+
+    def apply_mix(phase: Phase, step: int) -> Phase:
+        period = compute_step_period(settings, state.split_count, phase.order_version, step)
+        return replace(apply_weights(settings, phase, step), period=period)
 
     def keeps_placement(phase: Phase) -> bool:
-        mix = (compute_shares(phase.sources), period)
+        mix = (compute_shares(phase.sources), phase.period)
         return not has_other_items and mix == (schedule.shares, state.phase.period)
 
     if state.phase.stop_item == item and item in change_items:
-        # The planner applies this step's weights, as it would have without the resume.
-        phase = apply_weights(settings, state.phase, state.step - 1)
+        # The planner applies this step's mix, as it would have without the resume.
+        phase = apply_mix(state.phase, state.step - 1)
         if keeps_placement(phase):
             return replace(state, phase=phase)
     stop_item = next((stop for stop in change_items if stop > item), None)
-    phase = apply_weights(settings, state.phase, state.step)
+    step = get_next_step(state.omitted_steps, state.step)
+    phase = apply_mix(state.phase, step)
     if not keeps_placement(phase):
         following = reset_placement(following)
     elif stop_item == phase.stop_item:
         return replace(state, phase=phase)
-    following = replace(following, stop_item=stop_item, period=period)
-    phase, tables, _ = start_passes(
-        apply_weights(settings, following, state.step), state.split_count
-    )
+    following = apply_mix(replace(following, stop_item=stop_item), step)
+    phase, tables, _ = start_passes(following, state.split_count)
     return replace(
         state,
         phase=phase,

@@ -1,11 +1,12 @@
 """Prepares a checkpoint's state for a run in which the undelivered rows give other results."""
 
+from collections.abc import Container
+
 from msgspec.structs import replace
 
 from exactstream.order.schedule import create_schedule
 from exactstream.order.state import JobSettings, JobState, SourceCursors, SourcePhase, TokenRanges
-
-_UNKNOWN_CHECKSUM = 1 << 32  # No row has it. Checkpoints of format 1 store no checksums.
+from exactstream.order.token_ranges import CHANGED_TOKENS_CHECKSUM, SAME_TOKENS_CHECKSUM
 
 
 def apply_row_changes(settings: JobSettings, saved: JobSettings, state: JobState) -> JobState:
@@ -14,22 +15,29 @@ def apply_row_changes(settings: JobSettings, saved: JobSettings, state: JobState
     The run then starts with a new round. The slots that this leaves unused consume nothing.
     """
     requested = {source.name: source for source in settings.sources}
-    changed_indices, redefined_indices = [], []
+    changed_names = []
     for index, source in enumerate(state.phase.sources):
         old = source.settings
         new = requested.get(old.name, old)
-        is_redefined = settings.transform_version != saved.transform_version or (
-            (new.columns, new.has_filter) != (old.columns, old.has_filter)
+        keeps_tokens = (settings.transform_version, new.columns) == (
+            saved.transform_version,
+            old.columns,
         )
-        if is_redefined:
-            redefined_indices.append(index)
+        if is_redefined := not keeps_tokens or new.has_filter != old.has_filter:
+            state = _accept_other_results(state, index, keeps_tokens)
         if is_redefined or new.exclusion_key != old.exclusion_key:
-            changed_indices.append(index)
-    if not changed_indices:
-        return state
-    state = _accept_other_results(state, redefined_indices)
+            changed_names.append(old.name)
+    return restart_round(state, changed_names) if changed_names else state
+
+
+def restart_round(state: JobState, source_names: Container[str]) -> JobState:
+    """Start a new round, and cancel the tails of the sources whose undelivered rows change."""
     phase = create_schedule(state.phase, state.split_count).create_next_phase(state.slot)
-    sources = {i: _cancel_tail(phase.sources[i], phase.order_version) for i in changed_indices}
+    sources = {
+        index: _cancel_tail(source, phase.order_version)
+        for index, source in enumerate(phase.sources)
+        if source.settings.name in source_names
+    }
     slot = phase.first_round * state.split_count
     return replace(state, phase=phase.replace_sources(sources), slot=slot)
 
@@ -40,21 +48,24 @@ def _cancel_tail(source: SourcePhase, order_version: int) -> SourcePhase:
     return replace(source, tail_item_count=None)
 
 
-def _accept_other_results(state: JobState, source_indices: list[int]) -> JobState:
-    """Forget the sources' sample rows, and let the tokens of their partly delivered rows differ."""
+def _accept_other_results(state: JobState, index: int, keeps_tokens: bool) -> JobState:
+    """Forget a source's sample rows, and let the results of its partly delivered rows differ."""
     samples, cursors = dict(state.samples), list(state.cursors)
     token_ranges = dict(state.token_ranges)
-    for index in source_indices:
-        samples.pop(state.phase.sources[index].settings.name, None)
-        cursors[index] = _negate_cursor_checksums(cursors[index])
-        if index in token_ranges:
-            token_ranges[index] = _negate_range_checksums(token_ranges[index])
+    samples.pop(state.phase.sources[index].settings.name, None)
+    cursors[index] = _negate_cursor_checksums(cursors[index], keeps_tokens)
+    if index in token_ranges:
+        token_ranges[index] = _negate_range_checksums(token_ranges[index])
     return replace(state, samples=samples, cursors=cursors, token_ranges=token_ranges)
 
 
-def _negate_cursor_checksums(cursors: SourceCursors) -> SourceCursors:
-    pairs = zip(cursors.token_offsets, cursors.list_token_checksums(), strict=True)
-    checksums = [-abs(checksum or _UNKNOWN_CHECKSUM) if offset else 0 for offset, checksum in pairs]
+def _negate_cursor_checksums(cursors: SourceCursors, keeps_tokens: bool) -> SourceCursors:
+    default = SAME_TOKENS_CHECKSUM if keeps_tokens else CHANGED_TOKENS_CHECKSUM
+    pairs = zip(cursors.token_offsets, map(abs, cursors.list_token_checksums()), strict=True)
+    checksums = [
+        -(default if checksum in (0, SAME_TOKENS_CHECKSUM) else checksum) if offset else 0
+        for offset, checksum in pairs
+    ]
     return replace(cursors, token_checksums=checksums if any(checksums) else [])
 
 

@@ -33,6 +33,7 @@ from exactstream.order.state import (
     get_job_epoch,
 )
 from exactstream.order.steps import AssembledRounds, CursorChanges, StepBoundary, StepBuilder
+from exactstream.order.withheld import WithheldRowTable
 
 
 class Sequencer:
@@ -67,7 +68,9 @@ class Sequencer:
         self.ready_round = state.slot // state.split_count
         self.confirmed_round = self.assembled_round = self.ready_round
         self.queues = QueueTable(len(sources), len(self.split_ids))
-        self.buffer = ResultBuffer(self.queues, len(sources), settings.packing)
+        self.buffer = ResultBuffer(
+            self.queues, len(sources), settings.packing, WithheldRowTable(state, self.source_epochs)
+        )
         self._settings = settings
         self._send_event = send_event
         self._start_slot = state.slot
@@ -75,6 +78,7 @@ class Sequencer:
         self._max_skipped_count = sum(state.filtered_row_counts.values()) + sum(
             excluded.max_row_count for excluded in state.exclusions.values()
         )
+        self._max_skipped_count += sum(steps.row_count for steps in state.omitted_steps)
         if any(s.exclusion_key and s.name not in state.exclusions for s in settings.sources):
             self._max_skipped_count = sys.maxsize  # Only a commit log puts exclusions in the state.
         self._phase_index = 0
@@ -93,9 +97,7 @@ class Sequencer:
         self._start_phase(self.schedule.tail_counts)
         epoch, cursors = get_job_epoch(settings, state.phase), self.queues.create_snapshot()
         self.start = StepBoundary(state.step, epoch, state.slot, cursors, 0)
-        self.builder = StepBuilder(
-            settings, self.source_names, state.split_count, world_size, self.start
-        )
+        self.builder = StepBuilder(settings, self.source_names, state, world_size, self.start)
 
     @property
     def is_finished(self) -> bool:
@@ -218,6 +220,7 @@ class Sequencer:
         self._has_later_pass = (
             self._settings.is_mixture
             and schedule.phase.stop_item is None
+            and not self.buffer.withheld_rows
             and any((s.settings.epoch_count or s.epoch + 2) >= s.epoch + 2 for s in sources)
             and not any(source.settings.ends_job for source in sources)
         )
@@ -370,7 +373,7 @@ class Sequencer:
                 self._set_token_ranges(index, change.token_ranges.get(index, {}))
             self.source_epochs[index] = phase.sources[index].epoch
         new_tails = set(change.token_ranges)
-        if self.schedule.shares != old_schedule.shares:
+        if (self.schedule.shares, phase.period) != (old_schedule.shares, old_phase.period):
             new_tails |= self.schedule.shares.keys() - old_schedule.shares
             for index in self.schedule.shares:
                 self._add_slot_queues(index)

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from exactstream.order.ownership import get_owned_splits, select_owned
 from exactstream.order.splits import Ranges
 
-ORDER_VERSION = 2  # Of new jobs. A job keeps the version of its first run.
+ORDER_VERSION = 3  # Of new jobs. A job keeps the version of its first run.
 DEFAULT_SOURCE_NAME = "default"
 DROPPED_STAGE = "dropped"
 WHOLE_SUBSET = (0.0, 1.0)
@@ -169,9 +169,9 @@ class Phase(Struct, frozen=True):
     """Consecutive rounds with the same split tables and the same schedule.
 
     Attributes:
-        first_item: In order version 2, the number of the first item. Item `n` comes from split
+        first_item: From order version 2 on, the number of the first item. Item `n` comes from split
             `n % split_count`.
-        stop_item: The first item of the next step that has other weights.
+        stop_item: The first item of the next step that has other weights or another period.
         period: Every run of this many items holds each source's share.
     """
 
@@ -273,6 +273,32 @@ class ResumeBlocks(Struct, frozen=True):
     blocks: BlockRecords
 
 
+class OmittedSteps(Struct, frozen=True, order=True, array_like=True):
+    """Skipped steps that hold no items, because up to `row_count` rows are withheld instead."""
+
+    start: int
+    stop: int
+    row_count: int
+
+
+class WithheldRows(Struct, frozen=True):
+    """What skipped steps held of one epoch of a source. See `order.withheld`."""
+
+    source: str
+    epoch: int
+    row_ids: bytes  # The whole rows, from `encode_ascending`.
+    # For parts of rows, in ascending order: the row ID, the start and stop offsets, the checksum.
+    token_ranges: tuple[tuple[int, ...], ...]
+
+
+def get_next_step(omitted_steps: tuple[OmittedSteps, ...], step: int) -> int:
+    """Return the first step from `step` on that is not in the ascending `omitted_steps`."""
+    for steps in omitted_steps:
+        if steps.start <= step < steps.stop:
+            step = steps.stop
+    return step
+
+
 class JobState(Struct, frozen=True):
     """A point between two steps. Each list has one entry per source of `phase`."""
 
@@ -290,6 +316,8 @@ class JobState(Struct, frozen=True):
     filtered_row_counts: dict[str, int] = {}  # By source name, behind the cursors in all epochs.
     # The encoded records of the blocks at the cursors. They save reads, and never affect the order.
     resume_blocks: BlockRecords = {}
+    omitted_steps: tuple[OmittedSteps, ...] = ()  # Disjoint, including the past ones.
+    withheld_rows: tuple[WithheldRows, ...] = ()  # Each run derives them; no manifest has them.
 
     def select_rank(self, rank: int, world_size: int) -> "JobState":
         """Return this state with only the splits that `rank` owns, and one good sample row."""
@@ -309,6 +337,8 @@ class JobState(Struct, frozen=True):
             {name: replace(excluded, paths=()) for name, excluded in self.exclusions.items()},
             self.filtered_row_counts,
             select_owned_entries(self.resume_blocks, self.split_count, rank, world_size),
+            self.omitted_steps,
+            self.withheld_rows,
         )
 
 

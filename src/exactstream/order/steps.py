@@ -13,7 +13,7 @@ from exactstream.order.ownership import get_owner
 from exactstream.order.packing import PackedSequences, concatenate_sequences
 from exactstream.order.queues import CursorSnapshot
 from exactstream.order.shuffle import IntArray
-from exactstream.order.state import BadRow, JobSettings
+from exactstream.order.state import BadRow, JobSettings, JobState, get_next_step
 
 ROW_ID, SPLIT_ID, SOURCE_INDEX, SOURCE_EPOCH = range(4)  # The rows of `Step.ids`.
 _NO_IDS: IntArray = np.empty((4, 0), np.int64)
@@ -145,7 +145,7 @@ class StepBuilder:
         self,
         settings: JobSettings,
         source_names: tuple[str, ...],
-        split_count: int,
+        state: JobState,
         world_size: int,
         start: StepBoundary,
     ) -> None:
@@ -154,7 +154,9 @@ class StepBuilder:
         self.step_count = self.assembled_item_count = self.pending_item_count = 0
         self._settings = settings
         self._source_names = source_names
-        self._split_count = split_count
+        self._split_count = state.split_count
+        self._omitted_steps = state.omitted_steps
+        self._next_step = get_next_step(state.omitted_steps, start.step)
         self._world_size = world_size
         self._cursors = start.cursors
         self._rounds: deque[AssembledRounds] = deque()
@@ -167,7 +169,7 @@ class StepBuilder:
 
         `assured_count` items of the epoch are known to follow the assembled ones.
         """
-        step = self.boundary.step
+        step = self._next_step
         missing_count = self._settings.get_batch_size(step) - self.pending_item_count
         lookahead_count = missing_count + _get_min_item_count(self._settings, step + 1)
         return missing_count if lookahead_count <= assured_count else lookahead_count
@@ -193,16 +195,14 @@ class StepBuilder:
 
     def build_steps(self, assured_count: int) -> None:
         while self.count_missing_items(assured_count) <= 0:
-            self._append_step(self._build_step(self._settings.get_batch_size(self.boundary.step)))
+            self._append_step(self._build_step(self._settings.get_batch_size(self._next_step)))
 
     def end_epoch(
         self, next_epoch: int, slot: int, cursors: CursorSnapshot, phase_index: int
     ) -> None:
         """Build the epoch's last step, whose boundary is the start of phase `phase_index`."""
-        has_step = self.pending_item_count >= _get_min_item_count(
-            self._settings, self.boundary.step
-        )
-        batch_size = self._settings.get_batch_size(self.boundary.step)
+        has_step = self.pending_item_count >= _get_min_item_count(self._settings, self._next_step)
+        batch_size = self._settings.get_batch_size(self._next_step)
         step = self._build_step(min(batch_size, self.pending_item_count) if has_step else 0)
         dropped = self._build_step(self.pending_item_count)
         step.is_last_in_epoch = True
@@ -213,7 +213,12 @@ class StepBuilder:
         self._bad_rows.clear()
         counts = self._count_filtered_rows(slot + 1)
         step.boundary = StepBoundary(
-            step.step + has_step, next_epoch, slot, cursors, phase_index, counts
+            step.step + 1 if has_step else self.boundary.step,
+            next_epoch,
+            slot,
+            cursors,
+            phase_index,
+            counts,
         )
         self._append_step(step)
 
@@ -232,12 +237,15 @@ class StepBuilder:
 
     def _append_step(self, step: Step) -> None:
         self.boundary = step.boundary
+        self._next_step = get_next_step(self._omitted_steps, step.boundary.step)
         self.step_count += 1
         self.steps.append(step)
 
     def _build_step(self, item_count: int) -> Step:
         start, split_count = self.boundary, self._split_count
-        step = Step(start.step, start.epoch, item_count, start, self._source_names, [], _NO_IDS)
+        step = Step(
+            self._next_step, start.epoch, item_count, start, self._source_names, [], _NO_IDS
+        )
         if not item_count:
             return step
         self.pending_item_count -= item_count

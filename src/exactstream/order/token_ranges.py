@@ -10,6 +10,9 @@ from exactstream.order.shuffle import IntArray
 from exactstream.order.state import CHANGED_TRANSFORM_REMEDY, BadRow, TokenRange
 
 _INDEX_BITS = 38
+# Checkpoints of format 1 store no token checksums. A resume that accepts other results stores one
+# of these values instead: the first matches no row, and the second every row.
+CHANGED_TOKENS_CHECKSUM, SAME_TOKENS_CHECKSUM = 1 << 32, 1 << 33
 
 
 class RowPart(NamedTuple):
@@ -23,10 +26,8 @@ class RowPart(NamedTuple):
 
     def matches_row(self, length: int, checksum: int) -> bool:
         """Return whether a good row has the tokens to which the offsets refer."""
-        has_length = length > self.token_offset
-        if self.row_length:
-            has_length = length == self.row_length and self.start < self.stop
-        return has_length and abs(self.checksum) in (0, checksum)
+        has_tokens = self.start < self.stop if self.row_length else length > self.token_offset
+        return has_tokens and abs(self.checksum) in (0, SAME_TOKENS_CHECKSUM, checksum)
 
     def create_change_error(
         self, row_id: int, bad_row: BadRow | None, *, is_filtered: bool

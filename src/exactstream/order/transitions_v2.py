@@ -1,4 +1,4 @@
-"""Rebalances, tails, the ends of passes and changes of the mix in order version 2."""
+"""Rebalances, tails, the ends of passes and changes of the mix in order versions 2 and 3."""
 
 import heapq
 from collections.abc import Iterable, Mapping
@@ -6,12 +6,12 @@ from itertools import groupby
 
 from msgspec.structs import replace
 
-from exactstream.order.changes import list_weight_changes, set_weights
+from exactstream.order.changes import compute_step_period, list_mix_changes, set_weights
 from exactstream.order.mixer import Mixer
 from exactstream.order.schedule_base import Schedule, compute_shares
 from exactstream.order.schedule_v2 import get_phase_mixer
 from exactstream.order.splits import Ranges, divide_proportionally, move_suffixes
-from exactstream.order.state import JobSettings, Phase, SourcePhase
+from exactstream.order.state import JobSettings, JobState, Phase, SourcePhase
 from exactstream.order.tails import Tail
 from exactstream.order.transitions import (
     PhaseTables,
@@ -113,12 +113,12 @@ class _SourceSplits:
 
 
 class RulesV2:
-    """Implements `TransitionRules` for a run that starts with `step` at item `first_item`."""
+    """Implements `TransitionRules` for a run that starts from `state` with item `first_item`."""
 
-    def __init__(self, settings: JobSettings, split_count: int, step: int, first_item: int) -> None:
+    def __init__(self, settings: JobSettings, state: JobState, first_item: int) -> None:
         self._settings = settings
-        self._split_count = split_count
-        self._weight_changes = list_weight_changes(settings, step, first_item)
+        self._split_count = state.split_count
+        self._change_steps = list_mix_changes(settings, state, first_item)
         # Otherwise a round takes one row from every split, and equal lengths end in one round.
         self._moves_tails = settings.is_mixture or settings.packing is not None
 
@@ -165,17 +165,26 @@ class RulesV2:
         ended: dict[int, SourcePhase] = {}
         if phase.first_item == phase.stop_item:
             # A pass that ends here too does so in the next phase, as it would after a resume.
-            phase = set_weights(self._settings, phase, self._weight_changes[phase.first_item])
-            later_items = (item for item in self._weight_changes if item > phase.first_item)
-            phase = replace(phase, stop_item=next(later_items, None))
+            step = self._change_steps[phase.first_item]
+            later_items = (item for item in self._change_steps if item > phase.first_item)
+            phase = replace(
+                set_weights(self._settings, phase, step),
+                stop_item=next(later_items, None),
+                period=compute_step_period(self._settings, split_count, phase.order_version, step),
+            )
         else:
             for index in schedule.shares:
                 if phase.sources[index].tail_item_count == 0:
                     ended[index] = _end_pass(phase.sources[index], phase.first_round)
             phase = phase.replace_sources(ended)
+            if phase.stop_item is not None:  # The ended sources may have been the last active ones.
+                phase = set_weights(self._settings, phase, self._change_steps[phase.stop_item] - 1)
             if not self._settings.is_mixture and not phase.sources[0].first_position:
                 phase = replace(phase, first_item=-(-phase.first_item // split_count) * split_count)
-        if compute_shares(phase.sources) != schedule.shares:
+        if (compute_shares(phase.sources), phase.period) != (
+            schedule.shares,
+            schedule.phase.period,
+        ):
             phase = reset_placement(phase)
         phase, tables, _ = start_passes(phase, split_count)
         empty_table: list[Ranges] = [()] * split_count

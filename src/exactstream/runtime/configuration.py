@@ -102,7 +102,9 @@ def resolve_sources(
             raise ConfigurationError(
                 f"a mixture maps names to Source objects, got {name!r}: {type(source).__name__}"
             )
-    check_weights([check_weight(source.weight) for source in index_location.values()])
+    schedules = [check_weight(source.weight) for source in index_location.values()]
+    # The resume checks the earlier steps, once it knows which of them the job has consumed.
+    check_weights(schedules, max((s for _, changes in schedules for s, _ in changes), default=0))
     return {
         convert_text(name): replace(
             source, columns=columns if source.columns is None else source.columns

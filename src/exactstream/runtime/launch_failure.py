@@ -38,7 +38,8 @@ class _SessionWaiter:
     def _ignore_call(self, *arguments: object, **keywords: object) -> None:
         pass
 
-    start_prefetch = start_run = handle_event = finish_checkpoint = check_timers = _ignore_call
+    start_prefetch = start_replay = start_run = _ignore_call
+    handle_event = finish_checkpoint = check_timers = _ignore_call
 
 
 @contextmanager

@@ -6,17 +6,20 @@ import os
 import sys
 import threading
 import time
+from collections import deque
+from contextlib import suppress
 from enum import Enum, auto
 from functools import partial
 from queue import Empty
 
 from exactstream.checkpoint.records import Checkpoint, CheckpointEntry
+from exactstream.checkpoint.skip_replay import ReplayTask
 from exactstream.coordination.messages import CheckpointKey, CursorReport, Heartbeat, RunSettings
 from exactstream.coordination.transport.network import NetworkThread
-from exactstream.errors import ConfigurationError, LaunchError, TooManyBadRowsError
+from exactstream.errors import ConfigurationError, DataError, LaunchError, TooManyBadRowsError
 from exactstream.metrics import ThreadTimer
 from exactstream.order.events import PlannerEvent, SequencerEvent
-from exactstream.order.state import JobState, ResumeBlocks
+from exactstream.order.state import JobSettings, JobState, OmittedSteps, ResumeBlocks
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.client import PipelineClient
 from exactstream.pipeline.prefetcher import PrefetchedStep, Prefetcher
@@ -31,6 +34,7 @@ from exactstream.runtime.original_check import OriginalCheck
 from exactstream.runtime.replaced_indexes import select_indexes
 from exactstream.runtime.saver import CheckpointSaver
 from exactstream.runtime.skip_filter import SkipFilter
+from exactstream.runtime.skip_replay import SkipReplay, create_replay_pipeline, explain_data_error
 from exactstream.transform.call_monitor import CallMonitor
 
 OTHER_PROCESS_MESSAGE = (
@@ -39,6 +43,7 @@ OTHER_PROCESS_MESSAGE = (
     "TransformOptions(process_count=...) for parallel transforms"
 )
 _POLL_SECONDS = 0.1
+_KEPT_STEP_SHARE = 1 / 8  # Of `max_bytes`, for replayed steps that the run then delivers.
 # How long pending checkpoints may delay an exception of the consumer.
 _ERROR_CHECKPOINT_SECONDS = 5.0
 # The timeout of each wait for other ranks in a process that may be failing.
@@ -70,6 +75,7 @@ class Run:
     """
 
     prefetcher: Prefetcher | PipelineClient  # Set before `wait_until_started` returns.
+    _consumed_boundary: StepBoundary
 
     def __init__(self, resources: LoaderResources, checkpoint_id: str | None = None) -> None:
         topology, timeouts = resources.topology, resources.options.timeouts
@@ -87,6 +93,9 @@ class Run:
         self._resources = resources
         self._skip_filter = SkipFilter()
         self._original_check: OriginalCheck | None = None
+        self._omitted_steps: tuple[OmittedSteps, ...] = ()
+        self._replayed_steps: deque[PrefetchedStep] | None = None  # They precede the prefetcher's.
+        self._has_earlier_settings = False  # Whether the prefetcher replays another order.
         self._process_id = os.getpid()
         self._create_time = time.monotonic()
         self._wait_start_time: float | None = None
@@ -131,7 +140,11 @@ class Run:
     @property
     def boundary(self) -> StepBoundary:
         """The cursors after the last step that the consumer has received."""
-        return self._skip_filter.held_boundary or self.prefetcher.boundary
+        return self._skip_filter.held_boundary or self._consumed_boundary
+
+    @property
+    def next_step(self) -> int:
+        return self._skip_filter.get_delivered_step(self.boundary.step)
 
     def wait_until_started(self) -> None:
         if not self.is_in_own_process:
@@ -251,6 +264,8 @@ class Run:
             return True
 
     def _fail_run(self, error: Exception) -> None:
+        if self._has_earlier_settings and isinstance(error, DataError):
+            error = explain_data_error(error)
         self._error = self._error or error
         self._enter_state(RunState.FAILED)
 
@@ -258,7 +273,8 @@ class Run:
         while True:
             self.check_usable()
             try:
-                entry = self.prefetcher.take_step(_POLL_SECONDS)
+                steps = self._replayed_steps
+                entry = steps.popleft() if steps else self.prefetcher.take_step(_POLL_SECONDS)
             except Empty:
                 continue
             if entry:
@@ -268,6 +284,7 @@ class Run:
     def _consume_step(self, entry: PrefetchedStep) -> None:
         """Record the bad and dropped rows of a step, whether it is delivered or skipped."""
         step = entry.step
+        self._consumed_boundary = step.boundary
         self.bad_row_count += len(step.bad_rows)
         if self._resources.saves_checkpoints:
             self.saver.record_step(step)
@@ -276,6 +293,21 @@ class Run:
             logger.info(
                 "drop_last dropped row IDs %s of epoch %d", step.dropped_row_ids, step.epoch
             )
+
+    def _replay_steps(self, replay: SkipReplay) -> None:
+        try:
+            self._wait_start_time = time.monotonic()
+            while replay.needs_step and self.state is RunState.STARTING:
+                with suppress(Empty):
+                    if (entry := self.prefetcher.take_step(_POLL_SECONDS)) is None:
+                        break
+                    replay.add_step(entry)
+                    self._wait_start_time = time.monotonic()
+            self._wait_start_time, self._replayed_steps = None, replay.kept_steps
+            if self.state is RunState.STARTING:
+                self._network.call_soon(self._network.session.report_replay, replay.create_report())
+        except Exception as error:
+            self._fail_run(error)
 
     def _send_report(self, report: CursorReport) -> None:
         self._network.call_soon(self._network.session.report_cursors, report)
@@ -288,30 +320,45 @@ class Run:
 
     # The methods of `WorkerListener`.
 
-    def start_prefetch(self, state: JobState, generation: int) -> None:
+    def start_prefetch(self, state: JobState, generation: int, job: JobSettings | None) -> None:
         if self.split_count:
             self.prefetcher.close()
         send_event = partial(self._send_event, generation)
-        pipeline = select_indexes(self._resources.pipeline, state)
-        if self._resources.topology.worker == 0 and any(
-            i.has_copies for i in pipeline.indexes.values()
-        ):
+        pipeline, session = self._resources.pipeline, self._network.session
+        self._has_earlier_settings = job is not None
+        if job:
+            pipeline = create_replay_pipeline(pipeline, job, self._resources.options.storage)
+        pipeline, token = select_indexes(pipeline, state), f"{session.token} {session.replay_count}"
+        has_copies = any(index.has_copies for index in pipeline.indexes.values())
+        if self._resources.topology.worker == 0 and has_copies and not job:
             self._original_check = OriginalCheck(
                 pipeline.job, pipeline.indexes, state, self._fail_run
             )
         self.prefetcher, self.call_monitors = self._resources.launcher.start_pipeline(
-            pipeline, state, self._network.session.token, send_event, self._fail_run
+            pipeline, state, token, send_event, self._fail_run
         )
-        self.split_count = state.split_count
+        self._consumed_boundary, self._replayed_steps = self.prefetcher.boundary, None
+        self.split_count, self._omitted_steps = state.split_count, state.omitted_steps
+
+    def start_replay(self, task: ReplayTask) -> None:
+        if self._resources.topology.worker == 0:
+            logger.info("Reading up to step %d to find the rows of skip_steps", task.stop_step)
+        max_byte_count = _KEPT_STEP_SHARE * self._resources.options.prefetch.max_bytes
+        replay = SkipReplay(task, self._consumed_boundary, max_byte_count)
+        threading.Thread(
+            target=self._replay_steps, args=[replay], name="exactstream-replay", daemon=True
+        ).start()
 
     def start_run(self, checkpoint: CheckpointEntry | None, run_number: int) -> None:
         self.resumed_checkpoint = checkpoint.to_checkpoint() if checkpoint else None
         if self.resumed_checkpoint:
-            self._skip_filter = SkipFilter(self.resumed_checkpoint.skipped_steps)
+            self._skip_filter = SkipFilter(
+                self.resumed_checkpoint.skipped_steps, self._omitted_steps
+            )
         self.run_number = run_number
         if self._resources.topology.worker == 0:
             pipeline = self._resources.pipeline
-            logger.info("Run %d starts at step %d", run_number, self.prefetcher.boundary.step)
+            logger.info("Run %d starts at step %d", run_number, self.boundary.step)
             warn_about_balance(
                 pipeline.world_size, self.split_count, pipeline.job.global_batch_size
             )
@@ -338,10 +385,11 @@ class Run:
             monitor.check_calls(now)
 
     def get_heartbeat(self) -> Heartbeat:
-        if not self.is_started:
+        if not self.split_count:
             return Heartbeat()
         prefetcher, start_time = self.prefetcher, self._wait_start_time
+        step = (self._consumed_boundary if self.is_started else prefetcher.boundary).step
         if start_time is None or prefetcher.step_count:
-            return Heartbeat(prefetcher.boundary.step)
+            return Heartbeat(step)
         wait_seconds = time.monotonic() - start_time
-        return Heartbeat(prefetcher.boundary.step, wait_seconds, prefetcher.is_waiting_for_peers)
+        return Heartbeat(step, wait_seconds, prefetcher.is_waiting_for_peers)

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 
+from exactstream.order.state import OmittedSteps, get_next_step
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.prefetcher import PrefetchedStep
 
@@ -17,10 +18,14 @@ class SkipFilter:
             the consumer, and otherwise None.
     """
 
-    def __init__(self, skipped_steps: Sequence[range] = ()) -> None:
+    def __init__(
+        self, skipped_steps: Sequence[range] = (), omitted_steps: tuple[OmittedSteps, ...] = ()
+    ) -> None:
+        """`skipped_steps` is sorted, and includes `omitted_steps`, which no pipeline builds."""
         self.held_boundary: StepBoundary | None = None
         self.is_unused = not skipped_steps
         self._skipped_steps = skipped_steps
+        self._omitted_steps = omitted_steps
         self._held: PrefetchedStep | None = None  # Survives an exception from `take_next`.
         self._next_step = 0
 
@@ -38,7 +43,7 @@ class SkipFilter:
         while not held.step.is_last_in_epoch and self._is_skipped(self._next_step):
             self.held_boundary = boundary
             skipped = take_next()
-            self._next_step += 1
+            self._next_step = get_next_step(self._omitted_steps, self._next_step) + 1
             held.step.is_last_in_epoch = skipped is None or skipped.step.is_last_in_epoch
             held.step.dropped_row_ids = skipped.step.dropped_row_ids if skipped else []
         if self.held_boundary:
@@ -46,5 +51,14 @@ class SkipFilter:
         self._held = None
         return held
 
+    def get_delivered_step(self, step: int) -> int:
+        """Return the first step from `step` on that is not skipped."""
+        for steps in self._skipped_steps:
+            if step in steps:
+                step = steps.stop
+        return step
+
     def _is_skipped(self, step: int) -> bool:
+        """Return whether the first step that the pipeline builds from `step` on is skipped."""
+        step = get_next_step(self._omitted_steps, step)
         return any(step in steps for steps in self._skipped_steps)

@@ -43,14 +43,15 @@ class DeliveryCounter:
     def __str__(self) -> str:
         return f"source {self.summary.source!r}, epoch {self.summary.epoch}"
 
+    def add_steps(self, steps: Column) -> None:
+        self.first_step = min(self.first_step, int(steps[0]))
+        self.last_step = max(self.last_step, int(steps[-1]))
+
     def add_entries(
         self, log_slice: LogSlice, selection: Column | slice, expected: ExpectedRows
     ) -> int:
         """Count the selected entries of `log_slice`, and return how many start a row."""
         entries, settings = log_slice.log.entries, log_slice.run.settings
-        steps = log_slice.get_steps()[selection]
-        self.first_step = min(self.first_step, int(steps[0]))
-        self.last_step = max(self.last_step, int(steps[-1]))
         is_known = self._find_known_rows(log_slice.get_entries(entries.row_ids)[selection])
 
         def select_entries(column: Column) -> Column:

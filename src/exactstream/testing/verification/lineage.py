@@ -1,5 +1,6 @@
 """The steps that a model has been trained on at one point of one run."""
 
+import sys
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
@@ -32,14 +33,16 @@ class Lineage:
         has_finished: Whether the data ends where the lineage does.
         skipped_steps: The steps that a rollback excluded.
         skipped_spans: The skipped steps that another run logged on all ranks. Their rows are known.
-        unlogged_skipped_item_count: The most rows or sequences in the other skipped steps.
+        moved_spans: Like `skipped_spans`, but logged in another order than that of this lineage.
+        unlogged_skipped_unit_count: The most rows or tokens in the other skipped steps.
     """
 
     spans: list[StepSpan]
     has_finished: bool
     skipped_steps: list[range] = field(default_factory=list)
     skipped_spans: list[StepSpan] = field(default_factory=list)
-    unlogged_skipped_item_count: int = 0
+    moved_spans: list[StepSpan] = field(default_factory=list)
+    unlogged_skipped_unit_count: int = 0
 
     @property
     def last_run(self) -> LoggedRun:
@@ -58,8 +61,10 @@ def build_lineage(run: LoggedRun, stop_step: int, all_runs: Sequence[LoggedRun])
         stop_step = ancestor.start_step
         ancestor = ancestor.parent
     for span in lineage.spans:
-        for skipped in _iterate_skipped_steps(span):
-            _add_skipped_steps(lineage, StepSpan(span.run, skipped), all_runs)
+        lineage.skipped_steps += _iterate_skipped_steps(span)
+    # In another order, the rows of later skipped steps may be due already.
+    for steps in _iterate_skipped_steps(StepSpan(run, range(sys.maxsize))):
+        _add_skipped_steps(lineage, steps, all_runs)
     return lineage
 
 
@@ -72,18 +77,28 @@ def _iterate_skipped_steps(span: StepSpan) -> Iterator[range]:
             start = steps.stop
 
 
-def _add_skipped_steps(lineage: Lineage, skipped: StepSpan, all_runs: Sequence[LoggedRun]) -> None:
-    logged: dict[int, LoggedRun] = {}
-    for run in all_runs:
-        if run.settings_changes == skipped.run.settings_changes and run is not skipped.run:
-            complete = range(skipped.steps.start, min(skipped.steps.stop, run.stop_step))
-            logged.update(
-                dict.fromkeys(StepSpan(run, complete).select_batches(run.steps).tolist(), run)
-            )
-    lineage.skipped_steps.append(skipped.steps)
-    lineage.skipped_spans += [StepSpan(run, range(step, step + 1)) for step, run in logged.items()]
-    settings, steps = skipped.run.settings, skipped.steps
+def _add_skipped_steps(lineage: Lineage, steps: range, all_runs: Sequence[LoggedRun]) -> None:
+    # No run has logged the steps from `last_step` on, so that one represents them all.
+    last_step = min(steps[-1], max(steps.start, *(run.stop_step for run in all_runs)))
+    for step in range(steps.start, last_step + 1):
+        origin = lineage.last_run.find_skip_origin(step)
+        changes = origin.select_settings_changes(step)
+        is_moved = changes != lineage.last_run.select_settings_changes(step)
+        if not is_moved and step >= lineage.spans[-1].steps.stop:
+            continue
+        for run in all_runs:
+            is_logged = step < run.stop_step and step in run.steps
+            if is_logged and run.select_settings_changes(step) == changes:
+                spans = lineage.moved_spans if is_moved else lineage.skipped_spans
+                spans.append(StepSpan(run, range(step, step + 1)))
+                break
+        else:
+            unlogged_steps = range(step, steps.stop if step == last_step else step + 1)
+            lineage.unlogged_skipped_unit_count += _count_units(StepSpan(origin, unlogged_steps))
+
+
+def _count_units(span: StepSpan) -> int:
+    settings, steps = span.run.settings, span.steps
     bounds = [steps.start, *(s for s, _ in settings.batch_size_changes if s in steps), steps.stop]
-    lineage.unlogged_skipped_item_count += sum(
-        (stop - start) * settings.get_batch_size(start) for start, stop in pairwise(bounds)
-    ) - sum(map(settings.get_batch_size, logged))
+    sizes = ((stop - start) * settings.get_batch_size(start) for start, stop in pairwise(bounds))
+    return sum(sizes) * (settings.sequence_length or 1)

@@ -47,21 +47,22 @@ class _LineageChecker:
         self.counters: dict[tuple[str, int], DeliveryCounter] = {}
         self._lineage = lineage
         self._expected_rows = expected_rows
-        self._sequence_length = max(
-            span.run.settings.sequence_length or 1 for span in lineage.spans
-        )
         self._drop_reports: list[_DropReport] = []
 
     def check_rows(self) -> Iterator[Violation]:
         for span in self._lineage.spans:
-            self._add_span(span, is_skipped=False)
+            self._add_rows(span, is_skipped=False)
             self._add_dropped_rows(span)
         for span in self._lineage.skipped_spans:
-            self._add_span(span, is_skipped=True)
+            self._add_rows(span, is_skipped=True)
+        for span in (*self._lineage.spans, *self._lineage.skipped_spans):
+            self._finish_epochs(span)
+        for span in self._lineage.moved_spans:
+            self._add_rows(span, is_skipped=True, is_moved=True)
         if self._lineage.has_finished:
             yield from self._finish_last_epochs()
-        for name, epoch in list(self.counters):
-            if epoch > 0:
+        for (name, epoch), counter in list(self.counters.items()):
+            if epoch > 0 and (counter.last_step >= 0 or counter.summary.is_finished):
                 self._get_counter(name, epoch - 1).summary.is_finished = True
         for counter in self.counters.values():
             self._set_variants(counter)
@@ -103,9 +104,11 @@ class _LineageChecker:
         variants = self._expected_rows.list_variants(name, list(epoch_counts))
         counter.set_variants(variants, next(reversed(epoch_counts.values()), None))
 
-    def _add_span(self, span: StepSpan, *, is_skipped: bool) -> None:
+    def _add_rows(self, span: StepSpan, *, is_skipped: bool, is_moved: bool = False) -> None:
         for log_slice in iterate_slices(*span):
             for counter, selection in self._group_entries(log_slice):
+                if not is_moved:
+                    counter.add_steps(log_slice.get_steps()[selection])
                 row_count = counter.add_entries(
                     log_slice,
                     selection,
@@ -115,6 +118,8 @@ class _LineageChecker:
                     counter.summary.skipped_row_count += row_count
                 else:
                     counter.summary.delivered_row_count += row_count
+
+    def _finish_epochs(self, span: StepSpan) -> None:
         settings, batches = span.run.settings, span.run.longest_log.batches
         if not settings.is_mixture:
             is_last = span.select_batches(batches.is_last_in_epoch).astype(bool)
@@ -154,7 +159,8 @@ class _LineageChecker:
         sources = [
             s
             for s in run.settings.sources
-            if s.get_weight(steps.stop - 1) and s.get_weight(steps.stop)
+            if (s.get_weight(steps.stop - 1) and s.get_weight(steps.stop))
+            or any(weight for step, weight in s.weight_changes if step >= steps.stop)
         ]
         if ending_sources := [s for s in sources if s.ends_job and s.epoch_count]:
             last_counters = {source: self._get_last_counter(source) for source in ending_sources}
@@ -184,7 +190,7 @@ class _LineageChecker:
         )
         # In a mixture, a skipped row can have the ID of another source's dropped row.
         unit_count += sum(excess_counts.values())
-        skipped_count = self._lineage.unlogged_skipped_item_count * self._sequence_length
+        skipped_count = self._lineage.unlogged_skipped_unit_count
         if unit_count > skipped_count:
             description = "epochs that dropped more than drop_last allows"
             yield from create_violations(ViolationKind.GAP, description, list(excess_counts))

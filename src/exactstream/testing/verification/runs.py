@@ -12,6 +12,8 @@ from exactstream.errors import DataError
 from exactstream.testing.events import CheckpointFinished, DataEnded, LoggedSource, RunJoined
 from exactstream.testing.verification.log_reader import Column, WorkerLog
 
+_Changes = tuple[tuple[int, object], ...]
+
 
 class LoggedExclusions(NamedTuple):
     """The union of some runs' exclusion arguments for one source."""
@@ -66,7 +68,8 @@ class LoggedRun:
                 union := self.exclusions.get(source.name, LoggedExclusions()).add_source(source)
             ):
                 self.exclusions[source.name] = union
-        self.settings_changes: tuple[tuple[int, object], ...] = self._list_settings_changes()
+        self._earlier_runs = earlier
+        self.settings_changes: _Changes = self._add_moved_skips(self._list_settings_changes())
 
     def __str__(self) -> str:
         return f"run {self.number}"
@@ -97,7 +100,44 @@ class LoggedRun:
             frozenset(self.exclusions.items()),
         )
 
-    def _list_settings_changes(self) -> tuple[tuple[int, object], ...]:
+    def select_settings_changes(self, step: int) -> _Changes:
+        return tuple(change for change in self.settings_changes if change[0] <= step)
+
+    def find_skip_origin(self, step: int) -> "LoggedRun":
+        """Return the run in whose order a step that this run skips had its rows.
+
+        That is the last run before the rollback that descends from the resumed checkpoint.
+        """
+        relatives = [run for run in self._earlier_runs if run._descends_from(self)]
+        siblings = [run for run in relatives if run.start_step == self.start_step]
+        skipping = [run for run in (*siblings, self.parent) if run and run._is_skipped(step)]
+        origin = (skipping or relatives or [self.parent or self])[-1]
+        while origin.start_step > step and origin.parent:
+            origin = origin.parent
+        is_inherited = origin is not self and origin._is_skipped(step)
+        return origin.find_skip_origin(step) if is_inherited else origin
+
+    def _is_skipped(self, step: int) -> bool:
+        return any(step in steps for steps in self.skipped_steps)
+
+    def _descends_from(self, other: "LoggedRun") -> bool:
+        """Return whether this run's lineage has the checkpoint that `other` resumed."""
+        if self.parent is None or self.start_step < other.start_step:
+            return False
+        return self.parent is other.parent or self.parent._descends_from(other)
+
+    def _add_moved_skips(self, changes: _Changes) -> _Changes:
+        """Pending skips affect the order if their rows come from another order."""
+        parent, skipped = self.parent, self.skipped_steps
+        if parent and (parent.settings_changes, parent.skipped_steps) == (changes, skipped):
+            return changes
+        pending = tuple(steps for steps in skipped if steps.stop > self.start_step)
+        origins = tuple(self.find_skip_origin(steps[i]) for steps in pending for i in (0, -1))
+        if all(origin.settings_changes == changes for origin in origins):
+            return changes
+        return (*changes, (self.start_step, (pending, origins)))
+
+    def _list_settings_changes(self) -> _Changes:
         settings = self.settings
         order_settings = (
             (settings.global_batch_size, settings.seed, self.split_count, settings.drop_last),

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from exactstream.order.ownership import get_owned_splits
-from exactstream.testing.events import DataEnded, RunJoined
+from exactstream.testing.events import DataEnded, LoggedSource, RunJoined
 from exactstream.testing.verification.log_reader import Column, WorkerLog
 from exactstream.testing.verification.report import Violation, ViolationKind, create_violations
 from exactstream.testing.verification.runs import LoggedRun
@@ -85,11 +85,22 @@ def _has_foreign_splits(run: LoggedRun, log: WorkerLog) -> bool:
 
 def _has_paused_source(run: LoggedRun, log: WorkerLog) -> bool:
     steps = np.repeat(log.batches.step, np.diff(log.entry_offsets))
-    return len(log.entries.source_ids) == len(steps) and any(
-        not source.get_weight(step)
-        for source_id, source in enumerate(run.settings.sources)
+    if len(log.entries.source_ids) != len(steps):
+        return False
+    sources = run.settings.sources
+    source_steps = {s: np.unique(steps[log.entries.source_ids == i]) for i, s in enumerate(sources)}
+
+    def may_start_early(source: LoggedSource, step: int) -> bool:
+        """A later weight applies once all sources that have a weight at `step` have ended."""
+        return any(weight for start, weight in source.weight_changes if start > step) and not any(
+            other.get_weight(step) and (source_steps[other] > step).any() for other in sources
+        )
+
+    return any(
+        not (source.get_weight(step) or may_start_early(source, step))
+        for source in sources
         if 0 in (source.weight, *dict(source.weight_changes).values())
-        for step in np.unique(steps[log.entries.source_ids == source_id]).tolist()
+        for step in source_steps[source].tolist()
     )
 
 

@@ -165,7 +165,7 @@ class _Verifier:
         if not lineage.has_finished and not self.options.allow_incomplete:
             message = f"the last run stopped at step {run.stop_step}, before the end of the data"
             self.report.violations.append(Violation(ViolationKind.INCOMPLETE, message))
-        if lineage.unlogged_skipped_item_count:
+        if lineage.unlogged_skipped_unit_count:
             self.report.omitted_checks.append("which rows were skipped (no run logged those steps)")
         if any(excluded.paths for excluded in run.exclusions.values()):
             self.report.omitted_checks.append("the contents of files that were excluded later")

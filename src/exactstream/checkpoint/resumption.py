@@ -1,0 +1,62 @@
+"""Leads a run from a checkpoint to its first state, through the replays that its skips need."""
+
+from typing import NamedTuple
+
+from exactstream.checkpoint.corpora import JobExclusions
+from exactstream.checkpoint.manifest import Manifest
+from exactstream.checkpoint.records import CheckpointEntry, Skip
+from exactstream.checkpoint.skip_replay import ReplayResult, ReplayTask, SkipResolver
+from exactstream.checkpoint.skips import RunOrder, SkipStore, list_withheld_skips
+from exactstream.order.resume_checks import check_resumable
+from exactstream.order.state import JobSettings, JobState
+
+
+class ResumePoint(NamedTuple):
+    entry: CheckpointEntry | None
+    state: JobState
+    replay: ReplayTask | None = None  # If set, it starts from `state`, and another point follows.
+
+
+class Resumption:
+    """One run's resume of `entry`. `add_result` must follow each point that has a replay.
+
+    Attributes:
+        skips: Those of the run's checkpoints, once a point without a replay was created.
+    """
+
+    def __init__(
+        self,
+        skip_store: SkipStore,
+        entry: CheckpointEntry,
+        manifest: Manifest,
+        settings: JobSettings,
+        exclusions: JobExclusions,
+    ) -> None:
+        self.skip_store = skip_store
+        self.skips: tuple[Skip, ...] = ()
+        self._entry = entry
+        self._state, self._saved_settings = manifest.state, manifest.settings_changes[-1].settings
+        self._settings = settings
+        self._exclusions = exclusions
+        check_resumable(settings, self._saved_settings, self._state)  # Before any start record.
+        pending = {s.key: s for s in entry.list_pending_skips() if not s.is_omitted(self._state)}
+        self._resolvers = [
+            SkipResolver(skip_store, skip)
+            for skip in pending.values()
+            if skip_store.find_resolution(skip) is None
+        ]
+
+    def create_point(self) -> ResumePoint:
+        entry, skip_store, settings = self._entry, self.skip_store, self._settings
+        if self._resolvers:
+            return ResumePoint(entry, *self._resolvers[0].create_task(settings))
+        self.skips = skip_store.mark_passed_skips(
+            skip_store.select_skips(entry, settings), self._state
+        )
+        run = RunOrder(entry.step, settings, self._exclusions, list_withheld_skips(self.skips))
+        return ResumePoint(entry, skip_store.resume_state(run, self._saved_settings, self._state))
+
+    def add_result(self, result: ReplayResult) -> None:
+        self._resolvers[0].add_result(result)
+        if self._resolvers[0].is_finished:
+            del self._resolvers[0]

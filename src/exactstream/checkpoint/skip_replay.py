@@ -1,0 +1,116 @@
+"""Plans the replays with which a run finds the rows of skipped steps, and combines the results."""
+
+from collections import defaultdict
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from exactstream.checkpoint.records import Skip
+from exactstream.checkpoint.skips import SkippedSource, SkipResolution, SkipStore
+from exactstream.errors import ConfigurationError
+from exactstream.order.state import JobSettings, JobState
+from exactstream.order.step_rows import decode_fragments, encode_fragments, list_positions
+
+
+class ReplayTask(Struct, frozen=True):
+    """All workers build the steps before `stop_step`, and report the rows from `start_step` on."""
+
+    settings: JobSettings | None  # None means the run's own.
+    start_step: int
+    stop_step: int
+
+
+class ReplayResult(NamedTuple):
+    state: JobState  # After the last step.
+    fragments: list[dict[str, bytes]]  # Each rank's, by source name. See `order.step_rows`.
+
+
+class SkipResolver:
+    """Replays each run of one skip's definition, and then adds the resolution to `skip_store`.
+
+    The caller alternates `create_task` and `add_result` until `is_finished`.
+    """
+
+    def __init__(self, skip_store: SkipStore, skip: Skip) -> None:
+        self._skip_store = skip_store
+        self._skip = skip
+        self._definition = definition = skip_store.read_definition(skip)
+        self._runs = definition.runs[definition.first_run_index :]  # Those without a result.
+        self._state, self._saved_settings = definition.state, definition.saved_settings
+        self._fragments: defaultdict[str, list[bytes]] = defaultdict(list)
+
+    @property
+    def is_finished(self) -> bool:
+        return not self._runs
+
+    def create_task(self, settings: JobSettings) -> tuple[JobState, ReplayTask]:
+        """Return the first state of the next replay, and its task for a loader with `settings`.
+
+        Raises:
+            ConfigurationError: That loader lacks a source or a function that the replay needs.
+        """
+        (run, *later_runs), start, stop = self._runs, self._definition.start, self._definition.stop
+        state = self._skip_store.resume_state(run, self._saved_settings, self._state)
+        if missing := _find_missing_argument(run.settings, settings, state):
+            raise ConfigurationError(
+                f"the first run after a rollback finds the rows of skip_steps {start}:{stop} by "
+                f"replaying them, which needs {missing}. Start the job once with that, and make "
+                "the change at the next start; or run `exactstream rollback --cancel-skips`"
+            )
+        stop_step = later_runs[0].step if later_runs else stop
+        return state, ReplayTask(
+            None if run.settings == settings else run.settings, start, stop_step
+        )
+
+    def add_result(self, result: ReplayResult) -> None:
+        self._state, self._saved_settings = result.state, self._runs.pop(0).settings
+        for name, data in (entry for report in result.fragments for entry in report.items()):
+            self._fragments[name].append(data)
+        if self.is_finished:
+            self._skip_store.add_resolution(self._skip, self._create_resolution(result.state))
+
+    def _create_resolution(self, state: JobState) -> SkipResolution:
+        sources = {
+            source.settings.name: SkippedSource(
+                encode_fragments(map(decode_fragments, parts)),
+                source,
+                list_positions(state, index, are_started=True).encode(),
+            )
+            for index, source in enumerate(state.phase.sources)
+            if (parts := self._fragments[source.settings.name])
+        }
+        active_names = {
+            s.name for s in self._saved_settings.sources if s.get_weight(state.step - 1)
+        }
+        is_exhausted = state.step < self._definition.stop or active_names <= _list_finished_sources(
+            state
+        )
+        return SkipResolution(sources, is_exhausted)
+
+
+def _list_finished_sources(state: JobState) -> set[str]:
+    return {source.settings.name for source in state.phase.sources if source.is_finished}
+
+
+def _find_missing_argument(replayed: JobSettings, own: JobSettings, state: JobState) -> str | None:
+    """Describe what a loader with the settings `own` lacks in order to run with `replayed`."""
+    if replayed.transform_version != own.transform_version:
+        return f"the transform with transform_version={replayed.transform_version!r}"
+    own_sources = {source.name: source for source in own.sources}
+    finished_names = _list_finished_sources(state)
+    for source in replayed.sources:
+        later_weights = [weight for step, weight in source.weight_changes if step > state.step]
+        if source.name in finished_names or not any(
+            [source.get_weight(state.step), *later_weights]
+        ):
+            continue
+        if (own_source := own_sources.get(source.name)) is None:
+            return f"the source {source.name!r}, which may have weight=0"
+        if source.has_filter > own_source.has_filter:
+            return f"the filter of source {source.name!r}"
+        is_format_1 = source.decoded_byte_count == 1  # It lacks that field and `has_transform`.
+        if source.has_transform != own_source.has_transform and not is_format_1:
+            return f"the previous transform argument for source {source.name!r}"
+        if source.subset != own_source.subset:
+            return f"subset={source.subset} for source {source.name!r}"
+    return None

@@ -1,0 +1,76 @@
+"""Describes the rows of skipped steps as a matrix, and derives what a later run must withhold.
+
+The matrix has a row for each fragment of a packed sequence. Without packing, each delivered row is
+one fragment of length 1.
+"""
+
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+import zstandard
+
+from exactstream.order.row_ranges import RowRanges, encode_ascending
+from exactstream.order.shuffle import IntArray
+from exactstream.order.splits import count_positions, slice_ranges
+from exactstream.order.state import JobState, WithheldRows
+from exactstream.order.steps import Step
+
+# `SEQUENCE_OFFSET` is 0 for an item's first fragment. `CHECKSUM` can be 0 for a whole row.
+STEP, SPLIT_ID, EPOCH, SEQUENCE_OFFSET, ROW_ID, START, STOP, ROW_LENGTH, CHECKSUM = range(9)
+_TOKEN_BITS = 32
+
+
+def describe_step(step: Step) -> Iterator[tuple[str, IntArray]]:
+    """Yield the name of each source in a rank's `step`, with the matrix of its fragments."""
+    row_ids, split_ids, sources, epochs = step.ids
+    fields: list[int | IntArray] = [0, row_ids, 0, 1, 1, 0]
+    if not isinstance(step.rows, list):
+        offsets = step.rows.fragment_offsets
+        _, split_ids, sources, epochs = step.ids.repeat(np.diff(offsets), axis=1)
+        row_ids, starts, ends, row_lengths, checksums = step.rows.fragments.T
+        sequence_offsets = np.roll(ends, 1)
+        sequence_offsets[offsets[:-1]] = 0
+        stops = starts + ends - sequence_offsets
+        fields = [sequence_offsets, row_ids, starts, stops, row_lengths, checksums]
+    matrix = np.stack(np.broadcast_arrays(step.step, split_ids, epochs, *fields), axis=1)
+    for source in np.unique(sources).tolist():
+        yield step.all_source_names[source], matrix[sources == source]
+
+
+def encode_fragments(matrices: Iterable[IntArray]) -> bytes:
+    return zstandard.compress(np.concatenate(list(matrices)).astype("<i8").tobytes("F"))
+
+
+def decode_fragments(data: bytes) -> IntArray:
+    return np.frombuffer(zstandard.decompress(data), "<i8").reshape(CHECKSUM + 1, -1).T
+
+
+def merge_fragments(source_name: str, matrix: IntArray) -> Iterator[WithheldRows]:
+    """Yield the union of one source's fragments for each of their epochs."""
+    for epoch in np.unique(matrix[:, EPOCH]).tolist():
+        fragments = matrix[matrix[:, EPOCH] == epoch]
+        row_ids, numbers = np.unique(fragments[:, ROW_ID], return_inverse=True)
+        row_lengths, checksums = np.zeros((2, len(row_ids)), np.int64)
+        row_lengths[numbers], checksums[numbers] = fragments[:, [ROW_LENGTH, CHECKSUM]].T
+        # A row that had other tokens in two skipped steps is withheld completely.
+        row_lengths[numbers[fragments[:, CHECKSUM] != checksums[numbers]]] = 0
+        bounds = fragments[:, [START, STOP]].T + (numbers << _TOKEN_BITS)
+        bounds = RowRanges(*bounds).bounds.reshape(-1, 2).T
+        (numbers, _), (starts, stops) = np.divmod(bounds, 1 << _TOKEN_BITS)
+        is_whole = stops - starts >= row_lengths[numbers]
+        ranges = np.stack([row_ids[numbers], starts, stops, checksums[numbers]], axis=1)
+        whole_ids, partial_ranges = ranges[is_whole, 0], map(tuple, ranges[~is_whole].tolist())
+        yield WithheldRows(source_name, epoch, encode_ascending(whole_ids), tuple(partial_ranges))
+
+
+def list_positions(state: JobState, source_index: int, *, are_started: bool) -> RowRanges:
+    """Return a source's positions that are at least partly consumed, or else not completely."""
+    cursors, bounds = state.cursors[source_index], list[tuple[int, int]]()
+    for ranges, cursor, token_offset in zip(
+        state.split_tables[source_index], cursors.cursors, cursors.token_offsets, strict=True
+    ):
+        if are_started:
+            bounds += slice_ranges(ranges, 0, cursor + (token_offset > 0))
+        else:
+            bounds += slice_ranges(ranges, cursor, count_positions(ranges))
+    return RowRanges(*np.array(bounds, np.int64).reshape(-1, 2).T)
