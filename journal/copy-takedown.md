@@ -1,0 +1,48 @@
+# Takedowns in the shuffled copy
+
+A file's rows used to lie in one sidecar, which a takedown deleted. In the copy they share blocks with
+63 other files, while jobs read those blocks and checkpoints store their offsets.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Rebuild the group without the file | Changes positions and the fingerprint, so no job could continue. Not built. |
+| Encrypt each file's rows, and delete the key | Prevents compression across rows, and cannot erase one row. Not built. |
+| **Tombstones in blocks of the old length** | Pages and checkpoints stay valid, and a job reads either version. |
+
+## Blocks that grow
+
+Erasing a row can enlarge a block, since the marks break up runs in its table. Such a block's frame moves to the
+end of the object, and costs readers one more request. The first version also recompressed at level 9 to
+make that rare. On text it is rare anyway:
+
+| Level | 16 KB rows: CPU s/GB | Too large | 500 B rows: CPU s/GB | Too large |
+|---|---|---|---|---|
+| **3** | 4.0-4.1 | 0 of 112 | 12.0-12.3 | 0 of 697 |
+| 5 | 5.7-6.1 | 0 | 15.2-16.9 | 0 |
+| 9 | 8.0-9.8 | 0 | 24.4-25.9 | 0 |
+
+The commands were `python -m experiments.copy_takedown pool long 256` and `... short 64`, with three
+rounds on a busy AMD EPYC. They erase one of 64 files, and the unit is the group's decoded size. Equal rows
+of two tokens do overflow, which a test uses.
+
+## Other writers
+
+Two writers that download, edit and upload an object restore each other's rows. The stores offer only a
+conditional create, so there are two mechanisms:
+
+- A lock object holds the request. It survives a crash, and the same request takes it over, without a clock.
+- That lets a repeated takedown overlap a first one that is only slow, and builds take no lock. So the
+  erased rows are first recorded by file ID and row index. Every writer applies that list before an
+  upload, and reads it again afterwards. A writer that dies between its upload and that read can still
+  leave restored rows, until the takedown is repeated.
+
+A build encodes its blocks first and erases afterwards. Omitting the rows would be cheaper, but an object
+that is built again for repair must keep the block lengths that existing pages hold.
+
+## Failed builds
+
+Their objects belong to no root. Deleting everything unreferenced would discard hours of an interrupted
+build. Instead, a group's manifest is written before its objects, and a sidecar's name starts with a hash of
+its path. Scan results that name a deleted sidecar are deleted too, or the restart would fail on them.
