@@ -29,6 +29,8 @@ _ROW_BYTES = 100
 class SimulatedSource:
     """A `SourceShape` with equal blocks. A block's content is the range of its row IDs."""
 
+    copy_reader = None
+
     def __init__(self, row_count, block_row_count, has_high_latency):
         self.row_count = row_count
         self.selection = RowSelection(row_count)
@@ -146,8 +148,8 @@ class SimulatedPipeline:
             is_busy = self._start_reads(now) or task or scheduler.can_advance
         if self._tasks:
             self._schedule_advance()
-        elif scheduler.next_read_time < self._timer_time:
-            self._timer_time = scheduler.next_read_time
+        elif scheduler.read_policy.next_time < self._timer_time:
+            self._timer_time = scheduler.read_policy.next_time
             self._process.call_later(self._timer_time - now, self._handle_timer)
         self._process.consumer.poll_steps()
 

@@ -2,17 +2,30 @@
 
 import json
 from concurrent.futures import ThreadPoolExecutor
-from itertools import islice
+from itertools import chain, islice
 
+import numpy as np
 import pytest
 
-from exactstream import Loader, LoaderOptions, PrefetchOptions, StorageOptions, build_index
+from exactstream import (
+    Loader,
+    LoaderOptions,
+    PackingOptions,
+    PrefetchOptions,
+    StorageOptions,
+    TokenFileOptions,
+    build_index,
+    fork_checkpoint,
+    list_checkpoints,
+)
+from exactstream.errors import DataError
 from exactstream.index import publish
 from exactstream.index.layout import ROOT_NAME
 from exactstream.runtime.shared_roots import read_shared_roots
 from exactstream.storage import open_store
 from tests.conftest import set_environment
 from tests.storage.test_jobs import create_remote_job, verify_epoch
+from tests.support.loader_jobs import run_ranks
 
 
 @pytest.fixture
@@ -53,11 +66,12 @@ def test_workers_of_a_machine_share_only_the_roots_of_their_launch(url):
     assert read_roots(range(9)) == [new_roots] * 9
 
 
-def test_one_request_reads_several_blocks_of_a_lane(url, monkeypatch):
+@pytest.mark.parametrize("prefer_in_place", [False, True])
+def test_one_request_reads_several_blocks_of_a_lane(url, monkeypatch, prefer_in_place):
     monkeypatch.setattr(publish, "MAX_SEGMENT_COUNT", 32)
     lines = "".join(json.dumps({"id": i, "text": "x" * 1000}) + "\n" for i in range(2048))
     open_store(url).write_object("data/rows.jsonl", lines.encode())
-    build_index(f"{url}/data", f"{url}/index", block_bytes=4096)
+    build_index(f"{url}/data", f"{url}/index", block_bytes=4096, prefer_in_place=prefer_in_place)
     options = LoaderOptions(
         prefetch=PrefetchOptions(max_bytes=32 << 20), storage=StorageOptions(hedge_requests=False)
     )
@@ -68,3 +82,36 @@ def test_one_request_reads_several_blocks_of_a_lane(url, monkeypatch):
     assert sorted(row_ids) == list(range(2048))
     assert metrics.request_count < len(lines) / 4096 / 2
     assert metrics.bytes_read < 1.1 * len(lines)
+
+
+def take_one_step(loader):
+    return next(loader).row_ids
+
+
+def save_after_two_steps(loader):
+    """Return the row IDs of the step after the checkpoint."""
+    next(islice(loader, 1, None))
+    loader.save_checkpoint().result()
+    return take_one_step(loader)
+
+
+@pytest.mark.parametrize("packing", [None, PackingOptions(250, 0)], ids=["rows", "packed"])
+def test_the_first_step_of_a_resume_needs_no_index_page(url, monkeypatch, tmp_path, packing):
+    monkeypatch.setattr(publish, "_MAX_INLINE_TABLE_BYTES", 0)
+    monkeypatch.setattr(publish, "MAX_SEGMENT_COUNT", 1)
+    tokens = np.concatenate([np.append(np.full(i % 300, i + 1), 0) for i in range(4096)])
+    (store := open_store(url)).write_object("data/tokens.bin", tokens.astype("<u2").tobytes())
+    token_files = TokenFileOptions("uint16", eos_token_id=0)
+    build_index(f"{url}/data", f"{url}/index", token_files=token_files)
+    job = {"index_location": f"{url}/index", "global_batch_size": 8, "split_count": 8}
+    job["packing"] = packing
+    expected = run_ranks(2, save_after_two_steps, checkpoint_location=tmp_path / "run", **job)
+    fork_checkpoint(
+        tmp_path / "run", list_checkpoints(tmp_path / "run")[0].checkpoint_id, tmp_path / "fork"
+    )
+    store.delete_objects(i.name for i in store.list_objects("index/tables") if "blocks" in i.name)
+    for name in ("run", "fork"):
+        actual = run_ranks(3, take_one_step, checkpoint_location=tmp_path / name, **job)
+        assert sorted(chain(*actual)) == sorted(chain(*expected))
+    with pytest.raises(DataError, match="blocks-000000 is damaged"):
+        run_ranks(1, list, checkpoint_location=tmp_path / "run", **job)

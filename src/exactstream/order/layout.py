@@ -65,6 +65,9 @@ class _FileOrderLayout(Layout):
         row_ids = self._selection.rows.find_row_ids(positions)
         return super().locate_positions(self._selection.row_map.find_stored_positions(row_ids))
 
+    def get_directions(self, positions: IntArray) -> int:
+        return 0
+
 
 def create_layout(
     settings: JobSettings, phase: Phase, source_index: int, corpus: CorpusShape

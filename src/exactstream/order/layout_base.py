@@ -39,6 +39,10 @@ class Layout:
         indices = self._segment_positions.searchsorted(positions, "right") - 1
         return self._segment_order[indices], positions - self._segment_positions[indices]
 
+    def get_directions(self, positions: IntArray) -> IntArray | int:
+        """Return 1 where a lane runs forward through its segment, -1 for backward, or else 0."""
+        return 0 if self.permutes_blocks else 1
+
     def get_block_order(self, segment_id: int, block_count: int) -> IntArray:
         """Return a segment's block indices in the order that its offsets run through them."""
         return np.arange(block_count)

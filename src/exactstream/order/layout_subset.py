@@ -32,6 +32,9 @@ class SubsetLayout(Layout):
         segment_ids = self._used_segment_ids[indices]
         return segment_ids, stored_positions - self._segment_starts[segment_ids]
 
+    def get_directions(self, positions: IntArray) -> IntArray | int:
+        return self._inner.get_directions(positions)
+
     def permute_rows(
         self,
         segment_ids: IntArray,

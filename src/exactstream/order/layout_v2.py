@@ -61,6 +61,17 @@ class LayoutV2(Layout):
         self._is_mirrored = block_count < _MIN_UNMIRRORED_LANE_BLOCKS * total_lane_count
 
     def locate_positions(self, positions: IntArray) -> tuple[IntArray, IntArray]:
+        if self.lane_count > 1:
+            positions = self._follow_lanes(positions)[0]
+        return super().locate_positions(positions)
+
+    def get_directions(self, positions: IntArray) -> IntArray | int:
+        if self.lane_count > 1 and self._is_mirrored:
+            return 1 - 2 * (self._follow_lanes(positions)[1] & 1)
+        return 1
+
+    def _follow_lanes(self, positions: IntArray) -> tuple[IntArray, IntArray]:
+        """Return each position's offset in the permuted segments, and its lane."""
         stripes = self._stripe_offsets.searchsorted(positions, "right") - 1
         stripe_starts = self._stripe_offsets[stripes]
         lengths, long_counts = self._lane_lengths[stripes], self._long_lane_counts[stripes]
@@ -75,7 +86,7 @@ class LayoutV2(Layout):
             # same time, so it is read once.
             runs = np.where(lanes & 1, lengths - (lanes >= long_counts) - runs, runs)
         lane_starts = stripe_starts + lanes * lengths + np.minimum(lanes, long_counts)
-        return super().locate_positions(lane_starts + runs)
+        return lane_starts + runs, lanes
 
     def permute_rows(
         self,

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 from exactstream.index import Index
 from exactstream.options import PrefetchOptions
 from exactstream.order.events import PlannerEvent, ProbeRequest, SequencerEvent, TransformNotice
-from exactstream.order.state import JobSettings, JobState
+from exactstream.order.state import JobSettings, JobState, ResumeBlocks
 from exactstream.order.steps import Step, StepBoundary, compute_release_round
 from exactstream.pipeline.row_processor import RowProcessor
 from exactstream.pipeline.scheduler import REQUIRED_STEP_COUNT, Scheduler, SchedulerSettings
@@ -56,7 +56,6 @@ class PrefetchedStep(NamedTuple):
 class _FinishedRead(NamedTuple):
     request: ReadRequest
     future: Future[Any]
-    end_time: float
 
 
 class Prefetcher:
@@ -66,10 +65,11 @@ class Prefetcher:
         self,
         settings: PipelineSettings,
         state: JobState,
-        send_event: Callable[[SequencerEvent], None],
+        send_event: Callable[[SequencerEvent | ResumeBlocks], None],
     ) -> None:
         job, indexes, pool = settings.job, settings.indexes, settings.transform_pool
         self._settings = settings
+        self._send_event = send_event
         scheduler_settings = SchedulerSettings(
             job,
             settings.rank,
@@ -212,9 +212,7 @@ class Prefetcher:
             event = self._inbox.get(wait_seconds > 0, wait_seconds)
             while not self._is_closed:
                 if isinstance(event, _FinishedRead):
-                    self._scheduler.finish_read(
-                        event.request, event.future.result(), event.end_time
-                    )
+                    self._scheduler.finish_read(event.request, event.future.result())
                 elif isinstance(event, ProbeRequest):
                     self._probes.add_request(event)
                 elif event is not None:
@@ -228,6 +226,8 @@ class Prefetcher:
         processor.finish_tasks(should_wait=False)
         self._seen_step_count, now = self._taken_step_count, time.monotonic()
         scheduler.advance_rounds(self._seen_step_count, self._taken_global_item_count, now)
+        if resume_blocks := scheduler.take_resume_blocks(self.boundary):
+            self._send_event(resume_blocks)
         self._queue_steps()
         has_capacity = processor.has_capacity and not self._probes.is_blocking
         task = scheduler.take_task() if has_capacity else None
@@ -244,7 +244,7 @@ class Prefetcher:
             processor.start_task(task, self._wake_thread)
         if is_busy:
             return 0.0
-        return max(0.0, min(self._choose_poll_seconds(), scheduler.next_read_time - now))
+        return max(0.0, min(self._choose_poll_seconds(), scheduler.read_policy.next_time - now))
 
     def _choose_poll_seconds(self) -> float:
         """Local rows without a transform are ready in time if only `take_step` starts a refill."""
@@ -271,7 +271,7 @@ class Prefetcher:
 
     def _report_read(self, request: ReadRequest, future: Future[Any]) -> None:
         if not self._is_closed:
-            self._inbox.put(_FinishedRead(request, future, time.monotonic()))
+            self._inbox.put(_FinishedRead(request, future))
 
     def _wake_thread(self, _future: Future[Any]) -> None:
         self._inbox.put(None)

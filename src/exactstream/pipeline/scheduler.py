@@ -13,21 +13,28 @@ import numpy as np
 from exactstream.options import PrefetchOptions
 from exactstream.order.buffers import NO_SKIPPED_ROWS, RowBatch, RowResults, SkippedRows
 from exactstream.order.events import PhaseChange, PlannerEvent, SequencerEvent
+from exactstream.order.queues import CURSOR
 from exactstream.order.ragged import EMPTY_INTEGERS, expand_ranges
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.shuffle import IntArray, group_indices
-from exactstream.order.state import BadRow, JobSettings, JobState
+from exactstream.order.state import BadRow, JobSettings, JobState, ResumeBlocks
+from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.progress import ProgressFilter
-from exactstream.reading.block_cache import OPEN, REQUESTED, STORED
+from exactstream.reading.block_cache import OPEN, STORED
 from exactstream.reading.block_table import SourceShape
-from exactstream.reading.depth import DepthController, ReadPacer
+from exactstream.reading.depth import DepthController
 from exactstream.reading.memory import RESERVE_SHARE, divide_budget
-from exactstream.reading.planner import ENTRY_ID, ROW_INDEX, RowPlan
+from exactstream.reading.planner import ENTRY_ID, ROW_INDEX, TOKEN_BYTES, RowPlan
+from exactstream.reading.read_policy import (
+    FIRST_STEP_COUNT,
+    ReadDemand,
+    ReadPolicy,
+    count_read_ahead_steps,
+)
 from exactstream.reading.read_queue import ReadRequest
 from exactstream.reading.row_batch import create_object_array
 
 REQUIRED_STEP_COUNT = 2  # Built whatever the limits, so that no rank can block another.
-_TOKEN_BYTES = 4
 # A larger task spreads the scheduler's fixed cost over more rows. A smaller one stays in the CPU
 # cache, and delays planner events less. See journal/array-data-path.md.
 _MAX_TASK_ROW_COUNT = 2048
@@ -35,12 +42,8 @@ _MAX_TASK_BYTES = 8 << 20
 _MAX_TASK_SECONDS = 0.25
 _PLANNED_ROW_COUNT = 16_384  # Beyond the demands, for the same reason.
 _MIN_PLANNED_QUEUE_ROWS = 16
-_READ_SECONDS = 0.25  # Reads that no step awaits are as concurrent as the rows of this duration.
-_DEMANDED_RATE_FACTOR = 2  # Until the transformed rows reach their depth.
-# In a large job, reads for the second step would queue in the store ahead of others' for the first.
-_MAX_UNDELAYED_WORLD_SIZE = 64
-_FIRST_STEP_TIMEOUT_SECONDS = 10.0  # A rank that needs no confirmation then goes on alone.
-_STALLED_READ_SECONDS = 1.0  # An older read does not count against that limit.
+_RESUME_BLOCK_SECONDS = 5.0  # The least that the blocks in a checkpoint last.
+_RESUME_BLOCK_UPDATE_COUNT = 5  # In the steps that they last.
 
 
 @dataclass(frozen=True)
@@ -99,9 +102,14 @@ class Scheduler:
             i: settings.indexes[n] for i, n in enumerate(names) if n in settings.indexes
         }
         self._reserve_bytes = RESERVE_SHARE * settings.prefetch.max_bytes
-        self._plan = RowPlan(settings.job, self.sequencer, self._sources, self._reserve_bytes / 2)
+        self._plan = RowPlan(
+            settings.job,
+            self.sequencer,
+            self._sources,
+            self._reserve_bytes / 2,
+            state.resume_blocks,
+        )
         self.cache = self._plan.cache
-        self.next_read_time = math.inf  # When `take_reads` has more, unless an event comes first.
         # By source: the decoded and stored bytes per row, the decoded bytes per block and in all.
         self._source_sizes = np.zeros((4, len(names)))
         for index, source in self._sources.items():
@@ -109,18 +117,17 @@ class Scheduler:
             row_sizes = (size / row_count, source.stored_byte_count / row_count)
             self._source_sizes[:, index] = (*row_sizes, size / source.block_count, size)
         self._depth = DepthController(settings.has_transform)
-        ramp = settings.prefetch.ramp_bytes_per_second * (settings.prefetch_rows is not None)
-        self._pacer = ReadPacer(ramp / settings.world_size)
-        self._read_times: dict[ReadRequest, float] = {}
+        self.read_policy = ReadPolicy(
+            self._plan.reads, settings.prefetch.request_count, settings.rank, settings.world_size
+        )
+        self._next_resume_step_count = 0.0
         self._consumed_item_count = 0
         self._stop_slot = 0  # Of the demands.
         self._is_idle = False  # Whether `take_task` would find nothing again.
-        self._has_demands = self.has_high_latency = self._is_filling = False
-        self._near_item = self._queue_item = 0.0
-        self._row_seconds = self._result_bytes = 0.0
+        self._has_demands = self.has_high_latency = False
+        self._queue_item = self._row_seconds = self._result_bytes = 0.0
         self._task_row_count = 2 * max(1, len(self.sequencer.split_ids))
         self._estimate_time = -math.inf
-        self._first_read_time = math.inf
         self._start_phase()
 
     @property
@@ -238,23 +245,54 @@ class Scheduler:
 
     def take_reads(self, now: float) -> Iterator[ReadRequest]:
         """Yield the reads to start now, the most urgent first."""
-        self.next_read_time = math.inf
-        reads, rate = self._plan.reads, self._depth.steps_per_second * self._get_batch_size()
-        while (deadline := reads.get_next_deadline()) < math.inf and self._can_read(deadline, now):
-            request = reads.take_request()
-            self._read_times[request] = now
-            if self.has_high_latency:
-                byte_count = request.byte_count or self._source_sizes.item(1, request.source_index)
-                factor = _DEMANDED_RATE_FACTOR if self._has_untaken_demands else 1
-                self._pacer.record_read(byte_count, factor * rate * self._stored_bytes, now)
-            yield request
+        plan, depth, settings = self._plan, self._depth, self._settings
+        queued_step_count = self.sequencer.builder.step_count - depth.step_count
+        demanded_deadline = plan.demand_deadline if self._has_untaken_demands else -1
+        result_count = (self._result_item - self._consumed_item_count) * self._rank_share
+        free_bytes = settings.prefetch.max_bytes - plan.page_byte_count - self._reserve_bytes
+        free_bytes -= result_count * self.item_bytes
+        open_bytes, batch_size = (
+            min(self._lane_bytes, self._limits.open_bytes),
+            self._get_batch_size(),
+        )
+        demand = ReadDemand(
+            consumed_item_count=self._consumed_item_count,
+            demanded_deadline=demanded_deadline,
+            required_deadline=demanded_deadline if queued_step_count <= REQUIRED_STEP_COUNT else -1,
+            batch_size=batch_size,
+            items_per_second=depth.steps_per_second * batch_size,
+            item_bytes=self._stored_bytes,
+            free_bytes=free_bytes,
+            reserve_bytes=self._reserve_bytes,
+            unopened_bytes=max(0, open_bytes - self.cache.byte_counts.item(OPEN)),
+            stored_bytes_per_lane=(free_bytes - open_bytes) / max(1, self._lane_count),
+            is_read_ahead_allowed=self._is_read_ahead_allowed,
+            is_starved=self._has_untaken_demands and not queued_step_count,
+            has_high_latency=self.has_high_latency,
+        )
+        return self.read_policy.take_requests(demand, now)
 
-    def finish_read(self, request: ReadRequest, result: Any, end_time: float | None = None) -> None:
-        """Store a page, or a list with the content of each block, which arrived at `end_time`."""
-        start_time = self._read_times.pop(request)
-        if end_time is not None:
-            seconds, concurrency = end_time - start_time, self._count_concurrent_reads()
-            self._pacer.record_latency(seconds, request.byte_count, concurrency, end_time)
+    def take_resume_blocks(self, boundary: StepBoundary) -> ResumeBlocks | None:
+        """Return the blocks that a resume from the consumer's `boundary` needs, if they are due."""
+        depth, is_started = self._depth, self.sequencer.builder.step_count > 0
+        if (
+            not (self.has_high_latency and is_started)
+            or depth.step_count < self._next_resume_step_count
+        ):
+            return None
+        step_count = max(FIRST_STEP_COUNT, _RESUME_BLOCK_SECONDS * depth.steps_per_second)
+        step_count = min(step_count, self._count_read_ahead_steps())
+        self._next_resume_step_count = depth.step_count + step_count / _RESUME_BLOCK_UPDATE_COUNT
+        cursors = boundary.cursors.values[:, CURSOR]
+        blocks = self._plan.describe_next_blocks(cursors, step_count * self._get_batch_size())
+        return ResumeBlocks(blocks) if blocks else None
+
+    def finish_read(self, request: ReadRequest, result: Any) -> None:
+        """Store a page, or a list with the content of each block, or handle a read's exception."""
+        if isinstance(result, Exception):
+            self.read_policy.fail_request(request, result)
+            return
+        self.read_policy.finish_request(request)
         if request.page_id is not None:
             self._plan.add_page(request.source_index, request.page_id, result)
             self._is_idle = False
@@ -268,18 +306,19 @@ class Scheduler:
     def item_bytes(self) -> float:
         """The estimated memory of one transformed item."""
         if packing := self._settings.job.packing:
-            return _TOKEN_BYTES * packing.sequence_length
+            return TOKEN_BYTES * packing.sequence_length
         return max(1.0, self._result_bytes or self._decoded_row_bytes)
 
     def _get_batch_size(self) -> int:
         return self._settings.job.get_batch_size(self.sequencer.builder.boundary.step)
 
-    def _is_starting(self) -> bool:
-        """Return whether reading ahead could delay the first step of another rank."""
-        sequencer = self.sequencer
-        return self.has_high_latency and (
-            sequencer.confirmed_round * sequencer.split_count <= sequencer.start.slot
-        )
+    @property
+    def _is_read_ahead_allowed(self) -> bool:
+        """In lock-step, a consumer takes its second step once all ranks have had their first."""
+        return self._depth.step_count >= (1 if self._settings.prefetch_rows else 2)
+
+    def _count_read_ahead_steps(self) -> float:
+        return count_read_ahead_steps(self._depth.step_count, self._depth.steps_per_second)
 
     def _start_phase(self) -> None:
         self._pending_counts = np.zeros(len(self.sequencer.queues), np.int64)  # In tasks.
@@ -307,12 +346,13 @@ class Scheduler:
         lane_counts = queue_counts * [
             source.lane_count for source in sequencer.schedule.phase.sources
         ]
+        self._lane_count = int(lane_counts.sum())
         _, _, block_sizes, total_sizes = self._source_sizes
         self._lane_bytes = float(np.minimum(lane_counts * block_sizes, total_sizes).sum())
         self._limits = divide_budget(self._settings.prefetch.max_bytes, self._lane_bytes)
 
     def _choose_limits(self) -> None:
-        """Set the items up to which rows are transformed, read at once, and read gradually."""
+        """Set the items up to which rows are transformed and read."""
         sequencer, settings, depth = self.sequencer, self._settings, self._depth
         batch_size, split_count = self._get_batch_size(), sequencer.split_count
         # All ranks use the largest share, since the shallowest queue limits the confirmations.
@@ -324,25 +364,15 @@ class Scheduler:
         )
         if depth.step_count:  # A round is needed at once, so the next is prepared meanwhile.
             result_count = min(max(result_count, split_count + 2 * batch_size), max_count)
-        unconfirmed_count = (sequencer.assembled_round - sequencer.confirmed_round) * split_count
-        confirmed_item = sequencer.builder.assembled_item_count - unconfirmed_count
-        lead_count = max(0, confirmed_item - self._consumed_item_count)  # Of the slowest rank.
-        near_count = max(depth.count_near_steps() * batch_size, split_count)
-        self._is_filling = lead_count >= min(2 * near_count, result_count / 2 - split_count)
-        near_count = min(lead_count + max(near_count, lead_count / 2), result_count + near_count)
-        if self.has_high_latency:
-            result_count = min(result_count, near_count)
-        queue_count = max_count if depth.step_count else 0.0
+        queue_count = max_count
         if settings.prefetch_rows is None:
-            queue_count = depth.count_queue_steps() * batch_size * self.has_high_latency
+            queue_count = self._count_read_ahead_steps() * batch_size * self.has_high_latency
         queue_count = min(queue_count, settings.prefetch.max_bytes / max(self._stored_bytes, 1e-9))
         if self._limits.extracted_bytes:
             queue_count = self._limits.extracted_bytes / self._decoded_row_bytes / self._row_rate
-        if self._is_starting():
-            result_count = near_count = queue_count = 0.0
+        elif not self._is_read_ahead_allowed:
+            queue_count = 0.0
         self._result_item = self._consumed_item_count + result_count
-        near_count = min(near_count, depth.count_unpaced_steps() * batch_size + split_count)
-        self._near_item = self._consumed_item_count + near_count
         queue_item = self._consumed_item_count + queue_count if queue_count else 0.0
         stop_slot = self._choose_stop_slot()
         self._is_idle &= (stop_slot, queue_item) == (self._stop_slot, self._queue_item)
@@ -361,8 +391,7 @@ class Scheduler:
             if max_slot - stop_slot >= min(min_count, split_count - stop_slot % split_count):
                 next_slot = stop_slot + task_count
                 stop_slot = min(next_slot + -next_slot % split_count, max_slot)
-        required_count = 1 if self._is_starting() else REQUIRED_STEP_COUNT
-        if builder.step_count - self._depth.step_count < required_count:
+        if builder.step_count - self._depth.step_count < REQUIRED_STEP_COUNT:
             stop_slot = max(stop_slot, sequencer.get_required_slot())
         return stop_slot
 
@@ -375,7 +404,7 @@ class Scheduler:
         counts = min_counts = demands
         if self._queue_item:
             depth_count = self._queue_item - self._consumed_item_count
-            shares = (1 / 2, 1) if self._settings.prefetch_rows is None else (63 / 64, 1)
+            shares = (7 / 8, 1) if self._settings.prefetch_rows is None else (63 / 64, 1)
             item_counts = (
                 np.array((1, 1.1) if self._limits.extracted_bytes else shares) * depth_count
             )
@@ -450,47 +479,3 @@ class Scheduler:
             count = 0  # Blocks are closed only when their task is finished.
         row_count = offsets.item(count) if count < len(offsets) else len(entry_ids)
         return row_count, entry_ids[offsets[:count]]
-
-    def _count_concurrent_reads(self) -> float:
-        """Return the limit for the reads that no step awaits."""
-        rows_per_second = self._depth.steps_per_second * self._get_batch_size() * self._row_rate
-        return max(1.0, _READ_SECONDS * rows_per_second)
-
-    def _can_read(self, deadline: float, now: float) -> bool:
-        cache, options = self.cache, self._settings.prefetch
-        if len(self._read_times) >= options.request_count:
-            return False
-        self._first_read_time = min(self._first_read_time, now)
-        if (
-            self._settings.world_size > _MAX_UNDELAYED_WORLD_SIZE
-            and self.sequencer.builder.step_count
-            and self._is_starting()
-            and now < self._first_read_time + _FIRST_STEP_TIMEOUT_SECONDS
-        ):
-            self.next_read_time = self._first_read_time + _FIRST_STEP_TIMEOUT_SECONDS
-            return False
-        is_demanded = self._has_untaken_demands and deadline <= self._plan.demand_deadline
-        free_bytes: float = options.max_bytes - cache.byte_count - self._plan.page_byte_count
-        result_count = (self._result_item - self._consumed_item_count) * self._rank_share
-        free_bytes -= result_count * self.item_bytes + self._reserve_bytes
-        if is_demanded:
-            if free_bytes <= 0 and cache.byte_counts.item(REQUESTED) > self._reserve_bytes:
-                return False
-        elif free_bytes <= max(
-            0, min(self._lane_bytes, self._limits.open_bytes) - cache.byte_counts.item(OPEN)
-        ):
-            return False
-        queued_step_count = self.sequencer.builder.step_count - self._depth.step_count
-        if not self.has_high_latency or (is_demanded and queued_step_count <= REQUIRED_STEP_COUNT):
-            return True
-        recent_times = [t for t in self._read_times.values() if t + _STALLED_READ_SECONDS > now]
-        if recent_times and len(recent_times) + 0.5 >= self._count_concurrent_reads():
-            self.next_read_time = recent_times[0] + _STALLED_READ_SECONDS
-            return False
-        if deadline < self._near_item:
-            return True
-        next_time = self._pacer.next_time
-        if (is_demanded or self._is_filling) and now < next_time:
-            self.next_read_time = next_time
-            return False
-        return is_demanded or self._is_filling

@@ -21,7 +21,7 @@ _INTEGER_FIELDS = (
     "decoded_sizes",
     "last_queue_ids",
     "expiry_indices",
-    "_expected_flags",
+    "lane_row_counts",
     "_held_sizes",
     "_unread_counts",
 )
@@ -37,6 +37,7 @@ class BlockCache:
         planned_counts: The block's planned rows that have no result yet.
         last_queue_ids: The queue that planned a row of the block last.
         expiry_indices: Once that queue is planned up to here, its lanes have left the block.
+        lane_row_counts: The rows that the block's lane has left, negated if it runs backward.
         blocks: The index's record of each block.
         contents: The block's data, in the form that the reader has chosen for its state.
         byte_counts: The memory of the entries in each state.
@@ -44,7 +45,7 @@ class BlockCache:
     """
 
     def __init__(self) -> None:
-        self.states = self.keys = self.planned_counts = self._expected_flags = EMPTY_INTEGERS
+        self.states = self.keys = self.planned_counts = self.lane_row_counts = EMPTY_INTEGERS
         self.stored_sizes = self.decoded_sizes = self._held_sizes = EMPTY_INTEGERS
         self.last_queue_ids = self.expiry_indices = self._unread_counts = EMPTY_INTEGERS
         self.blocks: Any = np.empty(0, object)
@@ -63,12 +64,21 @@ class BlockCache:
     def get_source_index(self, entry_id: int) -> int:
         return self.keys.item(entry_id) >> _SOURCE_SHIFT
 
+    def get_block_id(self, entry_id: int) -> int:
+        return self.keys.item(entry_id) & (1 << _SOURCE_SHIFT) - 1
+
+    def get_entry_id(self, key: int) -> int:
+        return self._entry_ids[key]
+
+    def has_entry(self, key: int) -> bool:
+        return key in self._entry_ids
+
     def find_absent_entry(self, key: int) -> int | None:
-        """Return the entry of a block that is planned or expected, and not yet requested."""
+        """Return the entry of a block that is planned, and not yet requested."""
         entry_id = self._entry_ids.get(key)
         if entry_id is None or self.states[entry_id] != ABSENT:
             return None
-        return entry_id if self.planned_counts[entry_id] or self._expected_flags[entry_id] else None
+        return entry_id if self.planned_counts[entry_id] else None
 
     def plan_rows(
         self, source_index: int, block_ids: IntArray, table: BlockTable, is_retained: bool
@@ -85,18 +95,15 @@ class BlockCache:
             blocks = table.list_blocks(distinct_ids[new])
             entry_ids[new] = self._add_entries(keys[new], blocks, is_retained)
         self.planned_counts[entry_ids] += np.bincount(inverse)
-        self._expected_flags[entry_ids] = 0
         return entry_ids[inverse]
 
-    def expect_blocks(self, source_index: int, block_ids: IntArray, table: BlockTable) -> IntArray:
-        """Add and return the missing entries of `block_ids`. Only a neighbor's read fetches one."""
-        keys = np.unique(block_ids) + (source_index << _SOURCE_SHIFT)
-        if not len(keys := keys[[key not in self._entry_ids for key in keys.tolist()]]):
-            return EMPTY_INTEGERS
-        blocks = table.list_blocks(keys - (source_index << _SOURCE_SHIFT))
-        entry_ids = self._add_entries(keys, blocks, False)
-        self._expected_flags[entry_ids] = 1
-        return entry_ids
+    def add_following_block(self, previous_id: int, key: int, block: Any, lane_count: int) -> int:
+        """Return a new entry for the unplanned block that follows `previous_id` in its lane."""
+        entry_id: int = self._add_entries(np.array([key]), [block], False).item()
+        self.last_queue_ids[entry_id] = self.last_queue_ids[previous_id]
+        row_count = self.blocks[previous_id].row_count + block.row_count
+        self.expiry_indices[entry_id] = self.expiry_indices[previous_id] + lane_count * row_count
+        return entry_id
 
     def plan_excluded_rows(self, row_count: int) -> int:
         """Return a new entry without a block, for planned rows that need no read."""

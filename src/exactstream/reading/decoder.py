@@ -27,14 +27,6 @@ _EXTRACTED_ROW_BYTES = 100  # A `bytes` header and a dict entry.
 logger = logging.getLogger(__name__)
 
 
-def _fetch_blocks(index: Index, blocks: list[Block]) -> list[Any]:
-    """Return each block's payload, or the error to raise when a task needs the block."""
-    try:
-        return index.fetch_blocks(blocks)
-    except Exception as error:
-        return [error] * len(blocks)
-
-
 class _ExtractedRows(dict[int, Any]):
     """By row index, a pickled row, its error, or a function that reads it again."""
 
@@ -70,18 +62,26 @@ class BlockReader:
         self._entry_codec_ids = self._first_records = self._row_counts = EMPTY_INTEGERS
 
     def prepare_read(self, request: ReadRequest) -> Callable[[], Any]:
-        """Return a function that any thread may call for the result of `request`."""
-        index = self._indexes[request.source_index]
-        if request.page_id is not None:
-            return partial(index.read_page, request.page_id)
-        return partial(_fetch_blocks, index, self._cache.blocks[request.entry_ids].tolist())
+        """Return a function that any thread may call for the result or the error of `request`."""
+        index, blocks = self._indexes[request.source_index], self._cache.blocks[request.entry_ids]
+
+        def read_request() -> Any:
+            try:
+                with request.priority.apply_to_reads():
+                    if request.page_id is not None:
+                        return index.read_page(request.page_id)
+                    return index.fetch_blocks(blocks.tolist())
+            except Exception as error:
+                return error
+
+        return read_request
 
     def get_block(self, entry_id: int) -> Block:
         block: Block = self._cache.blocks[entry_id]
         return block
 
     def open_blocks(self, entry_ids: IntArray) -> None:
-        """Open stored blocks, and read and open absent ones. Raises the error of a failed read."""
+        """Open stored blocks, and read and open absent ones."""
         cache = self._cache
         self._entry_codec_ids = extend_array(self._entry_codec_ids, len(cache.states))
         self._first_records = extend_array(self._first_records, len(cache.states))
@@ -185,8 +185,6 @@ class BlockReader:
         blocks, contents = self._cache.blocks, self._cache.contents
         for entry_id in entry_ids:
             block, payload = blocks[entry_id], contents[entry_id]
-            if isinstance(payload, Exception):
-                raise payload
             contents[entry_id] = None
             yield entry_id, block, index.fetch_block(block) if payload is None else payload
 

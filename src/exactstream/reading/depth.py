@@ -1,9 +1,4 @@
-"""Decides how far ahead of the consumer to transform and to read, and how fast to read."""
-
-import math
-from collections import deque
-
-from exactstream.storage.base import BYTES_PER_LATENCY
+"""Decides how far ahead of the consumer to transform."""
 
 _INITIAL_STEPS_PER_SECOND = 2.0
 _RATE_STEP_COUNT = 16
@@ -19,20 +14,6 @@ _LOCAL_RESULT_STEP_COUNT = 40
 _SLOW_TASK_FACTOR = 4
 _RESULT_STEP_COUNTS = (4, 1024)
 _RESULT_RAMP_STEPS = 8  # Per step consumed.
-_NEAR_SECONDS = 1.0
-_MIN_NEAR_STEP_COUNT = 2
-_UNPACED_SECONDS = 5.0
-_QUEUE_SECONDS = 600.0
-_QUEUE_RAMP_STEPS = 8
-_FILL_RATE_FACTOR = 4.0  # All reads together take this multiple of the consumed bandwidth.
-_MAX_BURST_SECONDS = 0.05
-_MAX_DEBT_SECONDS = 5.0
-# One read per worker can be more than a store serves. The excess only queues there, and delays
-# commits, so a read that has queued for a time is followed by a pause of a multiple of that time.
-_TOLERATED_QUEUE_SECONDS = 0.03
-_QUEUE_PAUSE_FACTOR = 8.0
-_MAX_PAUSE_SECONDS = 2.0
-_LATENCY_SAMPLE_COUNT = 3  # Their minimum ignores a single slow read.
 
 
 class DepthController:
@@ -75,49 +56,3 @@ class DepthController:
         lowest, highest = _RESULT_STEP_COUNTS
         step_count = max(lowest, min(highest, seconds * self.steps_per_second))
         return min(step_count, _RESULT_RAMP_STEPS * self.step_count)
-
-    def count_near_steps(self) -> float:
-        """Count the steps after the slowest rank's whose reads start without delay."""
-        step_count = min(_NEAR_SECONDS * self.steps_per_second, self.step_count)
-        return max(_MIN_NEAR_STEP_COUNT, step_count)
-
-    def count_unpaced_steps(self) -> float:
-        """Count the steps after the consumer's beyond which every read waits for the pacer."""
-        return max(2 * _MIN_NEAR_STEP_COUNT, _UNPACED_SECONDS * self.steps_per_second)
-
-    def count_queue_steps(self) -> float:
-        """Count the steps to keep as stored blocks by default, if memory allows."""
-        return min(_QUEUE_SECONDS * self.steps_per_second, _QUEUE_RAMP_STEPS * self.step_count)
-
-
-class ReadPacer:
-    """Spaces the reads that fill the queue, so that they do not delay near steps or commits.
-
-    Attributes:
-        next_time: When the next such read may start.
-    """
-
-    def __init__(self, extra_bytes_per_second: float) -> None:
-        self.next_time = -math.inf
-        self._extra_bytes_per_second = extra_bytes_per_second
-        self._min_latency = math.inf
-        self._latencies: deque[float] = deque(maxlen=_LATENCY_SAMPLE_COUNT)
-
-    def record_latency(
-        self, seconds: float, byte_count: int, concurrency: float, now: float
-    ) -> None:
-        """Pause if recent reads have queued in the store. `concurrency` reads share the pause."""
-        self._latencies.append(seconds / (1 + byte_count / BYTES_PER_LATENCY))
-        self._min_latency = min(self._min_latency, self._latencies[-1])
-        queue_seconds = min(self._latencies) - self._min_latency - _TOLERATED_QUEUE_SECONDS
-        if queue_seconds > 0:
-            pause_seconds = min(
-                _QUEUE_PAUSE_FACTOR * queue_seconds / concurrency, _MAX_PAUSE_SECONDS
-            )
-            self.next_time = max(self.next_time, now + pause_seconds)
-
-    def record_read(self, byte_count: float, consumed_bytes_per_second: float, now: float) -> None:
-        """Charge a read of any urgency against the rate."""
-        rate = _FILL_RATE_FACTOR * consumed_bytes_per_second + self._extra_bytes_per_second
-        next_time = max(self.next_time, now - _MAX_BURST_SECONDS) + byte_count / max(rate, 1.0)
-        self.next_time = min(next_time, now + _MAX_DEBT_SECONDS)

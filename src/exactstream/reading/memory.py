@@ -6,6 +6,7 @@ from itertools import islice
 from typing import Any, NamedTuple
 
 from exactstream.reading.depth import DepthController
+from exactstream.reading.read_policy import count_read_ahead_steps
 
 RESERVE_SHARE = 1 / 16  # Of the budget, for the blocks of the next task.
 _BLOCK_SHARE = 0.75  # Of the budget, for open blocks and the rows extracted from closed ones.
@@ -78,7 +79,11 @@ def predict_memory(load: WorkerLoad, max_bytes: int, prefetch_rows: int | None) 
     result_count = depth.count_result_steps(load.has_high_latency) * load.step_item_count
     result_count = min(result_count, limits.result_bytes / load.result_item_bytes)
     result_count = max(result_count, load.round_item_count + 2 * load.step_item_count)
-    queue_count = depth.count_queue_steps() * load.step_item_count * load.has_high_latency
+    queue_count = (
+        count_read_ahead_steps(depth.step_count, load.steps_per_second)
+        * load.step_item_count
+        * load.has_high_latency
+    )
     if prefetch_rows is not None:
         queue_count = max(prefetch_rows, load.round_item_count, 2 * load.step_item_count)
         result_count = min(result_count, queue_count)

@@ -7,7 +7,6 @@ from typing import Any
 import numpy as np
 
 from exactstream.order.layout import LayoutCache
-from exactstream.order.layout_base import Layout
 from exactstream.order.ragged import (
     EMPTY_INTEGERS,
     RaggedQueues,
@@ -17,17 +16,14 @@ from exactstream.order.ragged import (
 )
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.shuffle import IntArray, group_indices
-from exactstream.order.state import JobSettings
+from exactstream.order.state import BlockRecords, JobSettings
 from exactstream.reading.block_cache import BlockCache
 from exactstream.reading.block_table import BlockTable, SourceShape
 from exactstream.reading.read_queue import ReadQueue
 
 ENTRY_ID, ROW_INDEX, STORED_POSITION = range(3)  # The fields of a planned row.
 EXCLUDED_ROW_INDEX = -1  # Such a row's entry has no block, so nothing is read for it.
-# A block's read includes the adjacent blocks of this many further positions of its queue. With 16
-# lanes and 4 rows a block, that saves two requests in three. See journal/row-cache.md.
-_EXPECTED_QUEUE_ROWS = 192
-_MAX_EXPECTED_ROWS = 4096  # Of all queues.
+TOKEN_BYTES = 4  # The memory of a token ID, and about the text of a token.
 
 
 class RowPlan:
@@ -45,11 +41,11 @@ class RowPlan:
         sequencer: Sequencer,
         sources: Mapping[int, SourceShape],
         max_idle_bytes: float,
+        resume_blocks: BlockRecords,
     ) -> None:
         """Blocks without planned rows that no lane is in may take `max_idle_bytes`."""
         self.table = RaggedQueues(3)
         self.cache = BlockCache()
-        self.reads = ReadQueue(self.cache)
         self.row_rates: Any = np.empty(0)
         self.reads_ahead = np.zeros(len(sequencer.source_names), bool)
         self.demand_deadline = self.page_byte_count = 0
@@ -57,7 +53,13 @@ class RowPlan:
         self._sources = sources
         self._max_idle_bytes = max_idle_bytes
         self._layouts = LayoutCache(settings)
-        self._block_tables = {index: BlockTable(source) for index, source in sources.items()}
+        self._packing = settings.packing
+        self._block_tables: dict[int, BlockTable] = {}
+        for index, source in sources.items():
+            records = resume_blocks.get(sequencer.source_names[index], {}).values()
+            blocks = source.copy_reader.decode_records(records) if source.copy_reader else {}
+            self._block_tables[index] = BlockTable(source, blocks)
+        self.reads = ReadQueue(self.cache, self._block_tables)
         self._awaited_pages = EMPTY_INTEGERS  # By queue, 1 + the page that it lacks, or 0.
         self._waiting_queues: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
         self._item_rates: Any = np.empty(0)
@@ -89,7 +91,45 @@ class RowPlan:
 
     def update_rates(self) -> None:
         rows_per_item = self._sequencer.buffer.estimate_rows_per_item()
-        self.row_rates = self._item_rates * rows_per_item[self._sequencer.queues.source_indices]
+        sources = self._sequencer.queues.source_indices
+        self.row_rates = self._item_rates * rows_per_item[sources]
+        item_bytes = np.zeros(len(rows_per_item))
+        for index, source in self._sources.items():
+            row_count = rows_per_item[index]
+            if self._packing and row_count == 1:  # No row has been tokenized yet.
+                sequence_bytes = TOKEN_BYTES * self._packing.sequence_length
+                row_count = sequence_bytes * source.row_count / source.decoded_byte_count
+            item_bytes[index] = row_count * source.stored_byte_count / source.row_count
+        lane_counts = [source.lane_count for source in self._sequencer.schedule.phase.sources]
+        self.reads.lane_counts = np.array(lane_counts)[sources]
+        self.reads.byte_rates = self._item_rates * item_bytes[sources]
+
+    def describe_next_blocks(self, cursors: IntArray, item_count: float) -> BlockRecords:
+        """Return the records of the remote copies' blocks that hold the next `item_count` items.
+
+        `cursors` has an entry per queue. A block is left out if its page is no longer held.
+        """
+        sequencer, queues, records = self._sequencer, self._sequencer.queues, {}
+        cursors = np.minimum(extend_array(cursors, len(queues)), queues.lengths)
+        counts = np.minimum((item_count * self.row_rates + 1).astype(int), queues.lengths - cursors)
+        for index, source in self._sources.items():
+            queue_ids, columns = queues.list_queues(index)
+            if not (source.copy_reader and source.has_high_latency and counts[queue_ids].any()):
+                continue
+            layout = self._layouts.get_layout(sequencer.schedule.phase, index, source)
+            if layout.permutes_blocks:
+                continue
+            positions = queues.list_positions(queue_ids, cursors[queue_ids], counts[queue_ids])
+            table, located = self._block_tables[index], layout.locate_positions(positions)
+            split_ids = sequencer.split_ids[columns].repeat(counts[queue_ids])
+            known = np.delete([split_ids, *located], table.find_missing_pages(*located)[0], axis=1)
+            pairs = known[0] * source.block_count + table.find_blocks(*known[1:])[0]
+            split_ids, block_ids = np.divmod(encode_runs(pairs)[0], source.block_count)
+            values = records[sequencer.source_names[index]] = dict[int, list[int]]()
+            blocks = zip(block_ids.tolist(), table.list_blocks(block_ids), strict=True)
+            for split_id, pair in zip(split_ids.tolist(), blocks, strict=True):
+                values.setdefault(split_id, []).extend(source.copy_reader.encode_record(*pair))
+        return records
 
     def extend_queues(self, min_counts: IntArray, counts: IntArray, demands: IntArray) -> None:
         """If a queue has under `min_counts` rows, plan all of its source's up to `counts`.
@@ -146,7 +186,7 @@ class RowPlan:
         layout = self._layouts.get_layout(phase, source_index, source)
         positions = queues.list_positions(queue_ids, indices, counts)
         segment_ids, offsets = layout.locate_positions(positions)
-        missing, page_ids = block_table.find_missing_pages(segment_ids)
+        missing, page_ids = block_table.find_missing_pages(segment_ids, offsets)
         waiting_ids = EMPTY_INTEGERS
         if len(missing):
             starts = counts.cumsum() - counts
@@ -157,7 +197,7 @@ class RowPlan:
             for pair in zip(page_ids[firsts].tolist(), waiting_ids.tolist(), strict=True):
                 self._waiting_queues[source_index, pair[0]].append(pair[1])
             kept, groups = expand_ranges(starts, counts), counts.nonzero()[0]
-            segment_ids, offsets = segment_ids[kept], offsets[kept]
+            positions, segment_ids, offsets = positions[kept], segment_ids[kept], offsets[kept]
             queue_ids, indices, counts = queue_ids[groups], indices[groups], counts[groups]
         records = np.empty((len(offsets), 3), np.int64)
         rows: slice | IntArray = slice(None)
@@ -181,8 +221,10 @@ class RowPlan:
             if self.reads_ahead[source_index]:
                 offsets = expand_ranges(self.table.counts[queue_ids], counts)[rows]
                 self.reads.add_blocks(entry_ids, self.estimate_deadlines(row_queue_ids, offsets))
-                if source.blocks_per_segment > 1 and not (is_small or layout.permutes_blocks):
-                    self._expect_blocks(source_index, layout, queue_ids, indices + counts)
+                row_counts = queues.lengths[row_queue_ids] - expand_ranges(indices, counts)[rows]
+                row_counts //= layout.lane_count
+                row_counts *= layout.get_directions(positions[rows])
+                self.cache.lane_row_counts[entry_ids[::-1]] = row_counts[::-1]
             records.T[:, rows] = (entry_ids, row_indices, stored_positions)
             self.page_byte_count -= block_table.byte_count
             block_table.evict_pages(layout.lane_count * self._queue_counts.item(source_index))
@@ -191,36 +233,6 @@ class RowPlan:
             self.table.append_records(queue_ids, counts, records)
         if len(waiting_ids):
             self._queue_pages(waiting_ids, is_demanded=False)
-
-    def _expect_blocks(
-        self, source_index: int, layout: Layout, queue_ids: IntArray, indices: IntArray
-    ) -> None:
-        """Let reads include the blocks of the positions from `indices` on, whose pages are held.
-
-        A queue's plan ends at the first lane that lacks a page, which is too early for merging.
-        """
-        queues, source = self._sequencer.queues, self._sources[source_index]
-        block_table = self._block_tables[source_index]
-        if not self._sequencer.builder.assembled_item_count:
-            return  # Further bytes would delay the first step.
-        max_count = self._max_idle_bytes * source.row_count // source.stored_byte_count
-        count = int(min(_EXPECTED_QUEUE_ROWS, min(max_count, _MAX_EXPECTED_ROWS) // len(queues)))
-        if count * source.block_count < layout.lane_count * source.row_count:
-            return  # Most lanes would not reach their next block.
-        counts = np.minimum(count, queues.lengths[queue_ids] - indices)
-        positions = queues.list_positions(queue_ids, indices, counts)
-        segment_ids, offsets = layout.locate_positions(positions)
-        rows = np.delete(np.arange(len(positions)), block_table.find_missing_pages(segment_ids)[0])
-        if not len(rows):
-            return
-        block_ids, _, stored_positions = block_table.locate_rows(
-            layout, segment_ids[rows], offsets[rows]
-        )
-        if excluded := source.selection.unread_rows:
-            block_ids = block_ids[~excluded.contains_rows(stored_positions)]
-        entry_ids = self.cache.expect_blocks(source_index, block_ids, block_table)
-        self.cache.last_queue_ids[entry_ids] = queue_ids[0]
-        self.cache.expiry_indices[entry_ids] = indices[0] + 2 * count
 
     def _plan_excluded_rows(
         self, records: IntArray, offsets: IntArray, stored_positions: IntArray

@@ -1,7 +1,8 @@
 """Orders a rank's reads by the item that needs them, and merges adjacent ones. It does no I/O."""
 
 import math
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 from heapq import heappop, heappush
 
 import numpy as np
@@ -9,9 +10,11 @@ import numpy as np
 from exactstream.order.ragged import EMPTY_INTEGERS
 from exactstream.order.shuffle import IntArray
 from exactstream.reading.block_cache import ABSENT, REQUESTED, BlockCache
+from exactstream.reading.block_table import BlockTable
+from exactstream.storage import ReadPriority
 
-# A store that serves 600 MB/s and 5,000 requests/s is limited by requests below 120 KB each.
-_MAX_MERGED_BYTES = 256 << 10
+MAX_REQUEST_BYTES = 1 << 20  # Of all lanes of a queue together, beyond their first blocks.
+_MIN_LANE_REQUEST_BYTES = 256 << 10
 _BLOCK = -1  # Takes the place of a page's source index in a heap entry.
 
 
@@ -23,13 +26,23 @@ class ReadRequest:
     page_id: int | None
     entry_ids: IntArray
     byte_count: int
+    deadline: int
+    priority: ReadPriority = field(default_factory=ReadPriority)
 
 
 class ReadQueue:
-    """Holds the reads that have not started. A *deadline* is a number of the run's items."""
+    """Holds the reads that have not started. A *deadline* is a number of the run's items.
 
-    def __init__(self, cache: BlockCache) -> None:
-        self._cache = cache
+    Attributes:
+        lane_counts: By queue ID, the number of lanes.
+        byte_rates: By queue ID, the expected stored bytes per item of the job.
+    """
+
+    def __init__(self, cache: BlockCache, block_tables: Mapping[int, BlockTable]) -> None:
+        self.cache = cache
+        self.lane_counts = EMPTY_INTEGERS
+        self.byte_rates = np.empty(0)
+        self._block_tables = block_tables
         # A deadline, then a source index and a page ID, or `_BLOCK` and a block's key.
         self._heap: list[tuple[int, int, int]] = []
         self._deadlines: dict[tuple[int, int], float] = {}  # Other heap entries are outdated.
@@ -42,9 +55,9 @@ class ReadQueue:
 
     def add_blocks(self, entry_ids: IntArray, deadlines: IntArray) -> None:
         """Queue the absent ones of `entry_ids`, or move them to an earlier deadline."""
-        offsets = (self._cache.states[entry_ids] == ABSENT).nonzero()[0]
+        offsets = (self.cache.states[entry_ids] == ABSENT).nonzero()[0]
         offsets = offsets[deadlines[offsets].argsort()[::-1]]
-        keys = self._cache.keys[entry_ids[offsets]].tolist()
+        keys = self.cache.keys[entry_ids[offsets]].tolist()
         for key, deadline in dict(zip(keys, deadlines[offsets].tolist(), strict=True)).items():
             self._add_entry(deadline, _BLOCK, key)
 
@@ -53,36 +66,63 @@ class ReadQueue:
         while self._heap:
             deadline, source_index, key = self._heap[0]
             if self._deadlines.get((source_index, key)) == deadline:
-                if source_index != _BLOCK or self._cache.find_absent_entry(key) is not None:
+                if source_index != _BLOCK or self.cache.find_absent_entry(key) is not None:
                     return deadline
                 del self._deadlines[source_index, key]
             heappop(self._heap)
         return math.inf
 
-    def take_request(self) -> ReadRequest:
-        """Remove the most urgent read, after `get_next_deadline`, and reserve its memory."""
-        cache, (_, source_index, key) = self._cache, heappop(self._heap)
+    def take_request(self, max_bytes: float, max_item_count: float) -> ReadRequest:
+        """Remove the most urgent read, after `get_next_deadline`, and reserve its memory.
+
+        Adjacent blocks are added until they reach `max_bytes`, or last `max_item_count` items.
+        """
+        cache, (deadline, source_index, key) = self.cache, heappop(self._heap)
         if source_index != _BLOCK:
             self._deadlines[source_index, key] = -math.inf  # It is not queued again.
-            return ReadRequest(source_index, key, EMPTY_INTEGERS, 0)
+            return ReadRequest(source_index, key, EMPTY_INTEGERS, 0, deadline)
         del self._deadlines[source_index, key]
-        id_list: list[int] = []
-        byte_count = 0
-        for neighbor, direction in ((key, -1), (key + 1, 1)):
-            id_list.reverse()
-            while (entry_id := cache.find_absent_entry(neighbor)) is not None:
-                size = cache.stored_sizes.item(entry_id)
-                if id_list and (
-                    byte_count + size > _MAX_MERGED_BYTES
-                    # Each file takes a request of its own, and those should run concurrently.
-                    or cache.blocks[entry_id].path != cache.blocks[id_list[0]].path
-                ):
+        entry_id = cache.get_entry_id(key)
+        queue_id = cache.last_queue_ids.item(entry_id)
+        lane_count = self.lane_counts.item(queue_id)
+        max_block_bytes = min(max_bytes, MAX_REQUEST_BYTES)
+        max_bytes = min(max_bytes, max(_MIN_LANE_REQUEST_BYTES, MAX_REQUEST_BYTES / lane_count))
+        if max_item_count < math.inf:
+            max_bytes = min(max_bytes, max_item_count * self.byte_rates.item(queue_id) / lane_count)
+        entry_ids = np.array(self._list_adjacent_entries(entry_id, max_bytes, max_block_bytes))
+        cache.set_state(entry_ids, REQUESTED, sizes := cache.stored_sizes[entry_ids])
+        source_index = cache.get_source_index(entry_id)
+        return ReadRequest(source_index, None, entry_ids, int(sizes.sum()), deadline)
+
+    def _list_adjacent_entries(
+        self, first_id: int, max_bytes: float, max_block_bytes: float
+    ) -> list[int]:
+        """Return `first_id` with the absent blocks around it that are planned or in its lane."""
+        cache, entry_ids = self.cache, [first_id]
+        first_block, lane_row_count = cache.blocks[first_id], cache.lane_row_counts.item(first_id)
+        table = self._block_tables[cache.get_source_index(first_id)]
+        for direction in (-1, 1):
+            entry_ids.reverse()
+            previous_id, row_count = first_id, lane_row_count * direction - first_block.row_count
+            while max_bytes > 0:
+                key = cache.keys.item(previous_id) + direction
+                if (entry_id := cache.find_absent_entry(key)) is not None:
+                    block = cache.blocks[entry_id]
+                elif row_count > 0 and not cache.has_entry(key):
+                    block = table.find_adjacent_block(cache.get_block_id(previous_id), direction)
+                else:
                     break
-                id_list.append(entry_id)
-                byte_count, neighbor = byte_count + size, neighbor + direction
-        entry_ids = np.array(id_list)
-        cache.set_state(entry_ids, REQUESTED, cache.stored_sizes[entry_ids])
-        return ReadRequest(cache.get_source_index(id_list[0]), None, entry_ids, byte_count)
+                # Each file takes a request of its own, and those should run concurrently.
+                is_in_file = block and block.path == first_block.path
+                if not is_in_file or block.stored_byte_count > max_block_bytes:
+                    break
+                if entry_id is None:
+                    lane_count = self.lane_counts.item(cache.last_queue_ids[previous_id])
+                    entry_id = cache.add_following_block(previous_id, key, block, lane_count)
+                entry_ids.append(previous_id := entry_id)
+                max_bytes -= block.stored_byte_count
+                row_count -= block.row_count
+        return entry_ids
 
     def _add_entry(self, deadline: int, source_index: int, key: int) -> None:
         if deadline < self._deadlines.get((source_index, key), math.inf):

@@ -1,9 +1,9 @@
 """Reads, opens and decodes the blocks of a shuffled copy."""
 
 from bisect import bisect_right
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import cached_property, partial
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import Any
 
 import numpy as np
@@ -14,6 +14,7 @@ from exactstream.formats.base import (
     Block,
     BlockRows,
     DecodeCopiedRow,
+    Extent,
     FileRecord,
     IntArray,
     Payload,
@@ -29,7 +30,7 @@ from exactstream.formats.row_table import (
     open_table_rows,
     select_store,
 )
-from exactstream.index.layout import CopyLayout, unpack_integers
+from exactstream.index.layout import CopyLayout, describe_copy_object, get_copy_name, unpack_integers
 from exactstream.index.shuffled.blocks import (
     TABLE_BYTES_PER_ROW,
     TOMBSTONE_SIZE,
@@ -94,6 +95,7 @@ class CopyReader:
         self.row_map = row_map = ShuffledRowMap(layout)
         self.files = CopiedFiles(layout, options)
         self._store = store
+        self._groups = layout.groups
         self._group_positions: list[int] = row_map.group_positions.tolist()
         # The indices of the first group's files, then those of the second, and so on.
         self._grouped_files = row_map.file_groups.argsort(kind="stable")
@@ -105,10 +107,26 @@ class CopyReader:
         file_index = int(offsets.searchsorted(row_id, "right")) - 1
         return self.files.get_record(file_index), row_id - offsets.item(file_index)
 
+    def encode_record(self, block_id: int, block: Block) -> list[int]:
+        """Return the integers with which a checkpoint spares a resume the block's index page."""
+        number, (extent,) = int(block.path.rpartition("/")[2]), block.extents
+        sizes = (block.row_count, block.decoded_byte_count, extent.stop - extent.start)
+        return [block_id, block.stored_position, number, extent.start, *sizes]
+
+    def decode_records(self, records: Iterable[list[int]]) -> dict[int, Block]:
+        """Return the blocks, by ID, of lists of concatenated results of `encode_record`."""
+        blocks, matrix = {}, np.fromiter(chain.from_iterable(records), np.int64).reshape(-1, 7)
+        for block_id, position, number, start, row_count, decoded_size, size in matrix.tolist():
+            key = self._groups[self._find_group(position)].key
+            file = describe_copy_object(get_copy_name(key, number))
+            extent = Extent(start, start + size, 0, True)
+            blocks[block_id] = Block(file, position, 0, row_count, decoded_size, (extent,), b"")
+        return blocks
+
     def fetch_blocks(self, blocks: Sequence[Block]) -> list[Payload]:
         """Read consecutive blocks of one object with one request."""
         name, starts = blocks[0].path, [block.extents[0].start for block in blocks]
-        group_position = self._group_positions[self._find_group(blocks[0])]
+        group_position = self._group_positions[self._find_group(blocks[0].stored_position)]
         seeds = [
             compute_block_seed(name, block.stored_position - group_position, block.row_count)
             for block in blocks
@@ -118,10 +136,8 @@ class CopyReader:
         parts = [slice(a - starts[0], b - starts[0]) for a, b in pairwise([*starts, stop])]
         for _ in range(_READ_ATTEMPT_COUNT):
             try:
-                data, pairs = (
-                    memoryview(read_range(starts[0], stop)),
-                    zip(parts, seeds, strict=True),
-                )
+                data = memoryview(read_range(starts[0], stop))
+                pairs = zip(parts, seeds, strict=True)
                 frames = [extract_frame(data[part], seed, read_range) for part, seed in pairs]
             except (FileNotFoundError, ObjectChangedError) as error:
                 raise create_damage_error(self._store, name) from error
@@ -139,9 +155,8 @@ class CopyReader:
             table_size = TABLE_BYTES_PER_ROW * row_count
             table = np.frombuffer(body[:table_size], "<u4").reshape(3, row_count)
             content, offset = select_store(block, store_buffer)(key, memoryview(body)[table_size:])
-            opened.append(
-                (key, content, row_count, len(body), table, offset, self._find_group(block))
-            )
+            group = self._find_group(block.stored_position)
+            opened.append((key, content, row_count, len(body), table, offset, group))
         keys, contents, row_counts, byte_counts, tables, offsets, groups = zip(*opened, strict=True)
         counts = np.array(row_counts)
         file_numbers, row_indices, sizes = np.concatenate(tables, axis=1, dtype=np.int64)
@@ -169,5 +184,5 @@ class CopyReader:
                 rows.append(None)
         return rows, errors
 
-    def _find_group(self, block: Block) -> int:
-        return bisect_right(self._group_positions, block.stored_position) - 1
+    def _find_group(self, stored_position: int) -> int:
+        return bisect_right(self._group_positions, stored_position) - 1

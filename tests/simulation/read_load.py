@@ -1,0 +1,238 @@
+"""Runs the real `Scheduler` of each rank of a lock-step job against a store with limits.
+
+    python -m tests.simulation.read_load [WORLD_SIZE [STEP_COUNT]]
+
+Time is virtual, and decoding takes none. The corpus is a shuffled copy of 40 TB.
+"""
+
+import math
+import random
+import sys
+from dataclasses import dataclass
+from functools import partial
+from types import SimpleNamespace
+
+import numpy as np
+from msgspec.structs import replace
+
+from exactstream.index.row_selection import RowSelection
+from exactstream.options import PrefetchOptions
+from exactstream.order.layout import create_layout
+from exactstream.order.resume import create_initial_state
+from exactstream.order.state import JobSettings, SourceSettings
+from exactstream.pipeline.scheduler import Scheduler, SchedulerSettings, TaskResult
+from exactstream.reading.block_cache import OPEN
+from exactstream.reading.read_policy import FIRST_STEP_COUNT
+from exactstream.reading.row_batch import ObjectRows
+from exactstream.storage.hedging import POLL_INTERVAL_SECONDS, HedgePolicy
+from tests.simulation.scheduler import Scheduler as Clock
+
+STEP_SECONDS = 0.5
+_BLOCK_BYTES = 100_000
+_PAGE_BYTES = 4096
+_BLOCK_ROW_COUNTS = np.random.default_rng(0).integers(1, 34, 4600)  # Of each segment.
+_BLOCK_OFFSETS = _BLOCK_ROW_COUNTS.cumsum() - _BLOCK_ROW_COUNTS
+_COMMIT_REQUEST_COUNT = 2  # In sequence: the manifest, then the log record.
+
+
+class SimulatedCopy:
+    """A `SourceShape`, and its own `copy_reader`. Each segment has a page."""
+
+    has_high_latency = True
+    blocks_per_segment, segments_per_page = len(_BLOCK_ROW_COUNTS), 1
+
+    def __init__(self, segment_count=30_700):
+        self.copy_reader = self
+        self.segment_row_counts = np.full(segment_count, _BLOCK_ROW_COUNTS.sum())
+        self.segment_row_offsets = np.arange(segment_count + 1) * _BLOCK_ROW_COUNTS.sum()
+        self.row_count = self.segment_row_offsets.item(-1)
+        self.block_count = segment_count * self.blocks_per_segment
+        self.stored_byte_count = _BLOCK_BYTES * self.block_count
+        self.decoded_byte_count = 3 * self.stored_byte_count
+        self.selection = RowSelection(self.row_count)
+
+    def get_block(self, segment_id, index):
+        return SimpleNamespace(
+            path=segment_id,
+            stored_position=self.segment_row_offsets.item(segment_id) + _BLOCK_OFFSETS.item(index),
+            row_count=_BLOCK_ROW_COUNTS.item(index),
+            stored_byte_count=_BLOCK_BYTES,
+            decoded_byte_count=3 * _BLOCK_BYTES,
+        )
+
+    def read_page(self, page_id):
+        get_block = partial(self.get_block, page_id)
+        return SimpleNamespace(row_counts=_BLOCK_ROW_COUNTS, byte_count=0, get_block=get_block)
+
+    def find_block_ids(self, segment_ids, offsets):
+        indices = _BLOCK_OFFSETS.searchsorted(offsets, "right") - 1
+        return np.unique(segment_ids * self.blocks_per_segment + indices).tolist()
+
+    def decode_records(self, records):
+        block_ids = [block_id for record in records for block_id in record]
+        return {i: self.get_block(*divmod(i, self.blocks_per_segment)) for i in block_ids}
+
+
+@dataclass
+class LimitedStore:
+    """Queues requests, then their bytes. Latency is log-normal, and one in 200 takes 5 s."""
+
+    clock: Clock
+    requests_per_second: float
+    bytes_per_second: float
+    is_failing: bool = False
+
+    def __post_init__(self):
+        self.request_times = []
+        self._random = random.Random(0)
+        self._request_idle_time = self._byte_idle_time = 0.0
+
+    def send_request(self, byte_count, handle_answer):
+        """Call `handle_answer` with an error or None."""
+        self.request_times.append(now := self.clock.time)
+        if self.is_failing:
+            self.clock.call_later(1, handle_answer, OSError("the store is unavailable"))
+            return
+        self._request_idle_time = max(self._request_idle_time, now) + 1 / self.requests_per_second
+        self._byte_idle_time = max(self._byte_idle_time, self._request_idle_time)
+        self._byte_idle_time += byte_count / self.bytes_per_second
+        seconds = 0.03 * self._random.lognormvariate(0, 0.8) + 5 * (self._random.random() < 0.005)
+        self.clock.call_at(self._byte_idle_time + seconds, handle_answer, None)
+
+
+class SimulatedRank:
+    """Takes the role of `Prefetcher`, and of the store's client with its hedging."""
+
+    def __init__(self, job, rank, state):
+        settings = SchedulerSettings(
+            job.settings, rank, job.world_size, {"web": job.source}, None, job.options, False
+        )
+        self.scheduler = Scheduler(settings, state, lambda event: None)
+        self._job, self._hedges, self._timer_time = job, HedgePolicy(), math.inf
+
+    def advance_scheduler(self):
+        job, scheduler, now = self._job, self.scheduler, self._job.clock.time
+        while True:
+            item_count = job.step_count * job.settings.global_batch_size
+            scheduler.advance_rounds(job.step_count, item_count, now)
+            if task := scheduler.take_task():
+                cache, rows = scheduler.cache, ObjectRows(np.empty(len(task.row_ids), object))
+                cache.set_state(task.unopened_ids, OPEN, cache.decoded_sizes[task.unopened_ids])
+                scheduler.finish_task(task, TaskResult(rows, {}, 16_000, 0.0))
+            for request in scheduler.take_reads(now):
+                byte_count = request.byte_count or _PAGE_BYTES
+                self.send_request(byte_count, request.priority, partial(self._finish_read, request))
+            if not (task or scheduler.can_advance):
+                break
+        if (time := scheduler.read_policy.next_time) not in (math.inf, self._timer_time):
+            self._timer_time = time
+            job.clock.call_at(time, self.advance_scheduler)
+        if scheduler.sequencer.builder.steps:
+            job.report_ready(self)
+
+    def send_request(self, byte_count, priority, handle_answer):
+        clock, answers = self._job.clock, []
+        pending = self._hedges.add_request(clock.time)
+
+        def receive_answer(start_time, error):
+            self._hedges.record_answer(start_time, clock.time)
+            answers.append(error)
+            if len(answers) == 1:
+                handle_answer(error)
+
+        def poll_hedge():
+            seconds = POLL_INTERVAL_SECONDS
+            if not answers and priority.is_blocking:
+                seconds = min(seconds, self._hedges.reserve_hedge(pending, byte_count, clock.time))
+            if seconds < 1e-6:
+                self._job.store.send_request(byte_count, partial(receive_answer, clock.time))
+            elif not answers:
+                clock.call_later(seconds, poll_hedge)
+
+        self._job.store.send_request(byte_count, partial(receive_answer, clock.time))
+        poll_hedge()
+
+    def _finish_read(self, request, error):
+        result = [b""] * len(request.entry_ids)
+        if request.page_id is not None:
+            result = self._job.source.read_page(request.page_id)
+        self.scheduler.finish_read(request, error or result)
+        self.advance_scheduler()
+
+
+class SimulatedJob:
+    """`waits` has the slowest rank's wait for each step. The slow store is scaled with the job."""
+
+    def __init__(self, world_size, batch_size=2048, *, is_resume=True, max_bytes=640 << 20):
+        self.clock, self.source, self.world_size = Clock(), SimulatedCopy(), world_size
+        self.store = LimitedStore(self.clock, 700 * batch_size / 2048, 450e6 * batch_size / 2048)
+        self.options = PrefetchOptions(max_bytes=max_bytes)
+        source = SourceSettings("web", "", self.source.row_count, has_shuffled_copy=True)
+        self.settings = JobSettings((source,), batch_size, batch_size)
+        self.step_count, self.waits, self.commit_seconds = 0, [], []
+        state = create_initial_state(self.settings)
+        if is_resume:
+            state = replace(state, resume_blocks={"web": self._list_first_blocks(state)})
+        self.ranks = [
+            SimulatedRank(self, rank, state.select_rank(rank, world_size))
+            for rank in range(world_size)
+        ]
+        self.clock.call_later(0, self._await_step)
+
+    def run_until_step(self, step_count):
+        self.clock.run_until(lambda: self.step_count == step_count)
+        assert self.step_count == step_count, "the job hangs"
+
+    def count_requests_per_second(self, seconds):
+        return sum(time > self.clock.time - seconds for time in self.store.request_times) / seconds
+
+    def report_ready(self, rank):
+        if rank in self._awaited_ranks:
+            self._awaited_ranks.remove(rank)
+            if not self._awaited_ranks:
+                self.clock.call_later(0, self._take_step)
+
+    def _list_first_blocks(self, state):
+        layout = create_layout(self.settings, state.phase, 0, self.source)
+        offsets = np.arange(FIRST_STEP_COUNT - 4)  # What remains of the oldest records.
+        return {
+            split_id: self.source.find_block_ids(*layout.locate_positions(ranges[0][0] + offsets))
+            for split_id, ranges in enumerate(state.split_tables[0])
+        }
+
+    def _await_step(self):
+        self._wait_start_time, self._awaited_ranks = self.clock.time, set(self.ranks)
+        for rank in self.ranks:
+            rank.advance_scheduler()
+
+    def _take_step(self):
+        self.waits.append(self.clock.time - self._wait_start_time)
+        self.step_count += 1
+        for rank in self.ranks:
+            rank.scheduler.sequencer.builder.steps.popleft()
+            rank.advance_scheduler()
+        if self.step_count % 20 == 0:
+            self._continue_commit(self.clock.time, _COMMIT_REQUEST_COUNT, None)
+        self.clock.call_later(STEP_SECONDS, self._await_step)
+
+    def _continue_commit(self, start_time, request_count, error):
+        if request_count:
+            handle_answer = partial(self._continue_commit, start_time, request_count - 1)
+            self.ranks[0].send_request(100_000, SimpleNamespace(is_blocking=True), handle_answer)
+        else:
+            self.commit_seconds.append(self.clock.time - start_time)
+
+
+def print_figures(world_size=1024, step_count=240):
+    job = SimulatedJob(world_size)
+    job.run_until_step(1)
+    print(f"first step: {job.waits[0]:.2f} s, {len(job.store.request_times)} requests")
+    job.run_until_step(step_count)
+    print(
+        f"later waits: {sum(job.waits[1:]):.3f} s; slowest commit: {max(job.commit_seconds):.2f} s"
+    )
+    print(f"requests/s in the last minute: {job.count_requests_per_second(60):.1f}")
+
+
+if __name__ == "__main__":
+    print_figures(*map(int, sys.argv[1:]))

@@ -1,0 +1,54 @@
+"""The read policy in virtual time, on a quarter of the reference job and of its slow store."""
+
+import pytest
+
+from tests.simulation.read_load import SimulatedJob
+
+SPLIT_COUNT = 512
+
+
+@pytest.mark.parametrize("world_size", [6, 96])
+@pytest.mark.parametrize("is_resume", [True, False])
+def test_only_the_first_step_waits(world_size, is_resume):
+    job = SimulatedJob(world_size, SPLIT_COUNT, is_resume=is_resume)
+    job.run_until_step(1)
+    assert len(job.store.request_times) <= (1.25 if is_resume else 2.25) * SPLIT_COUNT
+    job.run_until_step(45)
+    assert sum(job.waits[1:]) == 0
+    assert len(job.commit_seconds) == 2
+    assert max(job.commit_seconds) < 0.5
+
+
+def test_no_step_waits_when_the_bandwidth_falls_to_a_fifth():
+    job = SimulatedJob(8, SPLIT_COUNT)
+    job.run_until_step(20)
+    job.store.bytes_per_second /= 5
+    job.run_until_step(240)
+    assert sum(job.waits[1:]) == 0
+
+
+def test_full_queues_need_few_requests_and_outlast_a_minute_of_failures():
+    job = SimulatedJob(8, SPLIT_COUNT)
+    job.run_until_step(240)
+    assert job.count_requests_per_second(80) <= 50 / 4
+    job.store.is_failing = True
+    job.run_until_step(360)
+    job.store.is_failing = False
+    job.run_until_step(700)
+    assert sum(job.waits[1:]) == 0
+
+
+def test_a_lasting_failure_is_raised_only_once_a_step_needs_the_read():
+    job = SimulatedJob(2, 16)
+    job.run_until_step(60)
+    job.store.is_failing = True
+    job.run_until_step(60 + 200)
+    with pytest.raises(OSError, match="unavailable"):
+        job.run_until_step(1000)
+
+
+def test_blocks_stay_within_a_small_budget():
+    job = SimulatedJob(1, 64, max_bytes=48 << 20)
+    for step in range(1, 200):
+        job.run_until_step(step)
+        assert job.ranks[0].scheduler.cache.byte_count <= 48 << 20
