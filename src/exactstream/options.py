@@ -125,22 +125,17 @@ class PrefetchOptions:
     Attributes:
         max_bytes: The memory budget for open blocks, queued blocks and transformed rows. If the
             open blocks do not fit, they are read more than once. It never changes the order.
-        ramp_bytes_per_second: How fast the queues of all workers together fill up to an explicit
-            `prefetch_rows`, on top of three times the consumed bandwidth. Filling them at once
-            would delay the next step and checkpoints.
-        request_count: Concurrent reads from an object store.
+        request_count: Concurrent reads from an object store. Read-ahead uses half as many.
 
     Raises:
         ConfigurationError: A value has the wrong type or is out of range.
     """
 
     max_bytes: int = 640 << 20
-    ramp_bytes_per_second: float = 64 << 20
     request_count: int = 16
 
     def __post_init__(self) -> None:
         check_integer("max_bytes", self.max_bytes, 0)
-        check_number("ramp_bytes_per_second", self.ramp_bytes_per_second, 0)
         check_integer("request_count", self.request_count, 1, 1024)
 
 

@@ -16,7 +16,6 @@ from exactstream import (
 )
 from exactstream.errors import DataError
 from exactstream.index import open_index
-from exactstream.reading import read_queue
 from exactstream.storage import Store, open_store
 from tests.support.columnar_files import generate_texts
 from tests.support.consume_job import ConsumeJob
@@ -117,9 +116,7 @@ def test_epoch_reads_the_corpus_once(corpus):
     hedged_row_ids, hedged = corpus.read_epoch()
     assert hedged_row_ids == row_ids
     extra_byte_count = hedged.bytes_read - unhedged.bytes_read
-    assert extra_byte_count <= hedged.hedge_count * max(
-        corpus.get_max_block_bytes(), read_queue._MAX_MERGED_BYTES
-    )
+    assert extra_byte_count <= hedged.hedge_count * max(corpus.get_max_block_bytes(), 256 << 10)
 
 
 @pytest.mark.parametrize("option", ["prefer_in_place", "always_copy", None])

@@ -24,6 +24,7 @@ from exactstream.pipeline.scheduler import Scheduler, SchedulerSettings, TaskRes
 from exactstream.reading.block_cache import OPEN
 from exactstream.reading.read_policy import FIRST_STEP_COUNT
 from exactstream.reading.row_batch import ObjectRows
+from exactstream.storage import ReadPriority
 from exactstream.storage.hedging import POLL_INTERVAL_SECONDS, HedgePolicy
 from tests.simulation.scheduler import Scheduler as Clock
 
@@ -130,9 +131,9 @@ class SimulatedRank:
         if scheduler.sequencer.builder.steps:
             job.report_ready(self)
 
-    def send_request(self, byte_count, priority, handle_answer):
+    def send_request(self, byte_count, priority, handle_answer, is_write=False):
         clock, answers = self._job.clock, []
-        pending = self._hedges.add_request(clock.time)
+        pending = self._hedges.add_request(clock.time, is_write=is_write)
 
         def receive_answer(start_time, error):
             self._hedges.record_answer(start_time, clock.time)
@@ -218,7 +219,9 @@ class SimulatedJob:
     def _continue_commit(self, start_time, request_count, error):
         if request_count:
             handle_answer = partial(self._continue_commit, start_time, request_count - 1)
-            self.ranks[0].send_request(100_000, SimpleNamespace(is_blocking=True), handle_answer)
+            self.ranks[0].send_request(
+                100_000, ReadPriority(is_blocking=True), handle_answer, is_write=True
+            )
         else:
             self.commit_seconds.append(self.clock.time - start_time)
 

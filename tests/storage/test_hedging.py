@@ -57,13 +57,16 @@ def send_later_request(store):
     ],
     ids=["read_range", "read_object", "create_object"],
 )
-def test_hedge_follows_a_later_answer(store, fault_proxy, executor, method, arguments, expected):
+def test_only_a_read_needs_a_later_answer(
+    store, fault_proxy, executor, method, arguments, expected
+):
     fault_proxy.set_faults(failure="hang", failure_count=1)
     future = executor.submit(getattr(store, method), *arguments)
     wait_for_hung_requests(fault_proxy, 1)
-    time.sleep(2 * HEDGE_DELAY_SECONDS)
-    assert store.statistics.hedge_count == 0
-    send_later_request(store)
+    if method != "create_object":
+        time.sleep(2 * HEDGE_DELAY_SECONDS)
+        assert store.statistics.hedge_count == 0
+        send_later_request(store)
     assert future.result() == expected
     assert store.statistics.hedge_count == 1
 

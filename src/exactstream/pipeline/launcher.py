@@ -10,7 +10,7 @@ import xxhash
 from exactstream.errors import ConfigurationError
 from exactstream.options import LoaderOptions
 from exactstream.order.events import SequencerEvent
-from exactstream.order.state import JobState
+from exactstream.order.state import JobState, ResumeBlocks
 from exactstream.pipeline.child_pool import log_fallback
 from exactstream.pipeline.client import PipelineClient, send_start_message
 from exactstream.pipeline.handle import PipelineHandle, start_pipeline_process
@@ -85,7 +85,7 @@ class PipelineLauncher:
         settings: PipelineSettings,
         state: JobState,
         run_token: str,
-        send_event: Callable[[SequencerEvent], None],
+        send_event: Callable[[SequencerEvent | ResumeBlocks], None],
         fail_run: Callable[[Exception], None],
     ) -> StartedPipeline:
         """Start prefetching from `state`.

@@ -27,7 +27,7 @@ from exactstream.order.events import (
     ProbeRequest,
     SequencerEvent,
 )
-from exactstream.order.state import JobState
+from exactstream.order.state import JobState, ResumeBlocks
 from exactstream.order.steps import Step
 from exactstream.pipeline.child_pool import ChildPool
 from exactstream.pipeline.prefetcher import PipelineSettings, Prefetcher
@@ -203,7 +203,7 @@ class PipelineServer:
         for trainer in self._trainers[:1]:
             trainer.link.send_message("handle_log_record", record)
 
-    def _send_event(self, event: SequencerEvent) -> None:
+    def _send_event(self, event: SequencerEvent | ResumeBlocks) -> None:
         with self._lock:
             self._send_main_cause()
             if isinstance(event, ProbeFailure):  # An earlier prefetch error must arrive first.
@@ -213,7 +213,7 @@ class PipelineServer:
                 recipients = tuple(t for t in recipients if event.request_id in t.probe_ids)
             elif isinstance(event, CauseReport):
                 recipients = recipients[:1]
-            elif self._accepts_replicas:
+            elif self._accepts_replicas and not isinstance(event, ResumeBlocks):
                 self._sent_events.append(event)
             for trainer in recipients:
                 trainer.link.send_message("send_event", event)

@@ -48,7 +48,10 @@ class HedgePolicy:
         self._requests: set[PendingRequest] = set()  # Those without a `later_answer_time`.
         self._interval_start_time = 0.0  # The last answer, or the last hedge for lack of one.
 
-    def add_request(self, now: float) -> PendingRequest:
+    def add_request(self, now: float, *, is_write: bool = False) -> PendingRequest:
+        """A write needs no later answer: only one process of a job writes, so it adds no burst."""
+        if is_write:
+            return PendingRequest(now, now)
         with self._lock:
             self._requests.add(request := PendingRequest(now))
         return request
@@ -94,14 +97,20 @@ class RequestRunner:
         self._closed = closed
         self._count_hedge = count_hedge
 
-    def run_request(self, request: Callable[[], Result], hedge_bytes: int | None = None) -> Result:
+    def run_request(
+        self,
+        request: Callable[[], Result],
+        hedge_bytes: int | None = None,
+        *,
+        is_write: bool = False,
+    ) -> Result:
         """Return or raise the first answer. Raises `TransientError` if the store is closed first.
 
         `hedge_bytes` is the transfer size, or None unless `request` is safe to apply twice or late.
         """
         completed: SimpleQueue[Future[Result] | None] = SimpleQueue()
         priority, wake_caller = current_priority.get(), partial(completed.put, None)
-        pending = self._policy.add_request(time.monotonic())
+        pending = self._policy.add_request(time.monotonic(), is_write=is_write)
         priority.listeners.add(wake_caller)
         try:
             self._start_request(request, completed)

@@ -219,7 +219,7 @@ class RemoteStore(RetryingStore):
                 )
             deadline = time.monotonic() + multiplier * self._options.request_timeout_seconds
             try:
-                return self._send_request(partial(request, backend), hedge_bytes)
+                return self._send_request(partial(request, backend), hedge_bytes, is_write=True)
             except GenericError as error:
                 # A connection attempt times out before the deadline.
                 if client_errors.is_timeout_error(error) and time.monotonic() >= deadline:
@@ -258,12 +258,16 @@ class RemoteStore(RetryingStore):
     ) -> Result:
         return self._run_with_retries(verb, name, partial(self._send_request, request, hedge_bytes))
 
-    def _send_request(self, request: Callable[[], Result], hedge_bytes: int | None) -> Result:
+    def _send_request(
+        self, request: Callable[[], Result], hedge_bytes: int | None, *, is_write: bool = False
+    ) -> Result:
         """Run one attempt. `hedge_bytes` is its transfer size, or None if it must not be hedged."""
         self._count_request()
         try:
             is_enabled = self._options.hedge_requests
-            result = self._runner.run_request(request, hedge_bytes if is_enabled else None)
+            result = self._runner.run_request(
+                request, hedge_bytes if is_enabled else None, is_write=is_write
+            )
         except Exception as error:
             if client_errors.is_absent_object_error(error):
                 self._client.has_succeeded = True

@@ -30,7 +30,12 @@ from exactstream.formats.row_table import (
     open_table_rows,
     select_store,
 )
-from exactstream.index.layout import CopyLayout, describe_copy_object, get_copy_name, unpack_integers
+from exactstream.index.layout import (
+    CopyLayout,
+    describe_copy_object,
+    get_copy_name,
+    unpack_integers,
+)
 from exactstream.index.shuffled.blocks import (
     TABLE_BYTES_PER_ROW,
     TOMBSTONE_SIZE,
