@@ -29,6 +29,7 @@ class SourceArguments:
     weights: dict = field(default_factory=lambda: {0: 1})
     epoch_count: int = 1
     filter_divisor: int | None = None
+    versioned_divisor: int = 5  # The only filter that this `transform_version` may have.
     is_omitted: bool = False
     allows_repeats: bool = True  # Whether to pass `allow_repeated_rows` if another source overlaps.
     excluded_files: set = field(default_factory=set)

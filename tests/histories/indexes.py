@@ -1,6 +1,7 @@
 """Creates corpora, changes their files, and indexes them again."""
 
 import itertools
+from collections import defaultdict
 
 from exactstream import Loader, Source, build_index, remove_file_copies
 from tests.histories.corpus import MAX_TOKEN_COUNT, SUBSETS, Build, File, Row
@@ -67,12 +68,14 @@ class Corpora:
     def delete_file(self, first_marker):
         """Delete every version of a file, and the copies in every build."""
         self.deleted_files.add(first_marker)
+        paths_by_location = defaultdict(set)
         for build in itertools.chain(*self.builds):
             for file in build.files:
                 if file.first_marker == first_marker:
                     (build.data_directory / file.path).unlink(missing_ok=True)
-                    arguments = (build.index_location, [file.path])
-                    self._call(remove_file_copies, *arguments, fingerprint=build.fingerprint)
+                    paths_by_location[build.index_location].add(file.path)
+        for index_location, paths in paths_by_location.items():
+            self._call(remove_file_copies, index_location, sorted(paths))
 
     def _add_build(self, random, corpus_index, files, data_directory, index_location, **options):
         files = tuple(sorted(files))
@@ -80,6 +83,7 @@ class Corpora:
             if not (data_directory / file.path).exists():
                 file.write_rows(data_directory)
         options |= {"block_bytes": random.choice([None, 200, 1000]), "process_count": 1}
+        options["always_copy"] = random.random() < 0.2
         paths = [file.path for file in files]
         summary = self._call(build_index, data_directory, index_location, paths=paths, **options)
         build = Build(data_directory, index_location, summary.fingerprint, files)

@@ -1,5 +1,6 @@
 """Launches a job with real loaders, and tracks what each of its checkpoints has consumed."""
 
+import re
 from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -8,6 +9,7 @@ from types import MappingProxyType
 from typing import NamedTuple
 
 from exactstream import LoaderOptions, PackingOptions, TimeoutOptions, TransformOptions
+from exactstream.errors import ConfigurationError
 from tests.histories import oracle
 from tests.histories.arguments import format_schedule, get_value
 from tests.histories.corpus import MAX_TOKEN_COUNT, SEPARATOR_TOKEN_ID, tokenize_row
@@ -16,13 +18,14 @@ from tests.support.loader_jobs import run_ranks
 
 # A hang becomes an exception.
 TIMEOUTS = TimeoutOptions(join_seconds=90, checkpoint_seconds=90, peer_seconds=90)
+OMITTED_SOURCE_ERROR = re.compile("(compiled list|replaying them).* weight=0")
 
 
 class SavedState(NamedTuple):
     checkpoint_id: str | None = None
     step_count: int = 0
     builds: Mapping = MappingProxyType({})  # By source name.
-    skipped_tokens: frozenset = frozenset()
+    skips: Mapping = MappingProxyType({})  # The tokens that each skipped step had.
     replayed_steps: tuple = ()  # Those that the next run must replay to resolve its skips.
 
 
@@ -34,12 +37,14 @@ class Lineage:
         states: The latest checkpoint and its ancestors, oldest first.
         steps: By number. Those from the latest checkpoint on were discarded, and will be repeated.
         skipped_numbers: The discarded steps that a rollback has named.
+        abandoned_branch: The states and steps before the last rollback that discarded checkpoints.
     """
 
     location: object
     states: list = field(default_factory=lambda: [SavedState()])
     steps: list = field(default_factory=list)
     skipped_numbers: frozenset = frozenset()
+    abandoned_branch: tuple | None = None
     excluded_markers: frozenset = frozenset()
     excluded_files: frozenset = frozenset()
 
@@ -95,7 +100,7 @@ class Job:
         # Batch counts. A new job may also save before its first batch.
         first_count = 1 if state.checkpoint_id else 0
         save_counts = {n for n in range(first_count, 200) if random.random() < 0.3}
-        results = self._launch_ranks(random, partial(consume_steps, step_count, save_counts))
+        results = self._launch_job(random, partial(consume_steps, step_count, save_counts))
         builds = {name: self.get_build(name) for name in self.get_passed_sources()}
         for name, build in builds.items():
             source = self.sources[name]
@@ -109,8 +114,7 @@ class Job:
         )
         oracle.check_steps(lineage.steps)
         if results[0].has_ended:
-            settings = self.describe_settings(len(lineage.steps))
-            oracle.check_completeness(lineage.steps, settings, state.skipped_tokens)
+            oracle.check_end([*lineage.steps, self._describe_step(len(lineage.steps))])
         repeated_count = oracle.check_repeated_steps(old_steps, new_steps, lineage.skipped_numbers)
         self.counts.update(runs=1, steps=len(new_steps), repeated_steps=repeated_count)
         lineage.skipped_numbers = frozenset()
@@ -120,7 +124,16 @@ class Job:
             for saved in results[0].checkpoints
         ]
 
-    def describe_settings(self, step_number):
+    def _describe_step(self, number):
+        scheduled_names = {
+            name
+            for name, source in self.get_passed_sources().items()
+            if any(weight for start, weight in source.weights.items() if start > number)
+        }
+        skips = self.lineage.states[-1].skips
+        return oracle.Step(number, self._describe_settings(number), skips, scheduled_names)
+
+    def _describe_settings(self, step_number):
         sources = {
             name: oracle.SourceSettings(
                 self.get_build(name),
@@ -135,6 +148,7 @@ class Job:
             get_value(self.batch_sizes, step_number),
             self.sequence_length,
             self._has_transform,
+            self.transform_version,
             self.is_mixture,
             sources,
             self.lineage.excluded_markers,
@@ -157,6 +171,20 @@ class Job:
             self.directory / f"exclusions-{name}",
             self.call_api,
         )
+
+    def _launch_job(self, random, consume):
+        """A compiled list or a replay can need an omitted source's index. Apply the remedy."""
+        try:
+            return self._launch_ranks(random, consume)
+        except ConfigurationError as error:
+            has_omitted_source = len(self.get_passed_sources()) < len(self.sources)
+            if not (has_omitted_source and OMITTED_SOURCE_ERROR.search(str(error))):
+                raise
+        self.counts["refused_omissions"] += 1
+        for source in self.sources.values():
+            if source.is_omitted:
+                source.is_omitted, source.weights = False, {0: 0}
+        return self._launch_ranks(random, consume)
 
     def _launch_ranks(self, random, consume):
         past_settings = [
@@ -199,8 +227,9 @@ class Job:
             batches = [result.batches[number] for result in results if number in numbers]
             items = sorted(item for batch in batches for item in list_items(batch))
             may_be_short = all(batch.is_last_in_epoch for batch in batches)
-            settings = self.describe_settings(number)
-            steps.append(oracle.Step(number, settings, state.skipped_tokens, items, may_be_short))
+            steps.append(
+                self._describe_step(number)._replace(items=items, may_be_short=may_be_short)
+            )
         return steps
 
 

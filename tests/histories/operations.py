@@ -49,8 +49,10 @@ def change_sequence_length(job, random):
 
 def change_filter(job, random):
     source = choose_source(job, random)
-    old_divisor, source.filter_divisor = source.filter_divisor, random.choice([None, 5, 7])
-    job.transform_version += old_divisor != source.filter_divisor
+    source.filter_divisor = random.choice([None, 5, 7])
+    if source.filter_divisor not in (None, source.versioned_divisor):
+        source.versioned_divisor = source.filter_divisor
+        job.transform_version += 1
 
 
 def add_epoch(job, random):
@@ -150,20 +152,32 @@ def roll_back(job, random):
     state, skip_steps = states[-1], None
     if len(states) < len(lineage.states):
         lineage.skipped_numbers = frozenset()
+        lineage.abandoned_branch = (lineage.states, lineage.steps)
     if state.step_count < len(lineage.steps) and random.random() < 0.85:
         start = random.randrange(state.step_count, len(lineage.steps))
         stop = min(len(lineage.steps), start + random.randint(1, 4))
-        tokens, skip_steps = oracle.collect_tokens(lineage.steps[start:stop]), range(start, stop)
+        skip_steps = range(start, stop)
+        skips = {step.number: step.get_original_tokens() for step in lineage.steps[start:stop]}
         lineage.skipped_numbers |= set(skip_steps)
         states[-1] = state._replace(
-            skipped_tokens=state.skipped_tokens | tokens,
+            skips=state.skips | skips,
             replayed_steps=(*state.replayed_steps, *lineage.steps[state.step_count : stop]),
         )
-        job.counts["skipped_tokens"] += len(tokens)
+        job.counts["skipped_tokens"] += sum(map(len, skips.values()))
     lineage.states = states
     job.call_api(
         roll_back_to_checkpoint, lineage.location, state.checkpoint_id, skip_steps=skip_steps
     )
+
+
+def undo_rollback(job, random):
+    lineage = job.lineage
+    if lineage.abandoned_branch:
+        (states, steps), lineage.abandoned_branch = lineage.abandoned_branch, None
+        current_states = {state.checkpoint_id: state for state in lineage.states}
+        lineage.states = [current_states.get(state.checkpoint_id, state) for state in states]
+        lineage.steps, lineage.skipped_numbers = steps[: states[-1].step_count], frozenset()
+        job.call_api(roll_back_to_checkpoint, lineage.location, states[-1].checkpoint_id)
 
 
 def fork_job(job, random):
@@ -176,6 +190,7 @@ def fork_job(job, random):
     job.call_api(fork_checkpoint, origin.location, states[-1].checkpoint_id, location)
     steps = origin.steps[: states[-1].step_count]
     job.lineage = replace(origin, location=location, states=[states[0], states[-1]], steps=steps)
+    job.lineage.abandoned_branch = None
     job.other_lineages.append(origin)
 
 
@@ -188,6 +203,7 @@ def switch_location(job, random):
 OPERATION_WEIGHTS = {
     run_steps: 14,
     roll_back: 7,
+    undo_rollback: 1,
     change_batch_size: 3,
     change_weight: 3,
     change_sequence_length: 2,

@@ -34,6 +34,7 @@ class StepSettings(NamedTuple):
     batch_size: int
     sequence_length: int | None
     has_transform: bool
+    transform_version: int
     is_mixture: bool
     sources: dict[str, SourceSettings]
     excluded_markers: frozenset
@@ -45,9 +46,22 @@ class Step(NamedTuple):
 
     number: int
     settings: StepSettings
-    skipped_tokens: frozenset  # Those that its run had to withhold.
+    skips: dict  # By step number, the tokens that this step's run had to withhold.
+    scheduled_names: set  # The sources that have a positive weight at a later step.
     items: list = ()
     may_be_short: bool = True
+
+    @property
+    def skipped_tokens(self):
+        return frozenset().union(*self.skips.values())
+
+    def get_original_tokens(self):
+        """Skipping a step again names the same tokens as before."""
+        return self.skips.get(self.number, frozenset(self.list_tokens()))
+
+    def list_paused_names(self):
+        """Return the sources that have items in this step although their weight is 0."""
+        return {name for name, _, _ in self.items if not self.settings.sources[name].weight}
 
     def list_tokens(self):
         return [
@@ -99,8 +113,13 @@ def check_steps(steps):
         }.items():
             violations = [t for t in tokens if is_violation(t, settings.sources[t.source_name])]
             check_empty(kind, violations, context)
-        paused = [t for t in tokens if not settings.sources[t.source_name].weight]
-        check_empty("a paused source arrived", paused, context)
+        if paused_names := step.list_paused_names():
+            # A scheduled source starts early once all active sources have ended.
+            check_empty("a paused source arrived", paused_names - step.scheduled_names, context)
+            missing_tokens = find_missing_tokens(steps[: step.number + 1])
+            check_empty("a scheduled source overtook tokens", missing_tokens, context)
+        if step.items and step.number in step.skips:
+            raise ViolationError("a skipped step arrived", step.number)
         excluded = [t for t in tokens if t.marker in settings.excluded_markers]
         check_empty("excluded rows arrived", excluded, context)
         check_empty("skipped tokens arrived", step.skipped_tokens.intersection(tokens), context)
@@ -115,16 +134,22 @@ def is_filtered(marker, divisors):
     return any(divisor and marker % divisor == 0 for divisor in divisors)
 
 
-def check_completeness(steps, settings, skipped_tokens):
-    """Raise if a lineage that has ended under `settings` lacks a token of an active source."""
-    accounted_tokens = collect_tokens(steps) | skipped_tokens
+def check_end(steps):
+    """Raise if a job has ended too early. `steps[-1]` is the empty step that it did not deliver."""
+    check_empty("tokens never arrived", find_missing_tokens(steps, steps[-1].scheduled_names))
+
+
+def find_missing_tokens(steps, other_names=()):
+    """Return what the last step's active sources and `other_names` have yet to deliver."""
+    settings, expected_tokens = steps[-1].settings, set()
     for name, source in settings.sources.items():
         earlier = (step.settings.sources.get(name, source) for step in steps)
         divisors = {source.filter_divisor, *(other.filter_divisor for other in earlier)}
-        expected_tokens = {
+        expected_tokens |= {
             Token(name, epoch, row.marker, offset)
             for file in source.build.files
-            if source.weight and file.first_marker not in settings.excluded_files
+            if source.weight or name in other_names
+            if file.first_marker not in settings.excluded_files
             for row in file.rows
             if row.marker in source.markers and row.marker not in settings.excluded_markers
             if not (row.failure_stage and settings.has_transform)
@@ -132,7 +157,7 @@ def check_completeness(steps, settings, skipped_tokens):
             for offset in range(row.token_count if settings.sequence_length else 1)
             for epoch in range(source.epoch_count)
         }
-        check_empty("tokens never arrived", expected_tokens - accounted_tokens)
+    return expected_tokens - collect_tokens(steps) - steps[-1].skipped_tokens
 
 
 def check_repeated_steps(old_steps, new_steps, skipped_numbers):

@@ -22,10 +22,12 @@ class Outcome(NamedTuple):
 
 
 def is_replay_impossible(job):
-    """Return whether unresolved skips need a filter that has changed, or a deleted file."""
+    """Return whether unresolved skips need a transform, a filter or a file that is gone."""
     passed_sources = job.get_passed_sources()
     for step in job.lineage.states[-1].replayed_steps:
         if not job.corpora.deleted_files <= step.settings.excluded_files:
+            return True
+        if step.settings.transform_version != job.transform_version:
             return True
         for name, source in step.settings.sources.items():
             divisor = passed_sources[name].filter_divisor if name in passed_sources else None
