@@ -5,6 +5,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import count
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -14,8 +15,10 @@ import pytest
 from exactstream import Loader, Source, build_index
 from exactstream.index import open_index
 from exactstream.index.shuffled import groups, writer
+from tests.compatibility import jobs
 from tests.support.columnar_files import write_arrow
 from tests.support.format_files import EXTENSIONS, write_texts
+from tests.support.jsonl_files import encode_rows, generate_rows, index_files
 from tests.token_formats import files
 
 
@@ -171,3 +174,19 @@ def test_one_row_among_groups_of_empty_files(data_directory, text_length):
     for number in range(10):
         (data_directory / f"{number}.jsonl").touch()
     assert build_and_compare_indexes(data_directory, pattern="*") == 1
+
+
+def test_job_of_order_version_1_adds_a_shuffled_copy(tmp_path):
+    directory = shutil.copytree(Path(jobs.__file__).with_name("version_1"), tmp_path / "stored")
+    contents = {f"{seed}.jsonl": encode_rows(generate_rows(20, 3, seed)) for seed in range(7)}
+    summary = index_files(tmp_path, contents, always_copy=True)
+    arguments = jobs.get_arguments(directory, "packed_mixture_tail")
+    arguments["index_location"]["added"] = Source(
+        summary.index_location, transform=lambda row: [1000 + row["id"]]
+    )
+    steps = jobs.run_job(arguments, 2, 2) + jobs.run_job(arguments, 3)
+    sequences = [item[2] for _, items in steps for item in items if item[3] == "added"]
+    row_ids = [row_id for sequence in sequences for row_id in sequence[1]]
+    assert sorted(row_ids) == list(range(140))
+    token_ids = [i for sequence in sequences for i in sequence[0] if i >= 1000]
+    assert token_ids == [1000 + row_id % 20 for row_id in row_ids]
