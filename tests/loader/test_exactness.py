@@ -19,6 +19,7 @@ from tests.support.loader_jobs import create_corpus, list_shuffled_row_ids, run_
 from tests.support.sequential_model import ModelSource, SequentialModel
 
 SEPARATOR = -1
+IN_PLACE_SEED_COUNT = 12  # Higher seeds read a shuffled copy.
 
 
 def tokenize(row):
@@ -45,6 +46,7 @@ class RandomCorpus(ModelSource):
                 "length": -1 if i in self.bad_ids else self.token_counts[i],
                 "text": "x" * 200,
             },
+            always_copy=seed >= IN_PLACE_SEED_COUNT,
         )
         self.name, self.seed = directory.name, seed
         super().__init__(lambda epoch: [None] * row_count)
@@ -94,7 +96,7 @@ def consume_and_save(step_count, loader):
     return batches
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(IN_PLACE_SEED_COUNT + 4))
 @pytest.mark.parametrize("is_mixture", [False, True], ids=["single", "mixed"])
 @pytest.mark.parametrize("is_packed", [False, True], ids=["rows", "packed"])
 def test_loader_equals_the_model(tmp_path, is_packed, is_mixture, seed):

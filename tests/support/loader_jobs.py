@@ -35,7 +35,8 @@ def list_shuffled_row_ids(index_location, seed, epoch, split_lengths, source_nam
     key = derive_key(2, seed, epoch, *source_name.encode())
     offsets = np.cumsum([0, *sorted(filter(None, split_lengths), reverse=True)])
     with open_index(index_location) as index:
-        layout = LayoutV2(index.segment_row_counts, index.block_count, key, offsets, 16)
+        lane_count = 1 if index.copy_reader else 16
+        layout = LayoutV2(index.segment_row_counts, index.block_count, key, offsets, lane_count)
         return read_row_ids(layout, index, np.arange(index.row_count)).tolist()
 
 

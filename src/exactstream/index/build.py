@@ -143,7 +143,8 @@ def build_index(
         ConfigurationError: An argument is invalid, no file is selected, or the selection is
             ambiguous. The message then ends with a command that resolves it.
         DataError: A file is damaged or unsupported, or the corpus has no rows.
-        CoordinationError: Other ranks did not finish in time.
+        CoordinationError: Other ranks did not finish in time, or a concurrent build published
+            another index at `index_location`.
 
     Example:
         build_index("s3://corpus/web", "s3://corpus/web-index", pattern="**/*.jsonl.zst")
@@ -180,6 +181,7 @@ def build_index(
         options = msgspec.structs.replace(scan_options, columns=columns)
         # Rank 0 deletes results after publishing, so a late rank lists them before anything else.
         finished_names = distributed.list_finished_tasks(index_store)
+        replaced_key = distributed.read_published_key(index_store)
         previous = find_previous_build(index_store, previous_index, storage_options)
         if previous_index is not None and rank == 0:
             inherit_tombstones(index_store, previous_index, storage_options)
@@ -187,12 +189,14 @@ def build_index(
         imported_fingerprint = previous.imported_fingerprint if previous else ""
         key = compute_key(data_store.location, files, options, allow_damaged, imported_fingerprint)
         digest_tasks = plan_digest_tasks(previous, data_store.location, files)
-        kept_files = find_kept_files(previous, data_store.location, files, options, finished_names)
+        own_build = previous if previous and previous.location == index_store.location else None
+        kept_files = find_kept_files(own_build, data_store.location, files, options, finished_names)
         scanned_files = [file for file in files if file.path not in kept_files]
         previous_key = previous.root.fingerprint if previous else ""
         tasks = plan_tasks(scanned_files, scan_options, previous_key)
         plan = BuildPlan(
             key,
+            replaced_key,
             data_store.location,
             files,
             tasks,

@@ -22,11 +22,13 @@ class BuildPlan(NamedTuple):
 
     Attributes:
         key: The same on all ranks that see the same files and options.
+        replaced_key: The `key` of the index that the location held before this build, or "".
         digest_tasks: They finish before any of `tasks` starts.
         kept_files: By path, the summaries of the files whose copy is kept, and which have no task.
     """
 
     key: str
+    replaced_key: str
     data_location: str
     files: Sequence[DataFile]
     tasks: Sequence[ScanTask]

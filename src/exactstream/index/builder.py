@@ -4,13 +4,13 @@ import os
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
+from exactstream.errors import CoordinationError, DataError
 from exactstream.index import distributed
 from exactstream.index.build_plan import BuildPlan, collect_files
 from exactstream.index.file_identity import PreviousFiles
 from exactstream.index.layout import encode_object
 from exactstream.index.previous_build import read_previous_files
 from exactstream.index.publish import publish_index
-from exactstream.index.reader import open_index
 from exactstream.index.scan import (
     SCAN_DIRECTORY,
     ScannedFile,
@@ -54,9 +54,19 @@ class RankBuilder:
 
     def run_build(self) -> None:
         """Return once rank 0 has published the index."""
+        try:
+            if self.world_size == 1 or not self._is_published():
+                self._run_phases()
+        except (CoordinationError, DataError):
+            # A concurrent build deletes this one's intermediate objects when it has published.
+            if not self._is_published() or self.plan.key == self.plan.replaced_key:
+                raise
+        if self.rank == 0:
+            self.index_store.delete_objects(distributed.list_scan_results(self.index_store))
+            delete_unused_sidecars(self.index_store, self.inputs)
+
+    def _run_phases(self) -> None:
         plan, store = self.plan, self.index_store
-        if self.world_size > 1 and self._is_published():
-            return
         self._run_own_tasks(plan.digest_tasks)
         # Rank 0 cannot publish, and so cannot delete a result, while this rank has a file to scan.
         previous_files = PreviousFiles()
@@ -68,8 +78,7 @@ class RankBuilder:
         self._run_own_tasks(plan.tasks)
         if self.rank == 0:
             self._wait_for_tasks(plan.tasks)
-            with distributed.share_data_errors(plan, store, self.world_size):
-                self._copy_and_publish(previous_files)
+            self._copy_and_publish(previous_files)
         else:
             self._run_own_tasks(copy_tasks := _list_copy_tasks(self._receive_groups()))
             self._wait_until(self._is_published, copy_tasks)
@@ -82,7 +91,8 @@ class RankBuilder:
 
     def _copy_and_publish(self, previous_files: PreviousFiles) -> None:
         plan, store, layout = self.plan, self.index_store, None
-        files, summaries = collect_files(plan, previous_files, store)
+        with distributed.share_data_errors(plan, store, self.world_size):
+            files, summaries = collect_files(plan, previous_files, store)
         if self._needs_copy(summaries):
             layout, groups = plan_copy(plan, files, summaries)
             write_group_manifests([GroupManifest(item.group, item.files) for item in groups], store)
@@ -91,13 +101,6 @@ class RankBuilder:
             self._run_own_tasks(tasks := _list_copy_tasks(groups))
             self._wait_for_tasks(tasks)
         publish_index(plan, files, summaries, layout, store)
-        store.delete_objects(distributed.list_scan_results(store))
-        if layout:
-            pairs = zip(files, summaries, strict=True)
-            names = {file.path: s.sidecar_name for file, s in pairs if s.sidecar_name}
-            location, options = self.inputs.index_location, self.inputs.storage_options
-            with open_index(location, storage_options=options) as index:
-                delete_unused_sidecars(index, names)
 
     def _needs_copy(self, summaries: Sequence[ScannedFile]) -> bool:
         """A copy saves requests on an object store. Elsewhere it replaces the seekable copies."""
@@ -117,7 +120,7 @@ class RankBuilder:
             try:
                 name = self._groups_name
                 groups.extend(read_task_results(name, self.index_store, list[GroupInput]))
-            except FileNotFoundError:
+            except CoordinationError:
                 return self._is_published()
             return True
 
@@ -125,7 +128,7 @@ class RankBuilder:
         return groups
 
     def _is_published(self) -> bool:
-        return distributed.is_published(self.plan, self.index_store)
+        return distributed.check_published_key(self.plan, self.index_store)
 
     def _wait_for_tasks(self, tasks: Sequence[Task]) -> None:
         if names := {task.name for task in tasks}:

@@ -42,12 +42,22 @@ def list_finished_tasks(store: Store) -> set[str]:
     return list_scan_results(store) | list_finished_block_tables(store)
 
 
-def is_published(plan: BuildPlan, store: Store) -> bool:
-    """Return whether the index in `store` was built from the same files and options."""
+def read_published_key(store: Store) -> str:
+    """Return the `BuildPlan.key` of the index in `store`, or "" if it has no valid root."""
     try:
-        return read_root(store).plan_key == plan.key
+        return read_root(store).plan_key
     except (ConfigurationError, DataError):
-        return False
+        return ""
+
+
+def check_published_key(plan: BuildPlan, store: Store) -> bool:
+    """Return whether `plan` is published. Raise if another plan was since this build began."""
+    if (key := read_published_key(store)) not in (plan.key, plan.replaced_key):
+        raise CoordinationError(
+            f"a concurrent build with other files or options published an index at "
+            f"{store.location}; run this build again to replace that index"
+        )
+    return key == plan.key
 
 
 @contextmanager

@@ -12,6 +12,7 @@ from exactstream.formats.base import FileRecord, IntArray
 from exactstream.formats.registry import TOKEN_FORMATS
 from exactstream.index import layout
 from exactstream.index.build_plan import BuildPlan, iterate_scanned_files
+from exactstream.index.distributed import check_published_key
 from exactstream.index.file_table import FileTable, IndexedFile, encode_file_table
 from exactstream.index.pages import RECORD_SIZE, ROW_COUNT, pack_columns
 from exactstream.index.scan import ScannedFile, compute_key
@@ -69,6 +70,7 @@ def publish_index(
     imported_fingerprint = plan.previous_build.imported_fingerprint if plan.previous_build else ""
     file_table = encode_file_table(FileTable(plan.options, files, imported_fingerprint))
     store.write_object(layout.get_file_table_name(root.fingerprint), file_table)
+    check_published_key(plan, store)
     _keep_replaced_root(store, root.fingerprint)
     store.write_object(layout.ROOT_NAME, layout.encode_object(root))
 

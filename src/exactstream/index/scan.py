@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 import xxhash
 
-from exactstream.errors import DataError
+from exactstream.errors import CoordinationError, DataError
 from exactstream.formats.base import (
     Block,
     Buffer,
@@ -191,9 +191,13 @@ def run_task(task: Task, context: TaskContext) -> None:
 
 def read_task_results(name: str, store: Store, result_type: type[Result]) -> Result:
     """Return what `run_task` stored. A damaged result is deleted, so a restart redoes its task."""
-    data = store.read_object(name)
+    path = f"{store.location}/{name}"
     try:
-        return decode_object(data, result_type, f"{store.location}/{name}")
+        return decode_object(store.read_object(name), result_type, path)
+    except FileNotFoundError:
+        raise CoordinationError(
+            f"a concurrent build or takedown deleted the task result {path}; run this build again"
+        ) from None
     except DataError:
         store.delete_objects([name])
         raise

@@ -1,23 +1,32 @@
 """Finds and deletes the sidecars in an index location."""
 
+import logging
+import re
 from collections.abc import Collection
 
 import numpy as np
 
+from exactstream.errors import DataError
 from exactstream.index.distributed import list_scan_results
 from exactstream.index.layout import SIDECAR_DIRECTORY, get_sidecar_prefix
-from exactstream.index.reader import Index
+from exactstream.index.reader import Index, open_index
+from exactstream.index.scan import TaskInputs
 from exactstream.order.shuffle import compute_offsets
 from exactstream.storage import Store
 from exactstream.threads import map_requests
 
+logger = logging.getLogger(__name__)
 
-def find_sidecar_names(build: Index, paths: Collection[str]) -> dict[str, str]:
-    """Return the sidecar of each of `paths` that has one in `build`. This reads a page per file."""
+_SIDECAR_NAME = re.compile(rf"{SIDECAR_DIRECTORY}/[0-9a-f]{{32}}")
+
+
+def find_sidecar_names(build: Index, paths: Collection[str] | None = None) -> dict[str, str]:
+    """Return the sidecars in `build` of `paths`, or of all files. This reads a page per file."""
     if build.copy_reader or not build.has_copies:
         return {}
     files = build.list_files()
     offsets = compute_offsets(np.array([file.row_count for file in files])).tolist()
+    paths = {file.path for file in files} if paths is None else paths
     row_ids = [offsets[i] for i, file in enumerate(files) if file.row_count and file.path in paths]
     blocks = map_requests(build.find_stored_block, row_ids, is_concurrent=build.has_high_latency)
     return {block.path: block.file.sidecar_name for block in blocks if block.file.sidecar_name}
@@ -43,9 +52,16 @@ def delete_sidecars(store: Store, names: Collection[str]) -> None:
     store.delete_objects(names)
 
 
-def delete_unused_sidecars(index: Index, names_by_path: dict[str, str]) -> None:
-    """Delete those of the sidecars that no build in the location of `index` reads."""
-    names = set(names_by_path.values())
-    for build in index.list_builds() if names else ():
-        names.difference_update(find_sidecar_names(build, names_by_path).values())
-    index.stores[0].delete_objects(sorted(names))
+def delete_unused_sidecars(store: Store, inputs: TaskInputs) -> None:
+    """Delete the sidecars that no published build reads, also those of interrupted builds."""
+    infos = store.list_objects(SIDECAR_DIRECTORY)
+    if not (names := {info.name for info in infos if _SIDECAR_NAME.fullmatch(info.name)}):
+        return
+    try:
+        with open_index(inputs.index_location, storage_options=inputs.storage_options) as index:
+            for build in index.list_builds():
+                names.difference_update(find_sidecar_names(build).values() if names else ())
+    except DataError as error:
+        logger.warning("cannot determine which sidecars are unused, so all are kept: %s", error)
+    else:
+        store.delete_objects(sorted(names))

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 import zstandard
 
+from exactstream.errors import DataError
 from exactstream.formats.base import Block, IntArray, Payload, ReadOptions
 from exactstream.formats.registry import Decoders
 from exactstream.index import pages
@@ -97,6 +98,7 @@ class _BucketCopier:
         context: TaskContext,
     ) -> None:
         self._source = source
+        self._index_store = context.index_store
         self._object_name = object_name
         self._fetcher = ExtentFetcher(context.data_store, context.index_store)
         self._decoders = Decoders(ReadOptions(source.columns))
@@ -159,4 +161,12 @@ class _BucketCopier:
         return [rows[offset] for offset in offsets.tolist()]
 
     def _fetch_run(self, blocks: list[Block]) -> list[Payload]:
-        return self._fetcher.fetch_blocks(blocks, self._decoders[blocks[0].file.format_name])
+        file = blocks[0].file
+        try:
+            return self._fetcher.fetch_blocks(blocks, self._decoders[file.format_name])
+        except DataError as error:
+            index = self._file_offsets.searchsorted(blocks[0].stored_position, "right") - 1
+            self._index_store.delete_objects([self._source.scan_results[index][0]])
+            raise DataError(
+                f"{file.path!r} or its staged copy has changed since its scan; run this build again"
+            ) from error
