@@ -1,5 +1,6 @@
 """A shuffled copy has the rows of an in-place index, for unusual corpora and after any rebuilds."""
 
+import os
 import random
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -18,7 +19,7 @@ from exactstream.index.shuffled import groups, writer
 from tests.compatibility import jobs
 from tests.support.columnar_files import write_arrow
 from tests.support.format_files import EXTENSIONS, write_texts
-from tests.support.jsonl_files import encode_rows, generate_rows, index_files
+from tests.support.jsonl_files import encode_rows, generate_rows, index_files, read_all_rows
 from tests.token_formats import files
 
 
@@ -190,3 +191,16 @@ def test_job_of_order_version_1_adds_a_shuffled_copy(tmp_path):
     assert sorted(row_ids) == list(range(140))
     token_ids = [i for sequence in sequences for i in sequence[0] if i >= 1000]
     assert token_ids == [1000 + row_id % 20 for row_id in row_ids]
+
+
+@pytest.mark.parametrize("option", ["always_copy", "prefer_in_place"])
+@pytest.mark.usefixtures("data_directory")
+def test_rebuild_notices_an_edit_that_keeps_the_size_and_modification_time(tmp_path, option):
+    """Archives and container images often give all files one modification time."""
+    path = tmp_path / "data/a.jsonl"
+    for value in (1, 2):
+        path.write_bytes(encode_rows([{"a": value}]))
+        os.utime(path, (0, 0))
+        assert read_all_rows(index_files(tmp_path, {}, **{option: True}).index_location) == [
+            {"a": value}
+        ]

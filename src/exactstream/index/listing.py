@@ -94,5 +94,7 @@ def _create_data_files(store: Store, entries: list[ObjectVersion]) -> list[DataF
         status = os.stat(f"{store.location}/{path}")  # noqa: PTH116 (pathlib triples the cost)
         identity = (status.st_dev, status.st_ino, size, status.st_mtime_ns)
         source_path = source_paths.setdefault(identity, path)
-        files.append(DataFile(path, size, str(status.st_mtime_ns), source_path))
+        # Extracting or copying a file can preserve its modification time, but not its change time.
+        version = f"{status.st_mtime_ns} {status.st_ctime_ns}"
+        files.append(DataFile(path, size, version, source_path))
     return files
