@@ -2,6 +2,7 @@
 
 import json
 import lzma
+import os
 import shutil
 from pathlib import Path
 
@@ -86,7 +87,7 @@ def test_a_run_deletes_the_row_caches_of_earlier_runs(directory, job_name):
     cache_directory = directory / "checkpoints" / job_name / "row-cache"
     assert list(cache_directory.glob("*/[0-9]*"))
     with Loader(**arguments):
-        wait_until(lambda: not list(cache_directory.glob("*/[0-9]*")))
+        wait_until(lambda: not any(names for _, _, names in os.walk(cache_directory)))
 
 
 def classify_lines(block):

@@ -1,0 +1,31 @@
+# The read policy
+
+## Problem
+
+About 60 constants decided when a read started: a pacer that paused on latency, three ramps, a hold until the first
+confirmation and a pause during commits. They all followed the measured consumption, so a stall lowered the depth, the rate and
+the concurrency together. The error of a failed read-ahead was stored, and raised hundreds of steps after the store had recovered.
+
+## Decision
+
+`reading/read_policy.py` has two classes of read. An urgent one starts at once and does not depend on the measured rate alone. Read-ahead is spaced evenly.
+
+- **Why read-ahead is spaced at all.** The starting design had only a window of 8 requests per worker. At 1,024 workers, all 2,048
+  requests of 1 MiB then start together, which is 4.7 s of the slow store's bandwidth. The second such wave falls on step 20, the
+  first checkpoint. This is arithmetic; the unspaced variant was not run. Ten times the consumed bandwidth refills every split
+  before its first request is used up, and stays under the slow store's limit.
+- **Ranks take turns.** Lock-step ranks would otherwise start their first read-ahead at the same instant.
+- **Read-ahead begins with the second step,** which a lock-step rank takes only after all ranks had their first. That replaced the hold
+  on the planner's first confirmation.
+- **Requests grow along the lane, block by block.** The earlier code planned 192 further rows per queue to find adjacent blocks. For
+  1 MiB of 500 B rows that would be 7,000 rows at each pass. A block now records its lane's direction and remaining rows.
+- **A failed read is repeated after the next step.** It is raised only if the consumer has waited during a whole attempt.
+
+## Simulation
+
+`python -m tests.simulation.read_load` runs the real scheduler of 1,024 ranks in virtual time, on the slow store with a log-normal
+latency and one request in 200 delayed by 5 s. The first step took 3.09 s and 2,073 requests (the limit is 2.93 s). The next 239 steps waited
+0.16 s in all, and full queues needed 24 requests a second.
+
+Its slowest commit took 5.0 s. A commit's write is the only request of its client, so no later answer ever triggered a hedge.
+Conditional writes are now hedged by a plain timer. Only the coordinator writes, so that cannot double a burst.
