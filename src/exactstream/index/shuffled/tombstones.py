@@ -26,7 +26,7 @@ from exactstream.storage import Store, open_object
 Tombstones = Mapping[int, RowRanges]
 """By file ID, the indices of the file's erased rows."""
 
-_COMPRESSION_LEVEL = 9  # Above the writer's, so that nearly every block still fits its length.
+_COMPRESSION_LEVEL = 3  # Level 9 takes twice the CPU time, and text fits its blocks either way.
 _DOWNLOAD_CHUNK_BYTES = 8 << 20
 
 
