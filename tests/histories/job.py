@@ -120,7 +120,7 @@ class Job:
         lineage.skipped_numbers = frozenset()
         lineage.states[-1] = state._replace(replayed_steps=())
         lineage.states += [
-            SavedState(saved.checkpoint_id, saved.step, state.builds | builds, state.skipped_tokens)
+            SavedState(saved.checkpoint_id, saved.step, state.builds | builds, state.skips)
             for saved in results[0].checkpoints
         ]
 
