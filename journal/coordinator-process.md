@@ -5,7 +5,7 @@ The loader may add 0.5 ms to a step of 0.5 s, and 1 ms at the 99.9th percentile.
 encoded every manifest under the trainer's GIL.
 
 Step times vary by far more than 0.1%, so the benchmark takes the time for which the training thread is
-neither running nor waiting for a core. [Headroom](../docs/performance/headroom.md) has the method and the
+neither running nor waiting for a core. [Headroom](measurements-503a2e6/headroom.md) has the method and the
 figures. At 1,024 workers, the process cut the mean from 2.2 ms to 0.22 ms and the worst step from 33 ms to
 1.4 ms. With neither a process nor a relay, and a report at every step, one run lost 35 ms a step. At 32
 workers it lost 3.1 ms, which is why the process starts from 9 workers on. Smaller jobs do without its 45 MB

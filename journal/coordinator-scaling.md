@@ -2,7 +2,7 @@
 
 The targets: join and commit within 5 s each, and a confirmation within a 0.5 s step.
 `python -m benchmarks.scale.coordinator` measures them. Unless stated otherwise, figures are medians
-of three runs on 32 cores; [the method](../docs/performance/headroom.md) is with the current results.
+of three runs on 32 cores; [the method](measurements-503a2e6/headroom.md) is with the current results.
 
 ## All sockets in rank 0
 

@@ -23,7 +23,7 @@ neither design may resume from a checkpoint without a record, so earlier durabil
 ## Measurements
 
 `python -m experiments.cursor_objects.compare` alternates the designs and reads every object back.
-Medians of three runs on 32 cores; [the ranges](../docs/performance/headroom.md) are narrow.
+Medians of three runs on 32 cores; [the ranges](measurements-503a2e6/headroom.md) are narrow.
 
 | Store | Workers | Aggregated | Per worker | Implied writes per second |
 |---|---|---|---|---|

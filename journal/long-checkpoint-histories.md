@@ -33,4 +33,4 @@ Earlier settings moved to a chain of `settings/` objects, one for each change. A
 so does a resume that changes its settings while it has a schedule, with one request per change.
 
 `bad-rows`, `show --step`, `verify` and a fork with bad rows still read the whole log, because they need
-every ancestor. [Commands](../docs/performance/commands.md#long-histories-with-retention) has the current figures.
+every ancestor. [Commands](measurements-503a2e6/commands.md#long-histories-with-retention) has the current figures.

@@ -42,7 +42,7 @@ first rows. The delay can pay only where the first step needs few reads.
 
 An open connection proves nothing after a power loss, and a lease in the store would make every relaunch
 wait for it to expire. So a new launch asks the old coordinator, which asks all its workers and its store.
-Silence counts as death, with [short limits](../docs/coordination.md#a-live-run), because the start record
+Silence counts as death, with [short limits](../docs/launching.md#a-live-run), because the start record
 keeps a wrong guess from corrupting the log.
 
 We first let every closing rank treat a peer's hangup as an exit after 0.5 s. The simulator found a

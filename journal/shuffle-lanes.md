@@ -56,6 +56,6 @@ mirroring look useless.
 
 ## Validation loss
 
-The table is in `docs/performance/order.md`; it was measured at c77a3d5. The target was 0.3% above a full
+The table is in [the measurements](measurements-503a2e6/order.md); it was measured at c77a3d5. The target was 0.3% above a full
 permutation. Three of the four cases meet it, and rows with the small corpus's 32 KiB blocks miss it at 0.33%.
 That is two standard errors from zero, and the larger blocks, which should be worse, give -0.02%.

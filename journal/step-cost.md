@@ -1,6 +1,6 @@
 # What remains of the loader's cost, and the targets of 0.2
 
-[Loader performance](../docs/performance/loader.md) has the figures and methods.
+[Loader performance](measurements-503a2e6/loader.md) has the figures and methods.
 
 ## First run on an idle machine (3dc209e)
 

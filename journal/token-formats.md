@@ -2,7 +2,7 @@
 
 Most pretraining jobs read tokenized files, and 0.1 read none. The goals were twice the throughput of
 each format's own loader, and 400 million packed tokens per CPU second. The second was missed.
-[Performance](../docs/performance/token-formats.md) has the results. All figures here come from a
+[Performance](measurements-503a2e6/token-formats.md) has the results. All figures here come from a
 32-core machine with a load average of 60 to 200.
 
 ## Row boundaries

@@ -1,6 +1,7 @@
 """The `python` and `sh` blocks of the documentation run, and its links resolve."""
 
 import ast
+import inspect
 import os
 import re
 import subprocess
@@ -11,14 +12,18 @@ import pyarrow
 import pyarrow.parquet
 import pytest
 
+import exactstream
 from exactstream import build_index
 from exactstream.storage import open_store
 from exactstream.testing.corpus import generate_corpus
 from tests.token_formats.files import generate_documents, write_mds, write_megatron
 
 REPOSITORY = Path(__file__).parents[2]
-PAGES = sorted([*REPOSITORY.glob("*.md"), *REPOSITORY.glob("docs/**/*.md")])
-PYTORCH_PAGE_NAMES = ("README.md", "integrations.md", "tutorial.md", "megatron.md")
+PAGES = sorted(
+    [*REPOSITORY.glob("*.md"), *REPOSITORY.glob("docs/*.md"), REPOSITORY / "examples/README.md"]
+)
+FRAGMENT_PAGE_NAMES = ("README.md", "integrations.md", "operations.md")
+PYTORCH_PAGE_NAMES = (*FRAGMENT_PAGE_NAMES, "tutorial.md", "migration.md")
 
 
 def list_blocks(page, language):
@@ -26,7 +31,7 @@ def list_blocks(page, language):
 
 
 def select_pages(language):
-    pages = [p for p in PAGES if list_blocks(p, language) and p.parent.name != "performance"]
+    pages = [page for page in PAGES if list_blocks(page, language)]
     return pytest.mark.parametrize("page", pages, ids=lambda page: page.name)
 
 
@@ -65,7 +70,7 @@ def test_python_blocks_run(page, tmp_path, bucket):
     script = ""
     for number, code in enumerate(list_blocks(page, "python")):
         code, names = code.replace("s3://corpus", bucket.url), "{}"
-        if page.name in ("README.md", "integrations.md"):
+        if page.name in FRAGMENT_PAGE_NAMES:
             script += "from tests.docs.training_names import create_names\n"
             names = f"create_names({code!r}, 'run-{number}')"
         script += f"exec({code!r}, {names})\n"
@@ -98,14 +103,36 @@ def test_links_resolve(page):
             assert anchor in [re.sub(r"[^\w -]", "", h).replace(" ", "-") for h in headings], link
 
 
-def test_runbook_quotes_existing_messages():
+def test_error_tables_quote_existing_messages():
     texts = [
         node.name if isinstance(node, ast.ClassDef) else str(node.value)
         for path in REPOSITORY.glob("src/**/*.py")
         for node in ast.walk(ast.parse(path.read_text()))
         if isinstance(node, ast.Constant | ast.ClassDef)
     ]
-    cells = re.findall(r"^\| (.*?) \|", (REPOSITORY / "docs/runbook.md").read_text(), re.MULTILINE)
+    section = (REPOSITORY / "docs/operations.md").read_text().partition("\n## Errors\n")[2]
+    cells = re.findall(r"^\| (.*?) \|", section, re.MULTILINE)
     phrases = re.findall(r"`(.*?)`", " ".join(cells))
     assert phrases
     assert [phrase for phrase in phrases if not any(phrase in text for text in texts)] == []
+
+
+@pytest.mark.parametrize(
+    "class_name",
+    [
+        "Loader",
+        "LoaderOptions",
+        "PrefetchOptions",
+        "Source",
+        "StorageOptions",
+        "TimeoutOptions",
+        "TokenFileOptions",
+        "TransformOptions",
+    ],
+)
+def test_parameter_table_matches_signature(class_name):
+    manual = "\n".join(page.read_text() for page in PAGES)
+    [table] = re.findall(rf"^\| `{class_name}` \|.*\n\|-.*\n((?:\|.*\n)+)", manual, re.MULTILINE)
+    cells = re.findall(r"^\| (.*?) \|", table, re.MULTILINE)
+    expected_names = inspect.signature(getattr(exactstream, class_name)).parameters
+    assert sorted(re.findall(r"`(\w+)`", " ".join(cells))) == sorted(expected_names)

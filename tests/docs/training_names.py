@@ -1,4 +1,4 @@
-"""The names that the fragments of docs/integrations.md leave to the reader."""
+"""The names that the manual's code fragments leave to the reader."""
 
 from functools import partial
 from types import SimpleNamespace
@@ -13,11 +13,10 @@ from lightning.pytorch.callbacks import ModelCheckpoint
 from torch.distributed.device_mesh import init_device_mesh
 from torch.utils.data import default_collate
 
-from exactstream import Loader, PreemptionMonitor
+from exactstream import Loader, PreemptionMonitor, TransformFactory
 from exactstream.integrations.distributed_checkpoint import DistributedCheckpointer
 from exactstream.integrations.huggingface import LoaderTrainer, find_last_checkpoint
 from exactstream.integrations.lightning import LoaderDataModule
-from exactstream.integrations.prometheus import LoaderCollector
 from exactstream.integrations.pytorch import get_mesh_position
 
 
@@ -33,6 +32,10 @@ class LanguageModule(lightning.LightningModule):
         return sum(self.model(microbatch.collated) for microbatch in batch.iterate_microbatches())
 
 
+def create_transform(tokenizer_name):
+    return tokenize_row
+
+
 def create_single_process_mesh(device_type, shape, mesh_dim_names):
     store = torch.distributed.HashStore()
     torch.distributed.init_process_group("gloo", store=store, rank=0, world_size=1)
@@ -42,14 +45,15 @@ def create_single_process_mesh(device_type, shape, mesh_dim_names):
 def create_names(code, run_location):
     model = LanguageModel()
     optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
-    imported = [Loader, LoaderCollector, LoaderDataModule, LoaderTrainer, ModelCheckpoint]
+    imported = [Loader, LoaderDataModule, LoaderTrainer, ModelCheckpoint]
     imported += [PreemptionMonitor, default_collate, find_last_checkpoint, get_mesh_position]
-    imported += [lightning.Trainer, transformers.TrainingArguments]
+    imported += [TransformFactory, lightning.Trainer, transformers.TrainingArguments]
     names = {value.__name__: value for value in imported} | {
         "index_location": "web-index",
         "validation_index_location": "code-index",
         "run_location": run_location,
-        "tokenize": tokenize_row,
+        "create_transform": create_transform,
+        "transform": TransformFactory(create_transform, "gpt2"),
         "padding_row": PADDING_ROW,
         "collator": COLLATOR,
         "model": model,

@@ -1,4 +1,4 @@
-"""Arrow IPC streams and files. docs/columnar-formats.md describes how they are cut into blocks."""
+"""Arrow IPC streams and files. docs/stored-formats.md describes how they are cut into blocks."""
 
 from collections.abc import Iterator
 

@@ -1,4 +1,4 @@
-"""Parquet files. docs/columnar-formats.md describes how they are cut into blocks."""
+"""Parquet files. docs/stored-formats.md describes how they are cut into blocks."""
 
 from collections.abc import Iterator
 

@@ -1,4 +1,4 @@
-"""The objects that an index consists of, and their encoding. See docs/index-format.md."""
+"""The objects that an index consists of, and their encoding. See docs/stored-formats.md."""
 
 from __future__ import annotations
 

@@ -1,4 +1,4 @@
-"""The stored form of a compiled list of row IDs. See docs/index-format.md."""
+"""The stored form of a compiled list of row IDs. See docs/stored-formats.md."""
 
 import threading
 from collections import OrderedDict
