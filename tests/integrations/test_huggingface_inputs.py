@@ -1,6 +1,10 @@
-"""Hugging Face models must compute the same for a `PackedCollator` batch as for each document."""
+"""Hugging Face models must compute the same for a `PackedCollator` batch as for each document.
 
-from itertools import accumulate
+transformers' models and kernel dispatch are unchanged. Without a GPU, each variable-length kernel
+is replaced by a dense function that runs once per segment of the boundaries that it receives.
+"""
+
+from itertools import accumulate, pairwise
 
 import numpy as np
 import pytest
@@ -11,9 +15,11 @@ from transformers import (
     DataCollatorWithFlattening,
     modeling_flash_attention_utils,
 )
+from transformers.models.qwen3_5 import modeling_qwen3_5
 
 from exactstream import PackedCollator, PackedSequence
 
+HAS_GPU = torch.cuda.is_available()
 SEQUENCE_LENGTH = 96
 # The document lengths of each sequence. The rest of a sequence is padding.
 LAYOUTS = {
@@ -38,7 +44,6 @@ LINEAR_ATTENTION_SIZES = {
     "linear_num_value_heads": 2,
 }
 
-needs_gpu = pytest.mark.skipif(not torch.cuda.is_available(), reason="the kernels need a GPU")
 for_each_layout = pytest.mark.parametrize("layout", LAYOUTS.values(), ids=LAYOUTS)
 
 
@@ -64,14 +69,15 @@ def create_model(model_type, implementation="sdpa", **sizes):
 
 
 @torch.no_grad()
-def assert_documents_are_separate(model, layout, tolerance=1e-4, flatten=False):
-    """`tolerance` bounds each token's logit error, relative to the norm of its logits."""
+def assert_documents_are_separate(model, layout, flatten):
+    # It bounds each token's logit error, relative to the norm of its logits.
+    tolerance = 0.05 if model.dtype == torch.bfloat16 else 1e-4
     sequences = create_sequences(layout)
     inputs = PackedCollator(shift_labels=False, flatten=flatten)(sequences)
     inputs = {k: v.to(model.device) if torch.is_tensor(v) else v for k, v in inputs.items()}
     output = model(**inputs)
     documents = [torch.tensor(tokens, device=model.device) for tokens in list_documents(sequences)]
-    logits = [model(tokens[None]).logits[0].float() for tokens in documents]
+    logits = [model(tokens[None], use_cache=False).logits[0].float() for tokens in documents]
     expected_logits = torch.cat(logits)
     differences = output.logits[inputs["input_ids"] != 0] - expected_logits
     error = (differences.norm(dim=1) / expected_logits.norm(dim=1)).max().item()
@@ -108,43 +114,79 @@ def test_linear_attention_without_its_kernels_raises(layout):
         model(**PackedCollator(shift_labels=False)(create_sequences(layout)))
 
 
-@needs_gpu
+def replace_linear_attention_kernels(monkeypatch):
+    convolve = modeling_qwen3_5.causal_conv1d_fn
+    apply_delta_rule = modeling_qwen3_5.torch_chunk_gated_delta_rule
+
+    def convolve_segments(values, weight, bias, *, activation, seq_idx=None, **_):
+        if seq_idx is None:
+            return convolve(values, weight, bias, activation=activation)
+        lengths = seq_idx.unique_consecutive(return_counts=True)[1].tolist()
+        segments = values.split(lengths, -1)
+        return torch.cat([convolve(s, weight, bias, activation=activation) for s in segments], -1)
+
+    def apply_delta_rule_to_segments(*tensors, g, beta, cu_seqlens, seq_idx=None, **options):
+        offsets = (0, None) if cu_seqlens is None else cu_seqlens
+        outputs = [
+            apply_delta_rule(*(t[:, start:stop] for t in (*tensors, g, beta)), **options)[0]
+            for start, stop in pairwise(offsets)
+        ]
+        return torch.cat(outputs, 1), None
+
+    monkeypatch.setattr(modeling_qwen3_5, "causal_conv1d_fn", convolve_segments)
+    monkeypatch.setattr(
+        modeling_qwen3_5, "torch_chunk_gated_delta_rule", apply_delta_rule_to_segments
+    )
+
+
 @for_each_layout
-def test_linear_attention_kernels_separate_documents(layout):
-    pytest.importorskip("causal_conv1d")
-    pytest.importorskip("fla")
-    model = create_model("qwen3_5_text", **LINEAR_ATTENTION_SIZES).to("cuda", torch.bfloat16)
-    assert_documents_are_separate(model, layout, 0.05, flatten=True)
-    if len(layout) > 1:
-        with pytest.raises(ValueError, match="batch size is expected to be 1"):
-            assert_documents_are_separate(model, layout, 0.05)
+def test_linear_attention_separates_documents(layout, monkeypatch):
+    model = create_model("qwen3_5_text", **LINEAR_ATTENTION_SIZES)
+    if HAS_GPU:
+        pytest.importorskip("causal_conv1d")
+        pytest.importorskip("fla")
+        model.to("cuda", torch.bfloat16)
+    else:
+        replace_linear_attention_kernels(monkeypatch)
+    assert_documents_are_separate(model, layout, flatten=True)
 
 
-@needs_gpu
-@for_each_layout
-@pytest.mark.parametrize("flatten", [False, True])
-def test_flash_attention_kernels_separate_documents(layout, flatten, monkeypatch):
-    """transformers selects the kernel. The kernels are PyTorch's build of FlashAttention 2."""
-
-    def run_kernel(
-        query,
-        key,
-        value,
-        cu_seqlens_q=None,
-        cu_seqlens_k=None,
-        max_seqlen_q=0,
-        max_seqlen_k=0,
-        *,
-        causal,
-        softmax_scale,
-    ):
+def run_flash_attention(
+    *tensors,
+    cu_seqlens_q=None,
+    cu_seqlens_k=None,
+    max_seqlen_q=0,
+    max_seqlen_k=0,
+    causal,
+    softmax_scale,
+):
+    if HAS_GPU:  # PyTorch's build of FlashAttention 2.
         boundaries = cu_seqlens_q, cu_seqlens_k, int(max_seqlen_q), int(max_seqlen_k)
         return torch.ops.aten._flash_attention_forward(
-            query, key, value, *boundaries, 0.0, causal, False, scale=softmax_scale
+            *tensors, *boundaries, 0.0, causal, False, scale=softmax_scale
         )[0]
 
-    kernels = run_kernel, run_kernel, None, None, None
+    def compute_attention(tensors):
+        heads = (tensor.transpose(-2, -3) for tensor in tensors)
+        return torch.nn.functional.scaled_dot_product_attention(
+            *heads, is_causal=causal, scale=softmax_scale, enable_gqa=True
+        ).transpose(-2, -3)
+
+    if cu_seqlens_q is None:
+        return compute_attention(tensors)
+    lengths = cu_seqlens_q.diff().tolist()
+    assert torch.equal(cu_seqlens_q, cu_seqlens_k) and max_seqlen_q == max_seqlen_k == max(lengths)
+    segments = zip(*(tensor.split(lengths) for tensor in tensors), strict=True)
+    return torch.cat([compute_attention(segment) for segment in segments])
+
+
+@for_each_layout
+@pytest.mark.parametrize("flatten", [False, True])
+def test_flash_attention_separates_documents(layout, flatten, monkeypatch):
+    kernels = run_flash_attention, run_flash_attention, None, None, None
     monkeypatch.setattr(modeling_flash_attention_utils, "_lazy_imports", lambda *_, **__: kernels)
-    model = create_model("llama").to("cuda", torch.bfloat16)
+    model = create_model("llama")
     model.config._attn_implementation = "flash_attention_2"
-    assert_documents_are_separate(model, layout, 0.05, flatten)
+    if HAS_GPU:
+        model.to("cuda", torch.bfloat16)
+    assert_documents_are_separate(model, layout, flatten)

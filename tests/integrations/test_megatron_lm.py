@@ -1,6 +1,6 @@
 """`DatasetProvider` inside Megatron-LM's `pretrain`, with flags that Megatron parses.
 
-These tests need a checkout of Megatron-LM on `PYTHONPATH`. See docs/megatron-and-torchtitan.md.
+These tests need a checkout of Megatron-LM on `PYTHONPATH`. See CONTRIBUTING.md.
 """
 
 from dataclasses import replace

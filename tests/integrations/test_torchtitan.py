@@ -1,6 +1,6 @@
 """The microbatches of `TorchtitanLoader`, compared with those of torchtitan's `GrainDataLoader`.
 
-torchtitan is not in the dev extra. docs/megatron-and-torchtitan.md says how to install it.
+torchtitan is not in the dev extra. CONTRIBUTING.md says how to install it.
 """
 
 from collections import Counter

@@ -1,8 +1,8 @@
 """Runs torchtitan's and Megatron's training loops on CPUs through kills and resizes.
 
 The model's checkpoint counts how often each token was trained on. Every count must end at 1, or at
-0 for bad rows, and the weights must match those of an uninterrupted run. docs/megatron-and-
-torchtitan.md says how to install the trainers.
+0 for bad rows, and the weights must match those of an uninterrupted run.
+CONTRIBUTING.md says how to install the trainers.
 """
 
 import argparse

@@ -1,0 +1,47 @@
+# Inputs that agree with the trainers' own data paths
+
+The adapters' tests counted input tokens, which were exact. They never compared targets, positions or
+attention with a reference. So Megatron trained on prompt tokens and ignored its reset flags, and
+FlashAttention crossed documents in a batch of two sequences. The tests now compare with `GPTDataset`,
+torchtitan's `GrainDataLoader`, `DataCollatorWithFlattening`, and the logits of separate documents.
+
+## Hugging Face
+
+transformers 5.27.1 reads boundaries from three places. Dense masks use `position_ids`, but only without
+a key-value cache, which a model creates by default. FlashAttention and the delta rule use
+`cu_seq_lens_q`. Convolutions use `seq_idx`.
+
+| Option | Result |
+|---|---|
+| Keep `cu_seqlens` beside the new keys | Qwen3.5 raises `TypeError`, because its kernel has a parameter of that name. |
+| Always flatten, as transformers' collator does | A dense mask grows by the number of sequences, and the documented shape changes. |
+| Keep the shape, and offer `flatten=True` | Chosen. FlashAttention flattens by itself. Three models with sparse attention raised without the option. |
+| Leave `use_cache=False` to the caller | Whoever omits it trains across documents without an error. The batch now has it, and a caller who also passes it gets a `TypeError`. |
+
+Of transformers' causal language models, 116 could be built at a small size. On a CPU, 84 gave the logits
+of separate documents, 3 did with `flatten=True`, and 5 raised for lack of GPU kernels. The other 24,
+such as Mamba, Jamba, RWKV and BLOOM, differed without an error. Flattening helped none of the ten on
+which it was tried. A collator does not see the model, so it cannot refuse them.
+
+No GPU was available. The variable-length kernels were replaced by dense functions that run per segment,
+and the GPU branches of those tests have not run.
+
+## `loss_mask`
+
+Shifting the field in the Megatron adapter alone would have left Hugging Face models training on prompts,
+because they ignore it. The collator therefore applies it to the labels. The field itself stays aligned
+with the tokens, since a loop that shifts it would otherwise shift it twice.
+
+## Megatron's flags
+
+| Question | Decision |
+|---|---|
+| Call Megatron's function for masks and positions? | It is private, knows no row boundaries, and took 218 ms for two sequences of 4,096 tokens. Ours takes 25 ms with the dense mask and 1.2 ms without (best of five, on a busy machine). |
+| What ends a document? | `GPTDataset` uses the EOD token for the reset flags, and the row for `cu_seqlens`. With rows alone, 10 of 12 flag combinations differ on rows that contain that token. Either now ends one for the reset flags. |
+| The target after a document's end | It was always masked. It now follows `--eod-mask-loss`. |
+| `--reset-attention-mask` without a dense mask | Megatron ignores it. Refusing would stop a job that Megatron accepts, so the adapter does as Megatron does, and warns. |
+| The target at a sequence's last position | Still absent. It is a token of the next sequence, which `PackedSequence` does not hold. |
+
+A refusal of `--dynamic-context-parallel` was written and removed: Megatron refuses it with an external
+loader. Megatron-LM 0.21 takes the state directory from its arguments, and later commits from the run
+configuration. The adapter sets both, and the kill and resize job passed on each.
