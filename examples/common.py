@@ -6,6 +6,8 @@ import sys
 
 import numpy as np
 
+from exactstream import TransformFactory
+
 SEQUENCE_LENGTH = 32
 PADDING_TOKEN_ID = 256
 VOCABULARY_SIZE = 257
@@ -21,12 +23,20 @@ def create_parser(description):
     return parser
 
 
-def tokenize_row(row):
-    """Return a start token and the first bytes of the text. A row without text is bad."""
-    tokens = list(row["text"].encode()[:SEQUENCE_LENGTH])
-    token_ids = PADDING_ROW.copy()
-    token_ids[1 : len(tokens) + 1] = tokens
-    return token_ids
+def create_tokenizer(sequence_length):
+    """The loader calls this in its pipeline process. A real job loads its vocabulary here."""
+
+    def tokenize_text(row):
+        """Return a start token and the first bytes of the text. A row without text is bad."""
+        tokens = list(row["text"].encode()[:sequence_length])
+        token_ids = np.full(sequence_length + 1, PADDING_TOKEN_ID)
+        token_ids[1 : len(tokens) + 1] = tokens
+        return token_ids
+
+    return tokenize_text
+
+
+tokenize_row = TransformFactory(create_tokenizer, SEQUENCE_LENGTH)
 
 
 def log_step(batch, rank, world_size, **values):

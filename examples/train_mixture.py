@@ -7,21 +7,30 @@ from language_model import LanguageModel
 from tokenizers import Tokenizer
 from torch import distributed
 
-from exactstream import Loader, PackingOptions, Source
+from exactstream import Loader, PackingOptions, Source, TransformFactory
 from exactstream.integrations.distributed_checkpoint import DistributedCheckpointer
 
 TOKENIZER_NAME = "openai-community/gpt2"
+END_OF_TEXT_TOKEN_ID = 50256
+PADDING_TOKEN_ID = 50257  # The first ID after the vocabulary.
+
+
+def create_transform(tokenizer_name):
+    """Only the loader's pipeline process calls this, so the trainer loads no tokenizer."""
+    tokenizer = Tokenizer.from_pretrained(tokenizer_name)
+    if hasattr(tokenizer, "compile"):  # tokenizers 1.0 encodes only with a compiled tokenizer.
+        tokenizer = tokenizer.compile()
+    return lambda row: tokenizer.encode(row["text"]).ids
+
 
 parser = create_parser(__doc__)
 parser.add_argument("code_index_location")
 parser.add_argument("--code-weight", type=float, default=1.0, help="the other source has weight 3")
 arguments = parser.parse_args()
-tokenizer = Tokenizer.from_pretrained(TOKENIZER_NAME)
 distributed.init_process_group("gloo")
 torch.manual_seed(0)
-padding_token_id = tokenizer.get_vocab_size()
-padding_row = np.full(SEQUENCE_LENGTH, padding_token_id)
-model = torch.nn.parallel.DistributedDataParallel(LanguageModel(padding_token_id + 1, width=4))
+padding_row = np.full(SEQUENCE_LENGTH, PADDING_TOKEN_ID)
+model = torch.nn.parallel.DistributedDataParallel(LanguageModel(PADDING_TOKEN_ID + 1, width=4))
 optimizer = torch.optim.AdamW(model.parameters(), lr=1e-2)
 
 with Loader(
@@ -30,11 +39,9 @@ with Loader(
         "code": Source(arguments.code_index_location, weight=arguments.code_weight),
     },
     global_batch_size=arguments.global_batch_size,
-    transform=lambda row: tokenizer.encode(row["text"]).ids,
+    transform=TransformFactory(create_transform, TOKENIZER_NAME),
     transform_version=TOKENIZER_NAME,
-    packing=PackingOptions(
-        SEQUENCE_LENGTH, tokenizer.token_to_id("<|endoftext|>"), padding_token_id
-    ),
+    packing=PackingOptions(SEQUENCE_LENGTH, END_OF_TEXT_TOKEN_ID, PADDING_TOKEN_ID),
     checkpoint_location=f"{arguments.output_directory}/data",
 ) as loader:
     model_location = f"{arguments.output_directory}/model"
