@@ -108,7 +108,7 @@ class Prefetcher:
         self._buffered_item_count = self._buffered_byte_count = 0
         self._counter_time = 0.0
         if settings.rank == 0:
-            self._probes.prefetch_samples(state)
+            self._probes.prefetch_samples()
         self._thread = threading.Thread(target=self._run, name="exactstream-prefetch", daemon=True)
         self._thread.start()
 

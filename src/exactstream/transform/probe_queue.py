@@ -18,10 +18,15 @@ from exactstream.order.events import (
 )
 from exactstream.order.packing import convert_token_ids
 from exactstream.order.state import JobSettings, JobState
-from exactstream.reading.source_rows import SourceRow
+from exactstream.reading.source_rows import SourceRow, read_rows
 from exactstream.transform.digests import compute_value_digest
 from exactstream.transform.failure_classifier import VerdictResolver
-from exactstream.transform.probes import answer_probe, has_usable_content, load_probe_rows
+from exactstream.transform.probes import (
+    answer_probe,
+    choose_sample,
+    has_usable_content,
+    load_probe_rows,
+)
 
 
 @dataclass
@@ -52,7 +57,7 @@ class ProbeQueue:
         self._submit_read = submit_read
         self._send_event = send_event
         self._probes: list[_PendingProbe] = []
-        self._sample_reads: dict[tuple[str, tuple[int, ...]], Future[list[SourceRow]]] = {}
+        self._sample_reads: dict[str, Future[list[SourceRow]]] = {}
         self._packs_plain_rows = job.packing is not None and not resolvers
         self._stored_digests = {(o.row_id, o.digest) for s in state.samples.values() for o in s}
         needs_samples = any(resolver.pool.needs_samples for resolver in resolvers.values())
@@ -69,17 +74,15 @@ class ProbeQueue:
     def is_waiting_for_request(self) -> bool:
         return self.is_blocking and not self._probes
 
-    def prefetch_samples(self, state: JobState) -> None:
+    def prefetch_samples(self) -> None:
         """Rank 0 calls this before its other reads, because all ranks wait for these samples."""
         for name in self._awaited_samples:
-            request = ProbeRequest(name, 0, [o.row_id for o in state.samples.get(name, ())])
-            load_rows = partial(load_probe_rows, request, self._indexes[name], self._lists_as_numpy)
-            self._sample_reads[name, tuple(request.row_ids)] = self._submit_read(load_rows)
+            self._sample_reads[name] = self._submit_read(
+                partial(choose_sample, self._indexes[name])
+            )
 
     def add_request(self, request: ProbeRequest) -> None:
-        key = (request.source, tuple(request.row_ids))
-        rows = self._sample_reads.pop(key, None) if request.is_sample else None
-        self._probes.append(_PendingProbe(request, rows))
+        self._probes.append(_PendingProbe(request))
 
     def answer_requests(self, *, includes_samples: bool) -> bool:
         """Answer the requests whose rows have arrived, and return whether there was one.
@@ -100,27 +103,38 @@ class ProbeQueue:
 
     def _try_answer(self, probe: _PendingProbe) -> ProbeReport | None:
         request, index = probe.request, self._indexes[probe.request.source]
-        load_rows = partial(load_probe_rows, request, index, self._lists_as_numpy)
+        load_rows = partial(self._load_rows, request)
         if index.has_high_latency and not has_usable_content(request, self._lists_as_numpy):
             probe.rows = probe.rows or self._submit_read(load_rows)
             if not probe.rows.done():
                 return None
         rows = probe.rows.result() if probe.rows else load_rows()
         resolver = self._resolvers.get(request.source)
-        report = answer_probe(request, rows, resolver, self._lists_as_numpy, self._compute_digest)
+        compute_digest = self._choose_digest_function(rows)
+        report = answer_probe(request, rows, resolver, self._lists_as_numpy, compute_digest)
         if request.is_sample:
             self._awaited_samples.discard(request.source)
         return report
 
-    def _compute_digest(self, row_id: int, value: Any) -> int:
+    def _load_rows(self, request: ProbeRequest) -> list[SourceRow]:
+        index = self._indexes[request.source]
+        if not request.is_sample or request.source not in self._sample_reads:
+            return load_probe_rows(request, index, self._lists_as_numpy)
+        # A checkpoint's sample has the same rows, unless exclusions or a filter have changed it.
+        rows = {row.row_id: row for row in self._sample_reads.pop(request.source).result()}
+        row_ids = request.row_ids or list(rows)
+        other_rows = read_rows(index, [i for i in row_ids if i not in rows], request.epoch)
+        return [*(rows[i] for i in row_ids if i in rows), *other_rows]
+
+    def _choose_digest_function(self, rows: list[SourceRow]) -> Callable[[Any], int]:
         """Digest a packed token row as `TransformCaller` converts it, even if the job has none.
 
-        A checkpoint of format 2 can hold the digest of the row's dict instead.
+        A sample that was first stored in checkpoint format 2 can have digests of the rows' dicts.
         """
-        digest = compute_value_digest(value)
-        if self._packs_plain_rows and (row_id, digest) not in self._stored_digests:
-            return compute_value_digest(convert_token_ids(value["token_ids"]))
-        return digest
+        digests = ((row.row_id, compute_value_digest(row.copy_row())) for row in rows)
+        if self._packs_plain_rows and self._stored_digests.isdisjoint(digests):
+            return lambda row: compute_value_digest(convert_token_ids(row["token_ids"]))
+        return compute_value_digest
 
     def _report_accepted_row(self, source_name: str, row_id: Future[int]) -> None:
         self._send_event(AcceptedRow(source_name, row_id.result()))

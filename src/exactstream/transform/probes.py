@@ -33,7 +33,7 @@ def load_probe_rows(request: ProbeRequest, index: Index, lists_as_numpy: bool) -
     row_ids = request.row_ids
     if request.has_row_numbers:
         row_ids = index.selection.rows.find_row_ids(np.array(row_ids)).tolist()
-    return list(read_rows(index, row_ids, request.epoch)) if row_ids else _choose_sample(index)
+    return list(read_rows(index, row_ids, request.epoch)) if row_ids else choose_sample(index)
 
 
 def answer_probe(
@@ -41,12 +41,9 @@ def answer_probe(
     rows: list[SourceRow],
     resolver: VerdictResolver | None,
     lists_as_numpy: bool,
-    compute_digest: Callable[[int, Any], int],
+    compute_digest: Callable[[Any], int],
 ) -> ProbeReport:
-    """Transform `rows`, on the prefetch thread. A row with an environment error has no outcome.
-
-    `compute_digest` takes a good row's ID and result.
-    """
+    """Transform `rows`, on the prefetch thread. A row with an environment error has no outcome."""
     if request.is_sample and resolver:
         resolver.check_sample([row for row in rows if not row.decode_error])
     verdicts = _resolve_rows(rows, resolver)
@@ -64,7 +61,7 @@ def answer_probe(
         if failure == FILTERED:
             outcomes.append(RowOutcome(row.row_id, None, 0, is_filtered=True))
             continue
-        digest = compute_digest(row.row_id, value) if request.needs_digests and not failure else 0
+        digest = compute_digest(value) if request.needs_digests and not failure else 0
         outcomes.append(RowOutcome(row.row_id, failure.error_type if failure else None, digest))
         if failure and not example:
             example = failure.traceback or f"{failure.error_type}: {failure.message}"
@@ -72,7 +69,7 @@ def answer_probe(
     return ProbeReport(request.request_id, outcomes, example[-_MAX_EXAMPLE_LENGTH:], content)
 
 
-def _choose_sample(index: Index) -> list[SourceRow]:
+def choose_sample(index: Index) -> list[SourceRow]:
     """Return small rows from the first blocks of the source."""
     selection = index.selection
     row_ids = selection.filter_row_ids(selection.list_stored_candidates(0, _MAX_CANDIDATE_COUNT))
