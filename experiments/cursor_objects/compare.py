@@ -17,9 +17,9 @@ from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.checkpoint.encoding import read_referenced_object
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.run_log import RunLog, RunLogSettings
+from exactstream.coordination.audited_planner import AuditedPlanner
 from exactstream.coordination.collector import CheckpointCollector
 from exactstream.coordination.messages import CursorReport, RunSettings
-from exactstream.order.planner import Planner
 from exactstream.order.state import BadRow, JobSettings, SourceCursors, SourceSettings
 from exactstream.storage import open_store
 from experiments.cursor_objects.per_worker import (
@@ -84,7 +84,9 @@ def compare_designs(location, options, worker_count, arguments):
     settings, store = RunSettings(job, worker_count), open_store(location, options)
     run_log = RunLog(store, RunLogSettings(job, worker_count, "writer", time.time()))
     state = run_log.start_run(run_log.read_resume_point()).state
-    collector = CheckpointCollector(settings, Planner(job, state, worker_count, None), 1, None)
+    collector = CheckpointCollector(
+        settings, AuditedPlanner(job, state, worker_count, None), 1, None
+    )
     create_host = partial(WorkerHost, settings, location, options, arguments.threads)
     durations, request_counts = defaultdict(list), defaultdict(list)
     with HostPool(create_host, arguments.processes) as hosts:

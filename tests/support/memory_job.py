@@ -10,12 +10,12 @@ import msgspec
 import numpy as np
 
 from exactstream.checkpoint.bad_rows import encode_bad_rows
+from exactstream.coordination.audited_planner import AuditedPlanner
 from exactstream.coordination.collector import CheckpointCollector
 from exactstream.coordination.messages import CursorReport, RunSettings
 from exactstream.order.buffers import RowResults, SkippedRows
 from exactstream.order.events import ProbeReport, ProbeRequest
 from exactstream.order.invariants import check_state
-from exactstream.order.planner import Planner
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.state import BadRow, JobState, RowOutcome
 from exactstream.order.token_fields import create_records
@@ -94,7 +94,9 @@ class MemoryJob:
         self.is_packed = settings.packing is not None
         self.inboxes = [deque() for _ in range(world_size)]
         self.outboxes = [deque() for _ in range(world_size)]
-        self.planner = Planner(settings, state, world_size, lambda r, e: self.inboxes[r].append(e))
+        self.planner = AuditedPlanner(
+            settings, state, world_size, lambda r, e: self.inboxes[r].append(e)
+        )
         self.collector = CheckpointCollector(
             RunSettings(settings, world_size), self.planner, 1, None
         )

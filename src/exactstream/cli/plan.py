@@ -27,8 +27,8 @@ from exactstream.cli.output import (
     print_table,
 )
 from exactstream.estimation import JobPlan, PlanRequest, compute_plan
+from exactstream.estimation.forecast import JobForecast
 from exactstream.options import LoaderOptions
-from exactstream.order.forecast import JobForecast
 from exactstream.runtime.configuration import MAX_SPLIT_COUNT, open_sources
 from exactstream.validation import check_number, check_optional_count
 

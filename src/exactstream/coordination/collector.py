@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from exactstream.checkpoint.bad_rows import BadRowChunk
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.status import PendingCheckpointStatus
+from exactstream.coordination.audited_planner import AuditedPlanner
 from exactstream.coordination.messages import (
     CheckpointKey,
     CheckpointOutcome,
@@ -20,7 +21,6 @@ from exactstream.coordination.messages import (
 )
 from exactstream.errors import CheckpointError, CheckpointOutcomeUnknownError, format_message
 from exactstream.order.ownership import merge_by_owner
-from exactstream.order.planner import Planner
 from exactstream.order.state import BlockRecords, JobState, SourceCursors
 
 
@@ -47,7 +47,7 @@ class CheckpointCollector:
     def __init__(
         self,
         settings: RunSettings,
-        planner: Planner,
+        planner: AuditedPlanner,
         timeout_seconds: float,
         send_outcome: Callable[[int, CheckpointOutcome], None],
     ) -> None:
@@ -221,7 +221,9 @@ def list_deviating_workers(reports: dict[int, CursorReport], world_size: int) ->
     ]
 
 
-def merge_state(planner: Planner, phase_index: int, reports: Sequence[CursorReport]) -> JobState:
+def merge_state(
+    planner: AuditedPlanner, phase_index: int, reports: Sequence[CursorReport]
+) -> JobState:
     """Return the state that `reports` of all ranks describe, with `bad_row_counts` of 0."""
     start, (phase, split_tables, token_ranges) = planner.start, planner.get_phase(phase_index)
     source_cursors = zip(*(report.cursors for report in reports), strict=True)

@@ -9,6 +9,7 @@ from typing import Any
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.run_log import ResumePoint, RunLog
 from exactstream.checkpoint.status import write_run_status
+from exactstream.coordination.audited_planner import AuditedPlanner
 from exactstream.coordination.channel import (
     Connection,
     Envelope,
@@ -55,7 +56,6 @@ from exactstream.errors import (
 )
 from exactstream.options import TimeoutOptions
 from exactstream.order.events import Message, SequencerEvent
-from exactstream.order.planner import Planner
 from exactstream.order.resume import create_initial_state
 
 _STATUS_SECONDS = 5.0
@@ -105,7 +105,7 @@ class Coordinator:
         self._prefetch_times: dict[int, float] = {}  # Of the workers that must not prefetch yet.
         self._resume_point: ResumePoint | None = None
         self._run_number: int | None = None
-        self._planner: Planner | None = None
+        self._planner: AuditedPlanner | None = None
         self._collector: CheckpointCollector | None = None
         self._departures: Departures | None = None
         self._replay_collector: ReplayCollector | None = None
@@ -395,7 +395,7 @@ class Coordinator:
     def _start_planner(self, point: ResumePoint) -> None:
         settings, send_message = self._settings, self.membership.send_message
         job = (point.replay.settings if point.replay else None) or settings.job
-        self._planner = Planner(
+        self._planner = AuditedPlanner(
             job, point.state, settings.world_size, send_message, settings.replica_count
         )
         self._collector = CheckpointCollector(

@@ -1,10 +1,10 @@
 """Gathers the workers' reports for one `ReplayTask`."""
 
 from exactstream.checkpoint.skip_replay import ReplayResult
+from exactstream.coordination.audited_planner import AuditedPlanner
 from exactstream.coordination.collector import list_deviating_workers, merge_state
 from exactstream.coordination.messages import ReplayReport, RunSettings
 from exactstream.errors import TransformError
-from exactstream.order.planner import Planner
 from exactstream.order.state import NONDETERMINISM_MESSAGE
 
 
@@ -15,7 +15,7 @@ class ReplayCollector:
         reports: By worker. The coordinator adds them.
     """
 
-    def __init__(self, settings: RunSettings, planner: Planner) -> None:
+    def __init__(self, settings: RunSettings, planner: AuditedPlanner) -> None:
         self.reports: dict[int, ReplayReport] = {}
         self._settings = settings
         self._planner = planner

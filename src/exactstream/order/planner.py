@@ -5,8 +5,7 @@ from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
-from exactstream.errors import ConfigurationError, TransformError
-from exactstream.order.auditor import TransformAuditor
+from exactstream.errors import ConfigurationError, TooManyBadRowsError, TransformError
 from exactstream.order.events import (
     Confirmation,
     PhaseChange,
@@ -23,6 +22,7 @@ from exactstream.order.state import (
     NONDETERMINISM_MESSAGE,
     JobSettings,
     JobState,
+    SourceSettings,
     select_owned_entries,
 )
 from exactstream.order.transitions import (
@@ -40,6 +40,19 @@ def _create_rules(settings: JobSettings, state: JobState) -> TransitionRules:
         return RulesV1(settings, state.split_count)
     following = create_schedule(state.phase, state.split_count).create_next_phase(state.slot)
     return RulesV2(settings, state, following.first_item)
+
+
+def check_bad_row_count(
+    settings: JobSettings, source: SourceSettings, epoch: int, bad_row_count: int
+) -> None:
+    """Raise `TooManyBadRowsError` if an epoch's known bad rows exceed the limit."""
+    if bad_row_count == (row_count := source.row_count):
+        raise TooManyBadRowsError(f"all {row_count} rows of source {source.name!r} are bad")
+    if bad_row_count > (limit := settings.get_bad_row_limit(row_count)):
+        raise TooManyBadRowsError(
+            f"{bad_row_count} of the {row_count} rows of source {source.name!r} are bad in epoch "
+            f"{epoch}; max_bad_row_fraction={settings.max_bad_row_fraction} allows {limit}"
+        )
 
 
 class Planner:
@@ -72,7 +85,6 @@ class Planner:
         self._request: SummaryRequest | None = None
         self._summaries: dict[int, dict[int, list[SplitSummary]]] = {}  # By worker.
         self._source_summaries: dict[int, SourceSummaries] = {}  # Of the completed requests.
-        self.auditor = TransformAuditor(settings, state, world_size, self._worker_count, send_event)
 
     @property
     def is_finished(self) -> bool:
@@ -80,23 +92,19 @@ class Planner:
 
     def handle_event(self, worker: int, event: SequencerEvent) -> None:
         """Process one event. An exception ends the run on every rank."""
-        self.auditor.add_worker(worker)
         if isinstance(event, Progress):
             if event.phase_index == self.phase_index and self._request is None:
                 self._record_progress(worker, event)
         elif isinstance(event, SummaryReport):
             self._summaries[worker] = event.summaries
-        else:
-            self.auditor.handle_event(worker, event)
-        if self._request and len(self._summaries) == self._worker_count and self.auditor.is_idle:
+        if self._request and self._can_rebalance():
             self._rebalance_splits(self._request)
 
     def list_awaited_workers(self) -> list[int]:
         """Return the workers whose events the next confirmation needs."""
         workers = range(self._worker_count)
         if self._request:
-            missing = [worker for worker in workers if worker not in self._summaries]
-            return missing or self.auditor.list_awaited_workers()
+            return [worker for worker in workers if worker not in self._summaries]
         if len(self._progress) < self._worker_count:
             return [] if self.is_finished else [w for w in workers if w not in self._progress]
         slowest = Progress(self.phase_index, self.confirmed_round)
@@ -163,6 +171,9 @@ class Planner:
         self._request = SummaryRequest(self.confirmed_round, tuple(source_indices), needs_lengths)
         self._broadcast_event(self._request)
 
+    def _can_rebalance(self) -> bool:
+        return self._request is not None and len(self._summaries) == self._worker_count
+
     def _rebalance_splits(self, request: SummaryRequest) -> None:
         """Move positions between splits or start tails. A tail can need a second request."""
         phase = self._schedule.create_next_phase(request.round_index * self.start.split_count)
@@ -208,7 +219,7 @@ class Planner:
         source = self._schedule.phase.sources[source_index]
         if source.epoch == self.start.phase.sources[source_index].epoch:
             bad_row_count += self.start.bad_row_counts[source_index]
-        self.auditor.check_bad_row_count(source.settings.name, source.epoch, bad_row_count)
+        check_bad_row_count(self._settings, source.settings, source.epoch, bad_row_count)
 
     def _check_item_count(self, source_index: int, tail_count: int) -> None:
         source, settings = self._schedule.phase.sources[source_index], self._settings

@@ -6,9 +6,9 @@ from collections import Counter
 from collections.abc import Callable
 
 from exactstream.order.events import AuditEvent, CauseReport, RowContent
-from exactstream.order.failure_rate import SurgeDetector
 from exactstream.order.state import BadRow, JobSettings
 from exactstream.reading.source_rows import SourceRow, encode_content
+from exactstream.transform.failure_rate import SurgeDetector
 from exactstream.transform.failures import Failure
 
 _MAX_MESSAGE_LENGTH = 500

@@ -8,13 +8,13 @@ from typing import Any
 
 from exactstream.errors import format_message
 from exactstream.index import Index
-from exactstream.order.auditor import list_sampled_sources
 from exactstream.order.events import (
     AcceptedRow,
     AuditEvent,
     ProbeFailure,
     ProbeReport,
     ProbeRequest,
+    list_sampled_sources,
 )
 from exactstream.order.packing import convert_token_ids
 from exactstream.order.state import JobSettings, JobState

@@ -19,9 +19,11 @@ from exactstream.order.events import (
     ProbeReport,
     ProbeRequest,
     RowContent,
+    list_sampled_sources,
 )
-from exactstream.order.failure_rate import RateTest
+from exactstream.order.planner import check_bad_row_count
 from exactstream.order.state import CHANGED_TRANSFORM_REMEDY, JobSettings, JobState, RowOutcome
+from exactstream.transform.failure_rate import RateTest
 
 _MAX_RATE_WORKER_COUNT = 32
 _SURGING_WORKER_FRACTION = 0.25
@@ -33,18 +35,11 @@ class _SampleResult(NamedTuple):
     outcomes: list[RowOutcome]
 
 
-def list_sampled_sources(settings: JobSettings, state: JobState) -> list[str]:
-    """Return the sources for which every worker of a run with a transform receives a sample."""
-    used_names = {s.name for s in settings.sources if s.weight or s.weight_changes}
-    names = (source.settings.name for source in state.phase.sources if not source.is_finished)
-    return [name for name in names if name in used_names]
-
-
 class TransformAuditor:
     """Has workers evaluate chosen rows, and raises if the outcomes show that rows would be lost.
 
-    The `Planner` passes it the workers' events. It performs no I/O, delays no step and changes no
-    verdict. Checkpoints and the ends of epochs wait until it `is_idle`.
+    `AuditedPlanner` passes it the workers' events. It performs no I/O and changes no verdict.
+    Checkpoints and the ends of epochs wait until it `is_idle`.
 
     Attributes:
         samples: By source name, the outcomes that checkpoints store and later runs must reproduce.
@@ -109,7 +104,8 @@ class TransformAuditor:
         elif isinstance(event, CauseReport):
             self._request_confirmation(worker, event)
         elif isinstance(event, BadRowSurge):
-            self.check_bad_row_count(event.source, event.epoch, event.min_bad_row_count)
+            source = self._sources[event.source].settings
+            check_bad_row_count(self._settings, source, event.epoch, event.min_bad_row_count)
             self._surging_workers[event.source].add(worker % self._world_size)
             if len(self._surging_workers[event.source]) >= self._min_surge_count:
                 self._start_rate_test(event.source, event.epoch)
@@ -119,23 +115,11 @@ class TransformAuditor:
         else:
             self._request_samples()
 
-    def check_bad_row_count(self, source: str, epoch: int, bad_row_count: int) -> None:
-        """Raise `TooManyBadRowsError` if an epoch's known bad rows exceed the limit."""
-        row_count = self._sources[source].settings.row_count
-        if bad_row_count == row_count:
-            raise TooManyBadRowsError(f"all {row_count} rows of source {source!r} are bad")
-        if bad_row_count > (limit := self._settings.get_bad_row_limit(row_count)):
-            raise TooManyBadRowsError(
-                f"{bad_row_count} of the {row_count} rows of source {source!r} are bad in epoch "
-                f"{epoch}; max_bad_row_fraction={self._settings.max_bad_row_fraction} "
-                f"allows {limit}"
-            )
-
     def check_checkpoint(
         self, source: str, epoch: int, position_count: int, bad_row_count: int
     ) -> None:
         """Judge the rows of `epoch` that a checkpoint would pass. This can start a rate test."""
-        self.check_bad_row_count(source, epoch, bad_row_count)
+        check_bad_row_count(self._settings, self._sources[source].settings, epoch, bad_row_count)
         previous = self._checked_counts[source]
         self._checked_counts[source] = (epoch, position_count, bad_row_count)
         if previous[0] == epoch:

@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from exactstream.errors import ConfigurationError
+from exactstream.estimation.forecast import JobForecast, count_steps, forecast_epochs, forecast_job
 from exactstream.formats.token_options import TokenFileOptions
 from exactstream.index import Index
 from exactstream.index.layout import ROOT_NAME
@@ -18,7 +19,6 @@ from exactstream.options import PrefetchOptions, Source
 from exactstream.order.balance import MIN_UTILIZATION, compute_balance
 from exactstream.order.changes import check_weights
 from exactstream.order.defaults import choose_lane_counts, choose_split_count
-from exactstream.order.forecast import JobForecast, count_steps, forecast_epochs, forecast_job
 from exactstream.order.state import JobSettings, PackingSettings
 from exactstream.reading.memory import WorkerLoad, predict_memory
 from exactstream.runtime.configuration import describe_batch_sizes, describe_source
