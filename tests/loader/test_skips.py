@@ -186,6 +186,28 @@ def test_a_resume_stops_reading_the_rows_once_the_cursors_have_passed_them(argum
     assert list_row_ids(steps | run_steps(arguments)[0]) == list_row_ids(original, range(6, 9))
 
 
+def test_skips_refer_to_the_branch_that_a_rollback_restored(arguments):
+    _, checkpoint = run_steps(arguments, 2)
+    original, last_checkpoint = run_steps(arguments)
+    skip_steps(arguments, checkpoint, None)
+    run_steps(arguments, 9, global_batch_size=5)
+    skip_steps(arguments, last_checkpoint, None)
+    skip_steps(arguments, checkpoint, range(6, 9))
+    assert run_steps(arguments)[0] == {k: ids for k, ids in original.items() if not 6 <= k < 9}
+
+
+def test_skips_pin_the_build_of_a_source_that_the_checkpoint_lacks(tmp_path, arguments):
+    _, checkpoint = run_steps(arguments, 2)
+    indexes = {"default": arguments["index_location"], "added": create_corpus(tmp_path, 90)}
+    arguments["index_location"] = {name: Source(index) for name, index in indexes.items()}
+    original, _ = run_steps(arguments)
+    (tmp_path / "data" / "another.jsonl").write_text('{"id": -1}\n')
+    build_index(tmp_path / "data", tmp_path / "index")
+    skip_steps(arguments, checkpoint, range(6, 9))
+    steps, _ = run_steps(arguments, global_batch_size=5)
+    assert list_row_ids(steps) == list_row_ids(original, range(6, 9))
+
+
 def test_missing_withheld_rows_are_reported(arguments):
     roll_back_finished_job(arguments, range(6, 9))
     run_steps(arguments, 1, global_batch_size=8)

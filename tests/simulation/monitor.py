@@ -40,6 +40,13 @@ def _raise_levels(levels, run):
     return levels | {s.name: max(s.exclusion_key, levels.get(s.name, "")) for s in sources}
 
 
+def _has_checkpoint(run, saved):
+    """Return whether `run` saved the checkpoint `saved` or descends from it."""
+    while run and run is not saved.run and run.resumed.state.step >= saved.state.step:
+        run = run.resumed.run
+    return run is saved.run
+
+
 class SavedCheckpoint(NamedTuple):
     state: ExpectedState
     listed_bad_rows: tuple = ()
@@ -75,7 +82,7 @@ class Monitor:
         self._saved_by_entry = {}  # A rollback can change the skips of a checkpoint.
         self._root_ids = {}  # Each checkpoint's oldest ancestor.
         self.discarded_ids = set()  # By the last rollback. "" stands for step 0.
-        self._started_runs = []
+        self._takeovers = []  # The new latest checkpoint, and the run or None for a rollback.
         self._simulation = simulation
         self._record_count = 0
         self._exclusion_levels = [{}]  # By source name, for each entry of `latest_ids`.
@@ -201,18 +208,20 @@ class Monitor:
                     check_equal(run.expected.list_rows(step), rows, f"the skipped step {step}")
 
     def _list_skipped_rows(self, saved, step):
-        """Return the rows of `step` in the last run that descends from the checkpoint `saved`."""
+        """Return the rows of `step` on the most recent branch that has the checkpoint `saved`."""
         origin = saved.run
-        for run in self._started_runs:
-            lineage = [run]
-            while lineage[-1] is not saved.run and (resumed := lineage[-1].resumed).run:
-                if resumed.state.step < saved.state.step:
-                    break
-                lineage.append(resumed.run)
-            pending = run.record.latest.list_pending_skips() if run.record.latest else []
-            is_resolved = all(f"skipped-rows/{skip.key}" in self.objects for skip in pending)
-            if lineage[-1] is saved.run and is_resolved:
-                origin = next(r for r in lineage if r.resumed.state.step <= step)
+        for target, run in self._takeovers:
+            if not _has_checkpoint(target.run, saved) or target.state.step < saved.state.step:
+                continue
+            if run is None:
+                origin = origin if _has_checkpoint(origin, target) else target.run
+            elif all(
+                f"skipped-rows/{s.key}" in self.objects
+                for s in run.record.latest.list_pending_skips()
+            ):
+                origin = run
+        while origin.resumed.state.step > step:
+            origin = origin.resumed.run
         if step in origin.resumed.skipped_rows:
             return origin.resumed.skipped_rows[step]
         if origin.expected is None:  # No worker has shown which steps it omits.
@@ -262,7 +271,7 @@ class Monitor:
         check_equal(run.run_number, 0, "the number of a run's earlier start record")
         check_condition(requested_id not in self.discarded_ids, "a start undid a rollback")
         run.run_number, run.record = record.number, record
-        self._started_runs.append(run)
+        self._takeovers.append((self.checkpoints[checkpoint_id], run))
         self._transfer_ownership(run, checkpoint_id)
         self._resume_run(run, checkpoint_id, self._exclusion_levels[-1])
 
@@ -278,6 +287,7 @@ class Monitor:
                 if steps or step < saved.state.step or step in saved.state.model.omitted_steps:
                     rows[step] = saved_rows
             self.checkpoints[rollback.checkpoint_id] = saved._replace(skipped_rows=rows)
+        self._takeovers.append((self.checkpoints[rollback.checkpoint_id], None))
         self._transfer_ownership(None, rollback.checkpoint_id)
 
     def _apply_commit(self, entry, run):

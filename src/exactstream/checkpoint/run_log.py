@@ -333,7 +333,9 @@ class RunLog:
 
     def _resume_manifest(self, entry: CheckpointEntry, manifest: Manifest) -> ResumePoint:
         settings, saved = self._run.settings, manifest.settings_changes[-1].settings
-        settings = pin_sources(settings, manifest.state, self._run.corpora)
+        skip_store = SkipStore(self.store)
+        phase = skip_store.add_defined_sources(entry.skips, manifest.state.phase)
+        settings = pin_sources(settings, replace(manifest.state, phase=phase), self._run.corpora)
         check_corpora(self.store, settings, saved, manifest.state, self._run.corpora)
         recorded = read_exclusions(self.store, self._last, manifest.state.exclusions)
         settings, self._exclusions = extend_exclusions(
@@ -345,7 +347,6 @@ class RunLog:
                 history = {c.step: c.settings for c in read_settings_changes(self.store, manifest)}
                 check_consumed_steps(settings, history, manifest.state.step)
             self._changes = [*self._changes, SettingsChange(manifest.state.step, settings)]
-        skip_store = SkipStore(self.store)
         entry = upgrade_skips(skip_store, entry, manifest, recorded, settings)
         self._resumption = Resumption(skip_store, entry, manifest, settings, self._exclusions)
         return self._resumption.create_point()

@@ -15,6 +15,7 @@ from exactstream.checkpoint.records import (
     CommitRecord,
     ExpiryRecord,
     LogRecord,
+    RollbackRecord,
     Skip,
     StartRecord,
 )
@@ -130,19 +131,26 @@ def _repeat_skip(
 def _find_descendant_runs(
     store: Store, skip_store: SkipStore, last: LogRecord, entry: CheckpointEntry
 ) -> list[tuple[StartRecord, CheckpointEntry]]:
-    """Return the runs that lead from `entry` to the latest run that descends from it.
+    """Return the runs after `entry` on its most recent branch, each with its resumed checkpoint.
 
-    Each has the checkpoint that it resumed. A run whose skips are unresolved delivered no step, and
-    is ignored.
+    A start selects a branch, and so does a rollback to a checkpoint that is not on the current one.
+    A run whose skips are unresolved delivered no step, and is ignored.
     """
-    lineages: dict[int, list[tuple[StartRecord, CheckpointEntry]]] = {}  # By run number.
-    for record in _read_start_records(store, last, entry.run_number):
-        if (resumed := record.latest) is None or resumed.step < entry.step:
+    lineages: dict[int, list[tuple[StartRecord, CheckpointEntry]]] = {entry.run_number: []}
+    branch = lineages[entry.run_number]
+    for record in _read_takeovers(store, last, entry.run_number):
+        target = record.latest
+        if target is None or target.step < entry.step or target.run_number not in lineages:
             continue
-        is_descendant = resumed.run_number == entry.run_number or resumed.run_number in lineages
-        if is_descendant and all(map(skip_store.find_resolution, resumed.list_pending_skips())):
-            lineages[record.number] = [*lineages.get(resumed.run_number, ()), (record, resumed)]
-    return next(reversed(lineages.values()), [])
+        if isinstance(record, RollbackRecord):
+            steps = [
+                resumed.step for _, resumed in branch if resumed.run_number == target.run_number
+            ]
+            if target.step > max(steps, default=-1):
+                branch = lineages[target.run_number]
+        elif all(map(skip_store.find_resolution, target.list_pending_skips())):
+            branch = lineages[record.number] = [*lineages[target.run_number], (record, target)]
+    return branch
 
 
 def _describe_run(
@@ -165,14 +173,16 @@ def _describe_run(
     return RunOrder(resumed.step, settings, exclusions, skips)
 
 
-def _read_start_records(store: Store, last: LogRecord, run_number: int) -> list[StartRecord]:
-    """Return the start records of the runs after `run_number`, with a few reads for each."""
-    starts, record = [], last
+def _read_takeovers(
+    store: Store, last: LogRecord, run_number: int
+) -> list[StartRecord | RollbackRecord]:
+    """Return the start and rollback records after `run_number`, with a few reads for each."""
+    takeovers, record = [], last
     while record.number > run_number:
-        if isinstance(record, StartRecord):
-            starts.append(record)
+        if isinstance(record, StartRecord | RollbackRecord):
+            takeovers.append(record)
         if isinstance(record, CommitRecord | ExpiryRecord) and record.latest:
             record = read_record(store, record.latest.run_number)
         else:
             record = read_record(store, record.number - 1)
-    return starts[::-1]
+    return takeovers[::-1]

@@ -24,7 +24,14 @@ from exactstream.order.resume import create_resumed_state
 from exactstream.order.row_changes import restart_round
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray
-from exactstream.order.state import JobSettings, JobState, OmittedSteps, SourcePhase, SourceSettings
+from exactstream.order.state import (
+    JobSettings,
+    JobState,
+    OmittedSteps,
+    Phase,
+    SourcePhase,
+    SourceSettings,
+)
 from exactstream.storage import Store
 
 
@@ -124,6 +131,13 @@ class SkipStore:
             others = {s for run in self.read_definition(skip).runs for s in run.withheld_skips}
             yield from (f"{SKIPPED_ROW_DIRECTORY}/{other.key}" for other in others)
 
+    def add_defined_sources(self, skips: Iterable[Skip], phase: Phase) -> Phase:
+        """Add the sources that the job gained between `phase` and the steps of `skips`."""
+        runs = (run for s in skips if not s.is_passed for run in self.read_definition(s).runs)
+        sources = {s.name: SourcePhase(s) for run in runs for s in run.settings.sources}
+        sources.update((source.settings.name, source) for source in phase.sources)
+        return replace(phase, sources=tuple(sources.values()))
+
     def select_skips(self, entry: CheckpointEntry, settings: JobSettings) -> tuple[Skip, ...]:
         """Return the skips of a run that resumes `entry`, with `withheld_step` if they moved."""
         skips = [s for s in entry.skips if s.is_withheld or s.stop > entry.step]
@@ -209,7 +223,7 @@ class SkipStore:
 
 
 def _check_fingerprint(settings: JobSettings, skipped: SourceSettings) -> None:
-    """The checkpoint pins no build for a source that was added between it and the skipped steps."""
+    """Raise if the location of a source that the checkpoint lacks no longer has its old build."""
     for source in settings.sources:
         if source.name == skipped.name and source.fingerprint != skipped.fingerprint:
             raise ConfigurationError(

@@ -238,7 +238,7 @@ class RowOutcome(Struct, frozen=True, array_like=True, gc=False):
 
 
 class CompiledRowIds(Struct, frozen=True):
-    """Describes a result of `compile_excluded_row_ids`. See docs/index-format.md."""
+    """Describes a result of `compile_excluded_row_ids`. See docs/stored-formats.md."""
 
     location: str
     fingerprint: str  # Of the index.

@@ -1,0 +1,45 @@
+# Skips as rows
+
+## Problem
+
+A rollback stored step numbers. A step's rows depend on the batch size, the mix and the exclusions, so guards refused
+changes until the skips were passed. They missed some (an exclusion added before the rollback; a future batch size,
+which changed a mixture's period at once), and they blocked takedowns.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| Who finds the rows | Objection |
+|---|---|
+| The rollback command | It has no transform, so it knows no token counts. |
+| Rank 0 | One process would read and tokenize every step up to the skip. |
+| All workers, once a setting changes | The change may be the one that removes the file or the transform. |
+| All workers, at the first start | The first batch waits for all steps up to the skip. |
+
+To limit that wait, a run with unchanged arguments keeps its pipeline and the replayed steps.
+
+Removing rows moves the rebalances, so withholding alone would change other steps of an unchanged job. A run with the
+same order therefore still consumes the steps by number. Any other run treats the rows as excluded. A partly skipped
+row becomes a shorter row, so cursors and tails needed no new case.
+
+## Costs
+
+The coordinator's part, timed once on a loaded machine with synthetic reports: 1,024 ranks, 2,048 rows a step, random
+IDs out of 2.4 billion. The lost time of a whole job was not measured.
+
+| Skipped steps | Stored | Merge and store, once | Each resume with another order | Assignments of that resume |
+|---|---|---|---|---|
+| 20 | 0.2 MB | 0.05 s | 0.03 s | 98 MB in all |
+| 500 | 4.6 MB | 0.59 s | 1.1 s | 1.7 GB in all |
+
+Every rank receives all withheld IDs until the cursors have passed them. Routing them by position would avoid that,
+but a pass that starts after the change has other positions.
+
+## What failed
+
+- A fragment that was all that remained of a shortened row had no checksum, so a second skip withheld the whole row.
+  3 of 200 random histories showed it.
+- A change of the period did not redistribute tails. The sequential model had the same omission, and raised.
+- The test for passed rows missed a partly skipped row that a tail had moved away from the cursors.
+- The latest start does not always identify the branch: a rollback can restore an older one.
