@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from exactstream.index.row_selection import RowSelection
 from exactstream.order.layout import create_layout, read_row_ids
 from exactstream.order.layout_v2 import LayoutV2, list_multipliers
 from exactstream.order.resume import create_initial_state
@@ -19,6 +20,7 @@ class Corpus:
         self.block_row_counts = block_row_counts
         self.segment_row_counts = block_row_counts.sum(axis=1)
         self.block_count, self.row_count = block_row_counts.size, int(block_row_counts.sum())
+        self.selection = RowSelection(self.row_count)
 
     def read_segment(self, segment_id):
         return SimpleNamespace(block_row_counts=self.block_row_counts[segment_id])
