@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import io
 import os
-import tempfile
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack
@@ -39,6 +38,7 @@ from exactstream.index.layout import (
 from exactstream.index.listing import DataFile
 from exactstream.index.pages import COLUMN_COUNT, describe_block
 from exactstream.index.row_digests import RowHasher
+from exactstream.index.temporary_files import open_temporary_file
 from exactstream.storage import Location, ObjectChangedError, StorageOptions, Store, open_object
 from exactstream.threads import map_requests
 
@@ -238,9 +238,7 @@ class _Sidecar:
 
     def append_extent(self, data: Buffer) -> Extent:
         if self._file is None:
-            self._file = self._resources.enter_context(
-                tempfile.NamedTemporaryFile(prefix="exactstream-sidecar-")  # noqa: SIM115
-            )
+            self._file = self._resources.enter_context(open_temporary_file())
         start = self.size
         self.size += self._file.write(data)
         self._hash.update(data)

@@ -5,7 +5,6 @@ fingerprint and all checkpoints stay valid, and a job can read either version of
 """
 
 import shutil
-import tempfile
 from collections.abc import Mapping, Sequence
 from typing import IO
 
@@ -19,6 +18,7 @@ from exactstream.index.shuffled import blocks
 from exactstream.index.shuffled.buckets import GroupBuckets
 from exactstream.index.shuffled.objects import BLOCK_TABLE_SUFFIX, unpack_block_table
 from exactstream.index.subsets import compute_subset_chunks
+from exactstream.index.temporary_files import open_temporary_file
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import compute_offsets
 from exactstream.storage import Store, open_object
@@ -80,7 +80,7 @@ class GroupObjects:
             store.delete_objects([name])
             return
         columns = layout.decode_object(data, list[bytes], f"{store.location}/{table_name}")
-        with tempfile.NamedTemporaryFile(prefix="exactstream-copy-") as file:
+        with open_temporary_file() as file:
             with open_object(store, name, store.get_object_size(name)) as stream:
                 shutil.copyfileobj(stream, file, _DOWNLOAD_CHUNK_BYTES)
             table = unpack_block_table(columns)

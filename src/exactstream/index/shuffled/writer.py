@@ -1,8 +1,8 @@
 """Writes one object of a shuffled copy, from the blocks that the scan found or staged."""
 
-import tempfile
+from collections import deque
 from collections.abc import Iterator, Sequence
-from itertools import chain, pairwise
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -20,13 +20,14 @@ from exactstream.index.segment import LoadedPage
 from exactstream.index.shuffled.blocks import TABLE_BYTES_PER_ROW, compute_block_seed, encode_block
 from exactstream.index.shuffled.objects import BLOCK_TABLE_SUFFIX
 from exactstream.index.shuffled.tombstones import GroupObjects
-from exactstream.order.ragged import expand_ranges
+from exactstream.index.temporary_files import SpilledRows, open_temporary_file
 from exactstream.order.row_ranges import RowRanges
-from exactstream.order.shuffle import compute_offsets
+from exactstream.order.shuffle import compute_offsets, group_indices
 from exactstream.threads import map_requests
 
 MAX_BATCH_BYTES = 64 << 20  # The expected memory of the rows that are shuffled at once.
 ROW_OVERHEAD_BYTES = 200  # The memory of a `bytes` object and of a row's entries in the arrays.
+_FETCH_BYTES = 32 << 20  # The decoded size of the scanned blocks that are fetched at once.
 _COMPRESSION_LEVEL = 3
 
 
@@ -68,65 +69,85 @@ class CopyTask(NamedTuple):
     def compute_results(self, context: TaskContext) -> list[bytes]:
         group, number = self.source.group, self.object_number
         buckets, objects = group.list_buckets(number), GroupObjects(group, self.files)
-        start, stop, store = buckets.start, buckets.stop, context.index_store
         batch_length = max(1, MAX_BATCH_BYTES * group.bucket_count // self.source.byte_count)
-        name, values, reported_byte_count = get_copy_name(group.key, number), [], 0
-        copier = _BucketCopier(self.source, objects, name, buckets, context)
-        with tempfile.NamedTemporaryFile(prefix="exactstream-copy-") as file:
-            for bounds in pairwise([*range(start, stop, batch_length), stop]):
-                for data, row_count, decoded_size in copier.encode_blocks(range(*bounds)):
-                    values.append((row_count, 0, decoded_size, file.tell(), len(data), 0, True))
+        values, reported_byte_count = [], 0
+        with (
+            open_temporary_file() as data_file,
+            open_temporary_file() as offset_file,
+            open_temporary_file() as file,
+        ):
+            # A batch can need only a few rows of a scanned block. Spilling decodes each block once.
+            rows = SpilledRows(data_file, offset_file)
+            reader = _ScannedRowReader(self.source, objects.file_offsets, context)
+            spilled_ids = reader.spill_rows(objects.buckets.select_rows(buckets), rows)
+            for start in range(0, len(buckets), batch_length):
+                batch = buckets[start : start + batch_length]
+                for data, row_count, size in self._encode_blocks(objects, batch, rows, spilled_ids):
+                    values.append((row_count, 0, size, file.tell(), len(data), 0, True))
                     file.write(data)
-                byte_count = self.byte_count * (bounds[1] - start) // (stop - start)
+                byte_count = self.byte_count * (start + len(batch)) // len(buckets)
                 context.report_bytes(byte_count - reported_byte_count)
                 reported_byte_count = byte_count
             table = np.array(values, np.int64).reshape(-1, pages.COLUMN_COUNT)
             # Erasing after encoding keeps the block lengths a function of the group's key.
-            objects.upload_object(store, number, file, table, is_stored=False)
+            objects.upload_object(context.index_store, number, file, table, is_stored=False)
         return pages.pack_columns(table)
 
-
-class _BucketCopier:
-    """Holds the records of the scanned blocks that `buckets` need. Row IDs count from the group."""
-
-    def __init__(
-        self,
-        source: GroupInput,
-        objects: GroupObjects,
-        object_name: str,
-        buckets: range,
-        context: TaskContext,
-    ) -> None:
-        self._source = source
-        self._index_store = context.index_store
-        self._object_name = object_name
-        self._fetcher = ExtentFetcher(context.data_store, context.index_store)
-        self._decoders = Decoders(ReadOptions(source.columns))
-        self._group, self._file_offsets = objects.buckets, objects.file_offsets
-        self._blocks = list(self._iterate_scanned_blocks(self._group.select_rows(buckets), context))
-        self._block_starts = np.array([block.stored_position for block in self._blocks], np.int64)
-        self._block_row_counts = np.array([block.row_count for block in self._blocks], np.int64)
-
-    def encode_blocks(self, buckets: range) -> Iterator[tuple[bytes, int, int]]:
+    def _encode_blocks(
+        self, objects: GroupObjects, buckets: range, spilled: SpilledRows, spilled_ids: RowRanges
+    ) -> Iterator[tuple[bytes, int, int]]:
         """Yield the data, the row count and the decoded size of each block of `buckets`."""
-        bounds = self._group.compute_bucket_offsets(np.arange(buckets.start, buckets.stop + 1))
+        bounds = objects.buckets.compute_bucket_offsets(np.arange(buckets.start, buckets.stop + 1))
         row_buckets = np.array(buckets).repeat(np.diff(bounds))
-        row_ids = self._group.find_row_ids(np.arange(bounds[0], bounds[-1]), row_buckets)
-        rows = self._read_rows(row_ids) if len(row_ids) else []
-        file_numbers = self._file_offsets.searchsorted(row_ids, "right") - 1
-        row_indices = row_ids - self._file_offsets[file_numbers]
+        row_ids = objects.buckets.find_row_ids(np.arange(bounds[0], bounds[-1]), row_buckets)
+        batch_ids = objects.buckets.select_rows(buckets)
+        numbers = spilled_ids.count_rows_before(batch_ids.bounds).tolist()
+        rows = list(chain.from_iterable(map(spilled.read_rows, numbers[::2], numbers[1::2])))
+        rows = [rows[index] for index in batch_ids.count_rows_before(row_ids).tolist()]
+        file_numbers = objects.file_offsets.searchsorted(row_ids, "right") - 1
+        row_indices = row_ids - objects.file_offsets[file_numbers]
         offsets = compute_offsets(np.fromiter(map(len, rows), np.int64) + TABLE_BYTES_PER_ROW)
+        name = get_copy_name(objects.group.key, self.object_number)
         start, compressor = 0, zstandard.ZstdCompressor(_COMPRESSION_LEVEL)
         while start < len(rows):
-            stop = int(offsets[:-1].searchsorted(offsets[start] + self._source.block_bytes))
-            seed = compute_block_seed(self._object_name, bounds.item(0) + start, stop - start)
+            stop = int(offsets[:-1].searchsorted(offsets[start] + self.source.block_bytes))
+            seed = compute_block_seed(name, bounds.item(0) + start, stop - start)
             part = slice(start, stop)
             data = encode_block(rows[part], file_numbers[part], row_indices[part], seed, compressor)
             yield data, stop - start, offsets.item(stop) - offsets.item(start)
             start = stop
 
-    def _iterate_scanned_blocks(self, rows: RowRanges, context: TaskContext) -> Iterator[Block]:
-        """Yield the blocks that hold any of `rows`. One task's results are in memory at a time."""
+
+class _ScannedRowReader:
+    """Reads a group's rows through the results of its scan. Row IDs count from the group."""
+
+    def __init__(self, source: GroupInput, file_offsets: IntArray, context: TaskContext) -> None:
+        self._source = source
+        self._file_offsets = file_offsets
+        self._index_store = context.index_store
+        self._fetcher = ExtentFetcher(context.data_store, context.index_store)
+        self._decoders = Decoders(ReadOptions(source.columns))
+
+    def spill_rows(self, row_ids: RowRanges, output: SpilledRows) -> RowRanges:
+        """Encode the blocks that hold any of `row_ids`. Return the IDs of all of their rows."""
+        blocks = list(self._iterate_blocks(row_ids))
+        values = [(b.stored_position, b.row_count, b.decoded_byte_count) for b in blocks]
+        starts, row_counts, sizes = np.array(values, np.int64).reshape(-1, 3).T
+        is_run_start = ~np.isin(starts, starts + row_counts) | np.isin(starts, self._file_offsets)
+        for indices in group_indices(sizes.cumsum() // _FETCH_BYTES):
+            parts = np.split(indices, is_run_start[indices[1:]].nonzero()[0] + 1)
+            runs = [[blocks[index] for index in part.tolist()] for part in parts]
+            is_concurrent = self._fetcher.has_high_latency
+            payloads = deque(
+                chain(*map_requests(self._fetch_run, runs, is_concurrent=is_concurrent))
+            )
+            for block in chain(*runs):
+                decoder = self._decoders[block.file.format_name]
+                output.append_rows(decoder.encode_rows(block, payloads.popleft()))
+        return RowRanges(starts, starts + row_counts)
+
+    def _iterate_blocks(self, row_ids: RowRanges) -> Iterator[Block]:
+        """Yield the blocks that hold any of `row_ids`, with one task's results in memory."""
         source, loaded_name = self._source, ""
         results: list[ScannedFile] = []
         for file, (name, index), first_row_id in zip(
@@ -135,30 +156,14 @@ class _BucketCopier:
             if not file.row_count:
                 continue
             if name != loaded_name:
-                results = read_task_results(name, context.index_store, list[ScannedFile])
+                results = read_task_results(name, self._index_store, list[ScannedFile])
             loaded_name, scanned = name, results[index]
             blocks = scanned.get_blocks()
             page = IndexPage([scanned.describe_file(file.path, file.size)], [0], [first_row_id])
             page.records, page.columns = scanned.records, pages.pack_columns(blocks)
             offsets = first_row_id + compute_offsets(blocks[:, pages.ROW_COUNT])
-            indices = np.diff(rows.count_rows_before(offsets)).nonzero()[0]
+            indices = np.diff(row_ids.count_rows_before(offsets)).nonzero()[0]
             yield from map(LoadedPage(page, first_row_id).get_block, indices.tolist())
-
-    def _read_rows(self, row_ids: IntArray) -> list[bytes]:
-        indices = np.unique(self._block_starts.searchsorted(row_ids, "right") - 1)
-        starts, row_counts = self._block_starts[indices], self._block_row_counts[indices]
-        is_adjacent = starts[1:] == (starts + row_counts)[:-1]
-        is_adjacent &= ~np.isin(starts[1:], self._file_offsets)
-        parts = np.split(indices, (~is_adjacent).nonzero()[0] + 1)
-        runs = [[self._blocks[index] for index in part.tolist()] for part in parts]
-        fetched = map_requests(self._fetch_run, runs, is_concurrent=self._fetcher.has_high_latency)
-        rows: list[bytes] = []
-        payloads = list(chain.from_iterable(fetched))[::-1]
-        del fetched  # Each payload is then released as soon as its rows exist.
-        for block in chain.from_iterable(runs):
-            rows += self._decoders[block.file.format_name].encode_rows(block, payloads.pop())
-        offsets = expand_ranges(starts, row_counts).searchsorted(row_ids)
-        return [rows[offset] for offset in offsets.tolist()]
 
     def _fetch_run(self, blocks: list[Block]) -> list[Payload]:
         file = blocks[0].file
