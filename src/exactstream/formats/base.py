@@ -154,6 +154,7 @@ class FileScan:
         max_block_bytes: The largest decoded block of compressed JSON Lines to read in place.
         read_range: Returns the bytes between two offsets, bypassing the buffer of `stream`.
         path: The file's path, relative to the data location.
+        hash_lines: Receives all rows of JSON Lines, so that no block is read again to hash it.
     """
 
     stream: BinaryIO
@@ -167,6 +168,7 @@ class FileScan:
     path: str = ""
     companion: CompanionFile | None = None
     token_files: TokenFileOptions | None = None
+    hash_lines: Callable[[list[bytes]], None] = field(kw_only=True)
 
 
 class BlockRows(Protocol):

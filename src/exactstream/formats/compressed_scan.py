@@ -148,7 +148,7 @@ class _BlockCutter:
         extents = [create_extent(start.data_offset, data)]
         if stored_window:
             extents.append(self._scan.sidecar.append_extent(stored_window))
-        row_count, layout = inspect_lines(text)
+        row_count, layout = inspect_lines(text, self._scan)
         layout = msgspec.structs.replace(
             layout, skipped_byte_count=skipped_byte_count, seek_parameter=point.parameter
         )
@@ -160,7 +160,7 @@ class _BlockCutter:
             block_size = min(find_block_stop(self._text, self._scan.block_bytes) or size, size)
             text = bytes(self._text[:block_size])
             extent = self._scan.sidecar.append_extent(self._compressor.compress(text))
-            row_count, layout = inspect_lines(text)
+            row_count, layout = inspect_lines(text, self._scan)
             self._consume_text(block_size, row_count)
             size -= block_size
             yield BlockRecord(row_count, block_size, (extent,), layout.encode_context()), text
@@ -173,4 +173,5 @@ class _BlockCutter:
 
     @cached_property
     def _compressor(self) -> zstandard.ZstdCompressor:
-        return zstandard.ZstdCompressor()
+        # The other modes mostly stage rows for a shuffled copy. See journal/indexing-cost.md.
+        return zstandard.ZstdCompressor(3 if self._scan.copy_mode == "minimal" else 1)

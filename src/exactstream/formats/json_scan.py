@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterable, Iterator
 from operator import itemgetter
 
-from exactstream.formats.base import BlockRecord, DamagedFileError
+from exactstream.formats.base import BlockRecord, DamagedFileError, FileScan
 from exactstream.formats.json_rows import (
     BYTE_ORDER_MARK,
     WHITESPACE,
@@ -57,12 +57,13 @@ def find_block_stop(text: bytes | bytearray, block_bytes: int) -> int:
     return stop
 
 
-def inspect_lines(text: bytes) -> tuple[int, LineLayout]:
-    """Return the row count and the layout of a block's non-empty `text`."""
-    lines = split_lines(text, needs_stripping=False)
-    if _STRIPPED_BYTES.isdisjoint(map(itemgetter(0), lines)):
-        return len(lines), LineLayout()
-    return len(split_lines(text)), LineLayout(needs_stripping=True)
+def inspect_lines(text: bytes, scan: FileScan) -> tuple[int, LineLayout]:
+    """Hash the non-empty `text` of the next block, and return its row count and layout."""
+    lines, layout = split_lines(text, needs_stripping=False), LineLayout()
+    if not _STRIPPED_BYTES.isdisjoint(map(itemgetter(0), lines)):
+        lines, layout = split_lines(text), LineLayout(needs_stripping=True)
+    scan.hash_lines(lines)
+    return len(lines), layout
 
 
 def _is_valid_row(line: bytes) -> bool:

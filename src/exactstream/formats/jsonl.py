@@ -52,7 +52,7 @@ def _cut_blocks(scan: FileScan) -> Iterator[ScannedBlock]:
         if damage or is_truncated_row(text[terminated_size:]):
             damage, text = damage or TRUNCATED_ROW_MESSAGE, text[:terminated_size]
         if text:
-            row_count, layout = inspect_lines(text)
+            row_count, layout = inspect_lines(text, scan)
             extents = (create_extent(offset, text),)
             yield BlockRecord(row_count, len(text), extents, layout.encode_context()), text
         offset += len(text)

@@ -6,7 +6,7 @@ before it. It depends on neither the file's path and compression, nor its blocks
 
 from collections.abc import Iterable, Iterator, Mapping
 from functools import cache
-from itertools import pairwise
+from itertools import pairwise, repeat
 
 import msgspec
 import numpy as np
@@ -32,7 +32,10 @@ class RowHasher:
     def __init__(self, previous_row_counts: Mapping[int, int]) -> None:
         """`previous_row_counts` maps the digest of each earlier file to its row count."""
         self._previous_row_counts = previous_row_counts
-        self._row_count = 0
+        self.reset_digests()
+
+    def reset_digests(self) -> None:
+        self.row_count = 0
         self._next_head_row_count = 1
         self.digest = 0
         self.head_digests: tuple[int, ...] = ()
@@ -42,11 +45,15 @@ class RowHasher:
         """Hash the file's next block. `payload` holds all of its extents."""
         self.add_rows(iterate_row_contents(block, payload))
 
+    def add_lines(self, lines: Iterable[bytes]) -> None:
+        """Hash the next rows of JSON Lines."""
+        self.add_rows(_strip_lines(lines))
+
     def add_rows(self, contents: Iterable[Buffer]) -> None:
         """Hash the file's next rows, given in the form that `iterate_row_contents` yields."""
         digest, row_count, find_row_count = (
             self.digest,
-            self._row_count,
+            self.row_count,
             self._previous_row_counts.get,
         )
         for content in contents:
@@ -57,19 +64,23 @@ class RowHasher:
             if row_count == self._next_head_row_count:
                 self.head_digests += (digest & 0xFFFFFFFF,)
                 self._next_head_row_count *= 16
-        self.digest, self._row_count = digest, row_count
+        self.digest, self.row_count = digest, row_count
 
 
 def iterate_row_contents(block: Block, payload: Payload) -> Iterator[Buffer]:
     """Yield the bytes that identify each row: its line, its stored bytes, or its column values."""
     decoder = _create_decoder(block.file.format_name)
     if isinstance(decoder, JsonLinesDecoder):
-        return (line.rstrip(WHITESPACE) for line in decoder.extract_lines(block, payload))
+        return _strip_lines(decoder.extract_lines(block, payload))
     rows = decoder.open_block(block, payload, np.arange(block.row_count))
     if isinstance(rows, SizedRows):
         data, offsets, _ = rows.block
         return (data[start:stop] for start, stop in pairwise(offsets))
     return map(_encode_row, rows.decode_rows(0, block.row_count)[0])
+
+
+def _strip_lines(lines: Iterable[bytes]) -> Iterator[bytes]:
+    return map(bytes.rstrip, lines, repeat(WHITESPACE))
 
 
 @cache

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import io
 import os
+from array import array
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack
@@ -18,6 +19,7 @@ import xxhash
 from exactstream.errors import CoordinationError, DataError
 from exactstream.formats.base import (
     Block,
+    BlockRecord,
     Buffer,
     CompanionFile,
     DamagedFileError,
@@ -142,6 +144,22 @@ class ScannedFile(msgspec.Struct, array_like=True, gc=False):
     def get_blocks(self) -> IntArray:
         """Return a matrix with the values of `describe_block` for each block."""
         return np.frombuffer(self.block_values, "<i8").reshape(-1, COLUMN_COUNT)
+
+    def set_blocks(self, records: Iterable[BlockRecord]) -> bytearray:
+        """Set the blocks and their totals. Return the input of the file's checksum."""
+        encoded_records, values = bytearray(), array("q")
+        hashed = bytearray()  # Whole records, so that the checksum is the same in every version.
+        for record in records:
+            block_values, encoded_record = describe_block(record)
+            encoded_records += encoded_record
+            values.extend(block_values)
+            hashed += encoded_record or msgspec.msgpack.encode(record)
+            self.stored_byte_count += sum(extent.stop - extent.start for extent in record.extents)
+            self.row_count += record.row_count
+            self.block_count += 1
+            self.decoded_byte_count += record.decoded_byte_count
+        self.records, self.block_values = bytes(encoded_records), np.array(values, "<i8").tobytes()
+        return hashed
 
     def get_summary(self) -> ScannedFile:
         """Return this result without its blocks."""
@@ -274,6 +292,7 @@ def scan_file(
     with ExitStack() as resources:
         sidecar = _Sidecar(resources, file.path)
         stream = resources.enter_context(_ProgressReader(data_store, file, report_bytes))
+        hasher = RowHasher(previous_row_counts)
         scan = FileScan(
             stream,
             file.size,
@@ -284,6 +303,7 @@ def scan_file(
             read_range=stream.read_range,
             path=file.path,
             token_files=options.token_files,
+            hash_lines=hasher.add_lines,
         )
         if file.companion:
             name, size, _ = file.companion
@@ -294,7 +314,7 @@ def scan_file(
             return (sidecar if extent.is_in_sidecar else stream.recent_reads).read_extent(extent)
 
         try:
-            result = _collect_blocks(scan, RowHasher(previous_row_counts), read_extent)
+            result = _collect_blocks(scan, hasher, read_extent)
         except ObjectChangedError:
             raise
         except DataError as error:
@@ -373,26 +393,30 @@ def _collect_blocks(
     format_name = find_format_by_name(path, bool(scan.companion), bool(scan.token_files))
     result = ScannedFile(format_name or detect_format(path, head))
     scan.stream.seek(0)
-    records, values = bytearray(), []
-    hashed = bytearray()  # Whole records, so that a file's checksum is the same in every version.
-    try:
-        for record in load_format(result.format_name).scan_file(scan):
-            block_values, encoded_record = describe_block(record)
-            records += encoded_record
-            values.append(block_values)
-            hashed += encoded_record or msgspec.msgpack.encode(record)
-            result.stored_byte_count += sum(extent.stop - extent.start for extent in record.extents)
-            result.row_count += record.row_count
-            result.block_count += 1
-            result.decoded_byte_count += record.decoded_byte_count
-            file = FileRecord(path, scan.size, result.format_name, "", scan.file_context)
-            block = Block(file, 0, 0, *msgspec.structs.astuple(record))
-            hasher.add_block(block, list(map(read_extent, record.extents)))
-    except DamagedFileError as error:
-        result.damage = str(error)
-    result.context, result.records = scan.file_context, bytes(records)
+
+    def hash_block(record: BlockRecord) -> None:
+        file = FileRecord(path, scan.size, result.format_name, "", scan.file_context)
+        block = Block(file, 0, 0, *msgspec.structs.astuple(record))
+        hasher.add_block(block, list(map(read_extent, record.extents)))
+
+    def iterate_records() -> Iterator[BlockRecord]:
+        prehashed_records = []
+        try:
+            for record in load_format(result.format_name).scan_file(scan):
+                if hasher.row_count > result.row_count:
+                    prehashed_records.append(record)
+                else:
+                    hash_block(record)
+                yield record
+        except DamagedFileError as error:
+            result.damage = str(error)
+        if hasher.row_count > result.row_count:  # `hash_lines` got rows that were then dropped.
+            hasher.reset_digests()
+            for record in prehashed_records:
+                hash_block(record)
+
+    hashed = result.set_blocks(iterate_records())
+    result.context, result.prefix_digests = scan.file_context, hasher.prefix_digests
     result.digest, result.head_digests = hasher.digest, hasher.head_digests
-    result.prefix_digests = hasher.prefix_digests
-    result.block_values = np.array(values, "<i8").tobytes()
     result.checksum = xxhash.xxh3_64_intdigest(hashed, xxhash.xxh3_64_intdigest(result.context))
     return result
