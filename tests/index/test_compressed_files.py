@@ -123,3 +123,13 @@ def test_gzip_members_may_be_split_at_any_byte():
         assert b"".join(chunk.text for chunk in chunks) == b"first\nsecond\nthird\n", offset
         assert b"".join(chunk.data for chunk in chunks) == data
         assert len(items) - len(chunks) == 3
+
+
+def test_digest_omits_the_rows_of_a_corrupt_member(tmp_path, rows):
+    members = [compress_gzip(encode_rows(part)) for part in (rows[:1000], rows[1000:])]
+    contents = {"a.jsonl.gz": members[0], "b.jsonl.gz": members[0] + members[1][:-8] + bytes(8)}
+    index_files(tmp_path, contents, block_bytes=1024, allow_damaged=True, always_copy=True)
+    with open_index(tmp_path / "index") as index:
+        intact, damaged = index.list_files()
+    assert damaged.damage
+    assert (damaged.digest, damaged.head_digests) == (intact.digest, intact.head_digests)

@@ -1,6 +1,11 @@
 """Builds that are interrupted, that overlap, or whose inputs change between their phases."""
 
+import os
+import re
 import shutil
+import signal
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -129,3 +134,35 @@ def test_damaged_replaced_build_does_not_fail_later_builds(tmp_path, caplog):
     assert read_all_rows(tmp_path / "index") == ROWS
     assert sidecar_paths <= set(tmp_path.glob("index/sidecars/*"))
     assert "all are kept" in caplog.text
+
+
+def run_program(directory, preamble):
+    """Build in a process whose TMPDIR is `directory`/temporary, after it has run `preamble`."""
+    (directory / "temporary").mkdir()
+    program = (
+        f"import os, resource, exactstream\n{preamble}\nexactstream.build_index('data', 'index')"
+    )
+    environment = os.environ | {"TMPDIR": str(directory / "temporary")}
+    return subprocess.run(
+        [sys.executable, "-Bc", program],
+        cwd=directory,
+        env=environment,
+        capture_output=True,
+        text=True,
+    )
+
+
+@pytest.mark.parametrize("prefix", ["sidecars", "copies"])
+def test_kill_during_an_upload_leaves_no_temporary_file(tmp_path, prefix):
+    preamble = (
+        "from exactstream.storage.posix import PosixStore\n"
+        "PosixStore.upload_file = lambda store, name, path, upload=PosixStore.upload_file: "
+        f"os.kill(os.getpid(), 9) if name.startswith({prefix!r}) else upload(store, name, path)"
+    )
+    assert run_program(tmp_path, preamble).returncode == -signal.SIGKILL
+    assert not list((tmp_path / "temporary").iterdir())
+
+
+def test_failed_write_names_the_temporary_directory(tmp_path):
+    result = run_program(tmp_path, "resource.setrlimit(resource.RLIMIT_FSIZE, (999, 999))")
+    assert re.search(f"TMPDIR.*{tmp_path}/temporary", result.stderr.splitlines()[-1])

@@ -17,13 +17,14 @@ from exactstream.index import distributed
 from exactstream.index.build_plan import BuildPlan
 from exactstream.index.builder import RankBuilder, ReportProgress
 from exactstream.index.file_table import IndexedFile, ScanOptions, read_file_table
+from exactstream.index.kept_blocks import plan_scan_tasks
 from exactstream.index.listing import DataFile, list_data_files
 from exactstream.index.previous_build import (
     find_previous_build,
     plan_digest_tasks,
 )
 from exactstream.index.reader import read_root
-from exactstream.index.scan import TaskInputs, compute_key, plan_tasks
+from exactstream.index.scan import TaskInputs, compute_key
 from exactstream.index.selection import IgnoredFile, SelectionRequest
 from exactstream.index.shuffled.groups import find_kept_files
 from exactstream.index.takedown import inherit_tombstones
@@ -107,7 +108,7 @@ def build_index(
 ) -> IndexSummary:
     """Index a corpus, atomically replacing any index at `index_location`.
 
-    The data location is only read. After an interruption, the next call skips the finished files.
+    The data location is only read. A call skips the files that an earlier one has finished.
     A job whose checkpoint names the replaced index continues on it; a new job gets the new index.
     A file that begins with all rows of a file of the previous build keeps that file's ID and subset
     values, under any path.
@@ -193,7 +194,9 @@ def build_index(
         kept_files = find_kept_files(own_build, data_store.location, files, options, finished_names)
         scanned_files = [file for file in files if file.path not in kept_files]
         previous_key = previous.root.fingerprint if previous else ""
-        tasks = plan_tasks(scanned_files, scan_options, previous_key)
+        tasks = plan_scan_tasks(
+            own_build, data_store.location, scanned_files, scan_options, previous_key
+        )
         plan = BuildPlan(
             key,
             replaced_key,

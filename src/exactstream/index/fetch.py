@@ -96,9 +96,10 @@ class ExtentFetcher:
             payload = [view[extent.start - start : extent.stop - start] for extent in extents]
             if all(map(_matches_checksum, payload, extents)):
                 return payload
+        remedy = "; delete it and build the index again" * first_extent.is_in_sidecar
         raise DataError(
             f"{self._describe_object(file, first_extent.is_in_sidecar)} has changed since it was "
-            f"indexed: the checksum of bytes {start} to {stop} does not match. "
+            f"indexed: the checksum of bytes {start} to {stop} does not match{remedy}. "
             f"{describe_exclusion(self._index_store, file.path)}"
         )
 

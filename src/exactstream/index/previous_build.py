@@ -12,6 +12,7 @@ from operator import attrgetter
 from posixpath import basename
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from exactstream.errors import ConfigurationError, DataError
@@ -29,6 +30,7 @@ from exactstream.index.scan import (
     group_by_size,
     iterate_task_results,
 )
+from exactstream.order.shuffle import compute_offsets
 from exactstream.storage import Location, StorageOptions, Store, open_store
 
 logger = logging.getLogger(__name__)
@@ -140,7 +142,7 @@ def _try_hashing_file(
     size, hasher = 0, RowHasher({})
     with suppress(FileNotFoundError):  # A file that was copied whole needs no original.
         size = index.stores[1].get_object_size(path)
-    blocks = _iterate_blocks(index, first_row_id, first_row_id + file.row_count)
+    blocks = iterate_file_blocks(index, first_row_id, first_row_id + file.row_count)
     blocks = (replace(block, file=replace(block.file, path=path, size=size)) for block in blocks)
     batch_size = 1  # The first block rejects most wrong paths.
     try:
@@ -153,13 +155,14 @@ def _try_hashing_file(
     return replace(file, digest=hasher.digest, head_digests=hasher.head_digests)
 
 
-def _iterate_blocks(index: Index, start_row_id: int, stop_row_id: int) -> Iterator[Block]:
-    """Yield a file's blocks. In versions 1 and 2, each holds consecutive rows of one file."""
-    start, stop = index.segment_row_offsets.searchsorted([start_row_id + 1, stop_row_id]).tolist()
-    for segment in map(index.read_segment, range(start - 1, stop)):
-        for block in map(segment.get_block, range(len(segment.block_row_counts))):
-            if start_row_id <= block.stored_position < stop_row_id:
-                yield block
+def iterate_file_blocks(index: Index, start_row_id: int, stop_row_id: int) -> Iterator[Block]:
+    """Yield a file's blocks from an index that has no shuffled copy."""
+    page_row_ids = index.segment_row_offsets[: -1 : index.segments_per_page]
+    start, stop = page_row_ids.searchsorted([start_row_id + 1, stop_row_id]).tolist()
+    for page_number in range(start - 1, stop):
+        page = index.read_page(page_number)
+        row_ids = page_row_ids[page_number] + compute_offsets(np.array(page.row_counts))[:-1]
+        yield from map(page.get_block, range(*row_ids.searchsorted([start_row_id, stop_row_id])))
 
 
 def plan_digest_tasks(

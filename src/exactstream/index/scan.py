@@ -141,13 +141,27 @@ class ScannedFile(msgspec.Struct, array_like=True, gc=False):
     head_digests: tuple[int, ...] = ()
     prefix_digests: list[int] = []
 
+    @classmethod
+    def from_indexed_file(cls, file: IndexedFile, format_name: str, context: bytes) -> ScannedFile:
+        """Return the result of an unchanged file of the previous build, without its blocks."""
+        return cls(
+            format_name,
+            context=context,
+            row_count=file.row_count,
+            checksum=file.checksum,
+            damage=file.damage,
+            digest=file.digest,
+            head_digests=file.head_digests,
+            prefix_digests=[file.digest] * (file.row_count > 0),
+        )
+
     def get_blocks(self) -> IntArray:
         """Return a matrix with the values of `describe_block` for each block."""
         return np.frombuffer(self.block_values, "<i8").reshape(-1, COLUMN_COUNT)
 
     def set_blocks(self, records: Iterable[BlockRecord]) -> bytearray:
         """Set the blocks and their totals. Return the input of the file's checksum."""
-        encoded_records, values = bytearray(), array("q")
+        self.row_count, encoded_records, values = 0, bytearray(), array("q")
         hashed = bytearray()  # Whole records, so that the checksum is the same in every version.
         for record in records:
             block_values, encoded_record = describe_block(record)
@@ -174,13 +188,13 @@ def compute_key(*values: object) -> str:
     return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode((FORMAT_VERSION, values)))
 
 
-def group_by_size(files: Iterable[File]) -> list[list[File]]:
+def group_by_size(files: Iterable[File], max_bytes: int = _MAX_TASK_BYTES) -> list[list[File]]:
     """Group consecutive files into the inputs of tasks."""
     groups: list[list[File]] = []
     byte_count = 0
     for file in files:
         byte_count += file.size
-        if not groups or byte_count > _MAX_TASK_BYTES or len(groups[-1]) == _MAX_TASK_FILE_COUNT:
+        if not groups or byte_count > max_bytes or len(groups[-1]) == _MAX_TASK_FILE_COUNT:
             groups.append([])
             byte_count = file.size
         groups[-1].append(file)
@@ -188,18 +202,18 @@ def group_by_size(files: Iterable[File]) -> list[list[File]]:
 
 
 def plan_tasks(
-    files: Sequence[DataFile], options: ScanOptions, previous_key: str
+    files: Iterable[DataFile],
+    options: ScanOptions,
+    previous_key: str,
+    max_bytes: int = _MAX_TASK_BYTES,
 ) -> list[ScanTask]:
-    """Return the tasks that scan `files`. A file with several links is scanned once.
+    """Return the tasks that scan `files`.
 
     `previous_key` identifies `TaskInputs.previous_row_counts`, on which the results depend.
     """
-    first_links: dict[str, DataFile] = {}
-    for file in files:
-        first_links.setdefault(file.source_path, file)
     return [
         ScanTask(f"{SCAN_DIRECTORY}/{compute_key(options, group, previous_key)}", group, options)
-        for group in group_by_size(first_links.values())
+        for group in group_by_size(files, max_bytes)
     ]
 
 

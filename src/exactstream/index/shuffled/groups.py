@@ -55,23 +55,11 @@ def find_kept_files(
             for file in members.values()
         ):
             for index, file in members.items():
-                kept_files[file.path] = _summarize_file(file, *layout.formats[format_ids[index]])
+                format_name, context = layout.formats[format_ids[index]]
+                kept_files[file.path] = ScannedFile.from_indexed_file(file, format_name, context)
     for path in _divide_paths(previous, list(version_keys))[1]:
         kept_files.pop(path, None)
     return kept_files
-
-
-def _summarize_file(file: IndexedFile, format_name: str, context: bytes) -> ScannedFile:
-    return ScannedFile(
-        format_name,
-        context=context,
-        row_count=file.row_count,
-        checksum=file.checksum,
-        damage=file.damage,
-        digest=file.digest,
-        head_digests=file.head_digests,
-        prefix_digests=[file.digest] * (file.row_count > 0),
-    )
 
 
 def _list_previous_groups(
