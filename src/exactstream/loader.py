@@ -306,7 +306,9 @@ class Loader:
         after_batch: Batch | None = None,
         commit_after: Future[Any] | None = None,
     ) -> Future[Checkpoint]:
-        """Start a checkpoint without blocking. Every worker calls this after the same step.
+        """Start a checkpoint. Every worker calls this after the same step.
+
+        It blocks only while 16 earlier checkpoints are pending, until the oldest has an outcome.
 
         Args:
             metadata: A JSON-serializable value. That of rank 0 is stored.

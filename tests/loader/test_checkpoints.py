@@ -1,6 +1,6 @@
 import shutil
 import threading
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import islice
 
 import pytest
@@ -46,6 +46,26 @@ def test_all_ranks_get_the_same_checkpoint_with_the_metadata_of_rank_0(arguments
     assert (saved[0].step, saved[0].epoch, saved[0].metadata) == (1, 0, {"rank": 0})
     assert saved == list_checkpoints(arguments["checkpoint_location"]) * 3
     assert run_ranks(2, lambda loader: loader.resumed_checkpoint, **arguments) == saved[:2]
+
+
+@pytest.mark.parametrize("oldest_fails", [False, True])
+def test_a_save_blocks_while_16_checkpoints_are_pending(arguments, oldest_fails):
+    def save_next_step(**options):
+        next(loader)
+        return loader.save_checkpoint(**options)
+
+    with Loader(**arguments) as loader, ThreadPoolExecutor(1) as executor:
+        futures = [save_next_step(commit_after=(dependency := Future()))]
+        futures += [save_next_step() for _ in range(15)]
+        blocked_call = executor.submit(save_next_step)
+        try:
+            with pytest.raises(TimeoutError):
+                blocked_call.result(0.3)
+        finally:
+            dependency.set_exception(OSError()) if oldest_fails else dependency.set_result(None)
+        futures.append(blocked_call.result())
+    assert isinstance(futures[0].exception(), CheckpointError) == oldest_fails
+    assert [future.result().step for future in futures[1:]] == list(range(2, 18))
 
 
 def test_after_batch_excludes_the_batches_read_ahead(arguments):

@@ -25,6 +25,7 @@ from exactstream.order.steps import Step, StepBoundary
 from exactstream.threads import DaemonThreadPool, disable_wakeup_preemption
 
 _MAX_CONSECUTIVE_FAILURES = 3
+_MAX_PENDING_COUNT = 16  # The most commits that can precede the checkpoint of a preemption.
 
 logger = logging.getLogger(__name__)
 
@@ -75,6 +76,7 @@ class CheckpointSaver:
         self._bad_rows: deque[tuple[int, list[BadRow]]] = deque()
         self._requests: dict[CheckpointKey, _SaveRequest] = {}
         self._last_request: _SaveRequest | None = None
+        self._recent_futures: deque[Future[Checkpoint]] = deque(maxlen=_MAX_PENDING_COUNT)
         # Outcomes are counted in call order, although a refusal can overtake an earlier commit.
         self._uncounted_outcomes: dict[CheckpointKey, CheckpointEntry | Exception | None] = {}
         self._consecutive_failures: list[Exception] = []
@@ -108,6 +110,8 @@ class CheckpointSaver:
                 f"after_batch ends at step {boundary.step}, before the previous checkpoint at "
                 f"step {last_step}"
             )
+        if len(futures := self._recent_futures) == _MAX_PENDING_COUNT and not futures[0].done():
+            wait([futures[0]])
         key = (boundary.step, last_repeat + 1 if boundary.step == last_step else 0)
         bad_rows = []
         while self._bad_rows and self._bad_rows[0][0] <= boundary.step:
@@ -118,6 +122,7 @@ class CheckpointSaver:
         )
         self._requests[key] = self._last_request = request
         self._uncounted_outcomes[key] = None
+        self._recent_futures.append(future)
         self._unreported_requests.put(request)
         return future
 
