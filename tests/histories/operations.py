@@ -157,7 +157,10 @@ def roll_back(job, random):
         start = random.randrange(state.step_count, len(lineage.steps))
         stop = min(len(lineage.steps), start + random.randint(1, 4))
         skip_steps = range(start, stop)
-        skips = {step.number: step.get_original_tokens() for step in lineage.steps[start:stop]}
+        skips = {
+            step.number: step.get_original_tokens().union(state.skips.get(step.number, ()))
+            for step in lineage.steps[start:stop]
+        }
         lineage.skipped_numbers |= set(skip_steps)
         states[-1] = state._replace(
             skips=state.skips | skips,
