@@ -82,7 +82,7 @@ class Job:
         return function(*arguments, **keywords)
 
     def get_build(self, name):
-        """Return the build that the checkpoint names, or the latest for a source that it lacks."""
+        """Return the build that the checkpoint or its skips name, or else the latest."""
         latest_build = self.corpora.get_latest_build(self.sources[name].index_location)
         return self.lineage.states[-1].builds.get(name, latest_build)
 

@@ -162,9 +162,12 @@ def roll_back(job, random):
             for step in lineage.steps[start:stop]
         }
         lineage.skipped_numbers |= set(skip_steps)
+        replayed_steps = lineage.steps[state.step_count : stop]
+        sources = (pair for step in replayed_steps for pair in step.settings.sources.items())
         states[-1] = state._replace(
+            builds={name: source.build for name, source in sources} | dict(state.builds),
             skips=state.skips | skips,
-            replayed_steps=(*state.replayed_steps, *lineage.steps[state.step_count : stop]),
+            replayed_steps=(*state.replayed_steps, *replayed_steps),
         )
         job.counts["skipped_tokens"] += sum(map(len, skips.values()))
     lineage.states = states

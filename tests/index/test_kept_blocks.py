@@ -1,6 +1,5 @@
 """A rebuild of an in-place index scans only new and changed files."""
 
-
 import pytest
 
 from exactstream import build_index
