@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from exactstream import Loader, build_index
+from exactstream import Loader, Source, build_index, roll_back_to_checkpoint
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.index import open_index
 from tests.compatibility import jobs
@@ -112,3 +112,22 @@ def test_only_a_resume_on_a_replaced_index_reads_a_second_root(tmp_path, bucket,
         fault_proxy.clear_requests()
         assert index.find_build(index.fingerprint) is index
         assert fault_proxy.get_requests() == []
+
+
+@pytest.mark.parametrize("was_copied", [False, True])
+def test_skip_keeps_the_steps_of_an_added_source_whose_copy_option_changes(tmp_path, was_copied):
+    def read_steps(name):
+        sources = {name: Source(tmp_path / "index", allow_repeated_rows=True)}
+        arguments = {"global_batch_size": 8, "split_count": 2, "checkpoint_location": location}
+        with Loader(sources, **arguments) as loader:
+            checkpoint = loader.resumed_checkpoint or loader.save_checkpoint().result()
+            return checkpoint, [batch.row_ids for batch in loader]
+
+    location, locations = tmp_path / "job", (tmp_path / "data", tmp_path / "index")
+    write_files(tmp_path / "data", {"a.jsonl": encode_rows(ROWS)})
+    build_index(*locations, always_copy=was_copied)
+    checkpoint, _ = read_steps("first")
+    _, steps = read_steps("added")
+    build_index(*locations, always_copy=not was_copied)
+    roll_back_to_checkpoint(location, checkpoint.checkpoint_id, skip_steps=range(2, 4))
+    assert read_steps("added")[1] == steps[:2] + steps[4:]

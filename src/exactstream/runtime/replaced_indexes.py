@@ -23,7 +23,7 @@ def pin_source(
         return source
     # The settings that describe an index, such as row_count, have the names of its attributes.
     values = {name: value for name, value in asdict(saved).items() if hasattr(index, name)}
-    return replace(source, **values)
+    return replace(source, **values, has_shuffled_copy=saved.has_shuffled_copy)
 
 
 def select_indexes(pipeline: PipelineSettings, state: JobState) -> PipelineSettings:
