@@ -1,0 +1,22 @@
+"""Seeded histories of changes, rebuilds, rollbacks and forks. `__main__` runs more seeds."""
+
+from collections import Counter
+
+import pytest
+
+from tests.histories.runner import run_history
+
+SEED_COUNT = 10
+
+
+@pytest.mark.parametrize("first_seed", [0, 10, 20])
+def test_histories_deliver_exactly_the_expected_tokens(first_seed):
+    counts = Counter()
+    for seed in range(first_seed, first_seed + SEED_COUNT):
+        outcome = run_history(seed)
+        command = f"python -m tests.histories --first-seed {seed} --minimize"
+        assert outcome.failure_kind is None, f"{command}\n{outcome.report}"
+        counts += outcome.counts
+    for name in ("skipped_tokens", "excluded_rows", "forks", "refused_repeats", "repeated_steps"):
+        assert counts[name], f"no history has any {name}"
+    assert counts["impossible_replays"] < SEED_COUNT / 2, "too many histories ended early"
