@@ -11,6 +11,7 @@ import statistics
 import tempfile
 import time
 from collections import defaultdict
+from itertools import product
 from pathlib import Path
 
 from benchmarks.harness.checks import check_answer
@@ -23,39 +24,35 @@ from exactstream.index import open_index
 REPEAT_COUNT = 3
 PROJECTED_BYTES = 40e12
 SAMPLED_BLOCK_COUNT = 100
-# Links are scanned once, but make the builder choose the block sizes of a large corpus.
+# Links are scanned once, but make the builder choose the in-place block sizes of a large corpus.
 LINK_COUNT = 100
-FORMAT_CASES = [
-    ("jsonl", False),
-    ("jsonl.gz", False),
-    ("jsonl.gz", True),
-    ("jsonl.zst", False),
-    ("jsonl.zst", True),
-    ("parquet", False),
-    ("parquet", True),
-    ("arrow", False),
-]
+FORMAT_CASES = list(product(["jsonl", "jsonl.gz", "jsonl.zst", "parquet", "arrow"], [False, True]))
 
 
 def measure_file(path: Path, scratch_directory: Path, prefer_in_place: bool) -> dict[str, float]:
     """Index one file, in which each row's `uid` is its index, and read rows of random blocks."""
     data_directory, index_directory = scratch_directory / "data", scratch_directory / "index"
     data_directory.mkdir()
-    for number in range(LINK_COUNT):
+    link_count = LINK_COUNT if prefer_in_place else 1  # A copy would hold the rows of each link.
+    for number in range(link_count):
         (data_directory / f"{number}-{path.name}").symlink_to(path.resolve())
     start_time = time.process_time()
     summary = build_index(
-        data_directory, index_directory, prefer_in_place=prefer_in_place, process_count=1
+        data_directory,
+        index_directory,
+        prefer_in_place=prefer_in_place,
+        always_copy=not prefer_in_place,
+        process_count=1,
     )
-    byte_rate = summary.decoded_byte_count / LINK_COUNT / (time.process_time() - start_time)
+    byte_rate = summary.decoded_byte_count / link_count / (time.process_time() - start_time)
     with open_index(index_directory) as index:
-        row_ids = random.Random(0).sample(range(index.row_count // LINK_COUNT), SAMPLED_BLOCK_COUNT)
+        row_ids = random.Random(0).sample(range(index.row_count // link_count), SAMPLED_BLOCK_COUNT)
         start_time = time.process_time()
         check_answer([index.read_row(row_id)["uid"] for row_id in row_ids] == row_ids, "row IDs")
         row_seconds = (time.process_time() - start_time) / len(row_ids)
     shutil.rmtree(data_directory)
     shutil.rmtree(index_directory)
-    index_size = summary.table_byte_count + summary.sidecar_byte_count * LINK_COUNT
+    index_size = summary.table_byte_count + summary.sidecar_byte_count * link_count
     return {
         "MB/s per core": byte_rate / 1e6,
         "Index, % of files": 100 * index_size / summary.data_byte_count,
@@ -71,7 +68,7 @@ def compare_files(title: str, cases: list[tuple[Path, bool]], scratch_directory:
     results = defaultdict(list)
     for _ in range(REPEAT_COUNT):
         for path, prefer_in_place in cases:
-            name = path.name.partition(".")[2] + ", prefer_in_place" * prefer_in_place
+            name = path.name.partition(".")[2] + (", in place" if prefer_in_place else ", copied")
             results[name].append(measure_file(path, scratch_directory, prefer_in_place))
     rows = []
     for name, trials in results.items():
@@ -97,12 +94,14 @@ def measure_small_files(directory: Path, file_count: int = 60_000) -> None:
         (data_directory / f"{number:05d}.jsonl").write_text(line * 10)
     durations = defaultdict(list)
     for process_count in (1, 4) * REPEAT_COUNT:
-        start_time = time.perf_counter()
-        summary = build_index(data_directory, directory / "small", process_count=process_count)
-        durations[process_count].append(time.perf_counter() - start_time)
-        check_answer(summary.row_count == 10 * file_count, "the row count")
-    rows = [(count, format_range(values)) for count, values in durations.items()]
-    print_table(f"{file_count:,} files of 1.3 KB", ["Processes", "Seconds"], rows)
+        for build_name in ("First", "Repeated"):
+            start_time = time.perf_counter()
+            summary = build_index(data_directory, directory / "small", process_count=process_count)
+            durations[build_name, process_count].append(time.perf_counter() - start_time)
+            check_answer(summary.row_count == 10 * file_count, "the row count")
+        shutil.rmtree(directory / "small")
+    rows = [(*key, format_range(values)) for key, values in durations.items()]
+    print_table(f"{file_count:,} files of 1.3 KB", ["Build", "Processes", "Seconds"], rows)
 
 
 def measure_opening(directory: Path) -> None:
@@ -142,13 +141,13 @@ def main() -> None:
         "--compare",
         type=Path,
         nargs="+",
-        help="only compare the default with prefer_in_place on these files, whose rows have a uid",
+        help="only compare always_copy with prefer_in_place on these files, whose rows have a uid",
     )
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
         if arguments.compare:
             cases = [(path, copy) for path in arguments.compare for copy in (False, True)]
-            compare_files("Seek points and seekable copies", cases, Path(directory))
+            compare_files("Seek points and shuffled copies", cases, Path(directory))
             return
         for name in arguments.parts:
             parts[name](Path(directory))
