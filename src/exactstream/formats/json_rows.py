@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from io import BytesIO
 from itertools import pairwise
 from typing import Any
@@ -204,8 +205,13 @@ class JsonLinesDecoder:
         return rows, errors
 
     def encode_rows(self, block: Block, payload: Payload) -> list[bytes]:
-        columns = self._options.columns
-        return [_encode_line(line, columns) for line in self.extract_lines(block, payload)]
+        columns, lines = self._options.columns, self.extract_lines(block, payload)
+        if not columns and block.decoded_byte_count <= _MAX_UNCHECKED_LINE_BYTES:
+            with suppress(ValueError, OverflowError):
+                rows = list(map(from_json, lines))
+                if _ROW_TYPES.issuperset(map(type, rows)):
+                    return list(map(_encode_message, rows))
+        return [_encode_line(line, columns) for line in lines]
 
     def create_row_decoder(self, file: FileRecord) -> DecodeCopiedRow:
         return self._decode_copied_row if self._has_options else _decode_message

@@ -14,7 +14,11 @@ from exactstream.ipc.child_process import start_process
 from exactstream.storage import open_store
 
 _MIN_PROGRESS_MESSAGE_BYTES = 1 << 20
-_CHILD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "TOKIO_WORKER_THREADS": "1"}
+_CHILD_ENVIRONMENT = {
+    "OPENBLAS_NUM_THREADS": "1",
+    "TOKIO_WORKER_THREADS": "1",
+    "MALLOC_ARENA_MAX": "1",
+}
 
 
 def run_tasks_in_processes(

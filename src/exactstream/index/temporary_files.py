@@ -8,6 +8,9 @@ from typing import IO, Any
 
 import numpy as np
 
+from exactstream.order.ragged import EMPTY_INTEGERS
+from exactstream.order.shuffle import IntArray
+
 _OFFSET_BYTES = 8
 
 
@@ -41,10 +44,17 @@ class SpilledRows:
         self._offset_file.write((self._data_file.tell() + sizes.cumsum()).tobytes())
         self._data_file.write(b"".join(rows))
 
-    def read_rows(self, start: int, stop: int) -> list[bytes]:
-        """Return a slice of the rows. `append_rows` must not be called afterwards."""
-        self._offset_file.seek(start * _OFFSET_BYTES)
-        data = self._offset_file.read((stop + 1 - start) * _OFFSET_BYTES)
-        offsets = np.frombuffer(data, np.int64)
-        self._data_file.seek(offsets.item(0))
-        return list(map(self._data_file.read, (offsets[1:] - offsets[:-1]).tolist()))
+    def read_ranges(self, bounds: IntArray) -> tuple[bytes, IntArray]:
+        """Return the concatenated rows of ranges, and each row's size. No append may follow.
+
+        `bounds` alternates the start and the stop of each range.
+        """
+        data, sizes = io.BytesIO(), [EMPTY_INTEGERS]
+        for start, stop in bounds.reshape(-1, 2).tolist():
+            self._offset_file.seek(start * _OFFSET_BYTES)
+            encoded_offsets = self._offset_file.read((stop + 1 - start) * _OFFSET_BYTES)
+            offsets = np.frombuffer(encoded_offsets, np.int64)
+            self._data_file.seek(offsets.item(0))
+            data.write(self._data_file.read(offsets.item(-1) - offsets.item(0)))
+            sizes.append(offsets[1:] - offsets[:-1])
+        return data.getvalue(), np.concatenate(sizes)

@@ -27,7 +27,9 @@ from exactstream.threads import map_requests
 
 MAX_BATCH_BYTES = 64 << 20  # The expected memory of the rows that are shuffled at once.
 ROW_OVERHEAD_BYTES = 200  # The memory of a `bytes` object and of a row's entries in the arrays.
-_FETCH_BYTES = 32 << 20  # The decoded size of the scanned blocks that are fetched at once.
+# The decoded size of the scanned blocks that are fetched at once. The allocator keeps about one
+# response for each of a store's threads, so larger reads multiply the resident memory.
+_FETCH_BYTES = 8 << 20
 _COMPRESSION_LEVEL = 3
 
 
@@ -101,19 +103,20 @@ class CopyTask(NamedTuple):
         row_buckets = np.array(buckets).repeat(np.diff(bounds))
         row_ids = objects.buckets.find_row_ids(np.arange(bounds[0], bounds[-1]), row_buckets)
         batch_ids = objects.buckets.select_rows(buckets)
-        numbers = spilled_ids.count_rows_before(batch_ids.bounds).tolist()
-        rows = list(chain.from_iterable(map(spilled.read_rows, numbers[::2], numbers[1::2])))
-        rows = [rows[index] for index in batch_ids.count_rows_before(row_ids).tolist()]
+        content, sizes = spilled.read_ranges(spilled_ids.count_rows_before(batch_ids.bounds))
+        numbers, content_offsets = batch_ids.count_rows_before(row_ids), compute_offsets(sizes)
+        row_bounds = content_offsets[np.stack([numbers, numbers + 1])]
         file_numbers = objects.file_offsets.searchsorted(row_ids, "right") - 1
         row_indices = row_ids - objects.file_offsets[file_numbers]
-        offsets = compute_offsets(np.fromiter(map(len, rows), np.int64) + TABLE_BYTES_PER_ROW)
+        offsets = compute_offsets(sizes[numbers] + TABLE_BYTES_PER_ROW)
         name = get_copy_name(objects.group.key, self.object_number)
         start, compressor = 0, zstandard.ZstdCompressor(_COMPRESSION_LEVEL)
-        while start < len(rows):
+        while start < len(row_ids):
             stop = int(offsets[:-1].searchsorted(offsets[start] + self.source.block_bytes))
             seed = compute_block_seed(name, bounds.item(0) + start, stop - start)
             part = slice(start, stop)
-            data = encode_block(rows[part], file_numbers[part], row_indices[part], seed, compressor)
+            rows = [content[i:j] for i, j in zip(*row_bounds[:, part].tolist(), strict=True)]
+            data = encode_block(rows, file_numbers[part], row_indices[part], seed, compressor)
             yield data, stop - start, offsets.item(stop) - offsets.item(start)
             start = stop
 
