@@ -30,7 +30,7 @@ class LoopbackWorker(WorkerListener):
         self.network.call_soon(self.network.session.report_cursors, report)
         return outcome
 
-    def start_prefetch(self, state, generation):
+    def start_prefetch(self, state, generation, job):
         self._state = state
 
     def start_run(self, checkpoint, run_number):

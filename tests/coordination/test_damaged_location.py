@@ -26,7 +26,7 @@ DAMAGE_FUNCTIONS = {
     "appended": lambda data: data + data,
     "crlf": lambda data: data.replace(b"\n", b"\r\n"),
     "altered": lambda data: data[:-2] + b"7\n",
-    "newer_version": lambda data: data.replace(b"exactstream 2", b"exactstream 3"),
+    "newer_version": lambda data: data.replace(b"exactstream 3", b"exactstream 4"),
     "other_type": lambda data: encode_object({"step": 0}),
 }
 

@@ -2,11 +2,13 @@
 
 import os
 import signal
+from functools import partial
 from pathlib import Path
 
 import psutil
 import pytest
 
+from exactstream import TransformFactory
 from exactstream.storage.durable_file import TEMPORARY_PREFIX
 from tests.faults.launch import Launch
 from tests.faults.worker import Breakpoint
@@ -57,7 +59,7 @@ def test_sigkill_leaves_no_process_file_or_shared_memory(tmp_path, stage):
     marker_directory.mkdir()
     variables = {"HOME": empty_directory, "TMPDIR": empty_directory, "MARKERS": marker_directory}
     if stage == "transform":
-        job.transform = f"{__name__}:loop_without_releasing_gil"
+        job.transform = f"{__name__}:HANGING_TRANSFORM"
     arguments = job.get_worker_arguments("--transform-processes 1")
     with Launch(arguments, 2, {0: [Breakpoint(stage)]}, variables=variables) as launch:
         if stage == "transform":
@@ -85,3 +87,7 @@ def test_sigkill_leaves_no_process_file_or_shared_memory(tmp_path, stage):
 def loop_without_releasing_gil(row):
     Path(os.environ["MARKERS"], str(os.getpid())).touch()
     return sum(range(10**15))
+
+
+# A plain callable would hang on rank 0 alone, for whose sample rows the other rank waits.
+HANGING_TRANSFORM = TransformFactory(partial, loop_without_releasing_gil)

@@ -5,13 +5,13 @@ import os
 import sys
 from itertools import islice
 
-from exactstream import Loader, LoaderOptions, PreemptionMonitor, TransformOptions
+from exactstream import Loader, LoaderOptions, PreemptionMonitor, TransformFactory, TransformOptions
 
 os.setsid()
 loader = Loader(
     sys.argv[1],
     global_batch_size=16,
-    transform=lambda row: os.getpid(),
+    transform=TransformFactory(lambda: lambda row: os.getpid()),
     checkpoint_location=sys.argv[2],
     epoch_count=None,
     prefetch_rows=0,

@@ -43,10 +43,10 @@ class Mutation(NamedTuple):
 MUTATIONS = [
     Mutation(
         "record_fetched_instead_of_consumed",
-        "pipeline/prefetcher.py",
-        "self.boundary = entry.step.boundary",
-        "active = entry.step.step == 0 and getattr(self, '_scheduler', None)\n"
-        "        self.boundary = (active.sequencer.builder if active else entry.step).boundary",
+        "runtime/run.py",
+        "self._consumed_boundary = step.boundary",
+        "active = step.step == 0 and getattr(self.prefetcher, '_scheduler', None)\n"
+        "        self._consumed_boundary = (active.sequencer.builder if active else step).boundary",
         f"{_LOADER_TESTS}::test_checkpoint_excludes_prefetched_rows",
         "rows were lost or repeated",
     ),
@@ -94,7 +94,8 @@ MUTATIONS = [
     Mutation(
         "store_later_split_table",
         "order/planner.py",
-        "return self._phases[phase_index]",
+        "phase_index}\n        return self._phases[phase_index]",
+        "phase_index}\n        "
         "return PhaseTables(self._phases[phase_index][0], *self._phases[self.phase_index][1:])",
         _SIMULATION_TEST,
         "promises 2 and 4: a manifest's|no fault explains .* do not partition its positions",
@@ -146,7 +147,7 @@ MUTATIONS = [
     Mutation(
         "keep_prefetch_of_outdated_resume_point",
         "coordination/worker.py",
-        "if assignment.state != self._state:",
+        "if (assignment.state, assignment.replay) != (self._state, self._replay):",
         "if self._state is None:",
         _SIMULATION_TEST,
         "Violation",
