@@ -334,7 +334,7 @@ class _DecodedJob(_SingleRankJob):
             processor.start_task(task)
             processor.finish_tasks(should_wait=True)
         requests = list(scheduler.take_reads(time.monotonic()))
-        reads = list(map(processor.reader.prepare_read, requests))
+        reads = [request.read_source for request in requests]
         is_remote = any(index.has_high_latency for index in self._indexes.values())
         results = map_requests(call, reads, is_concurrent=is_remote)
         for request, result in zip(requests, results, strict=True):

@@ -59,12 +59,11 @@ def test_payload_opens_repeatedly_in_any_order(tmp_path):
     generator = np.random.default_rng(0)
     with open_index(tmp_path / "index") as index:
         for block in iterate_blocks(index):
-            payload = index.fetch_block(block)
+            rows = index.read_block(block)
             for start in (0, block.row_count // 2):
                 order = generator.permutation(block.row_count)
                 expected = [ROWS[block.stored_position + row_index] for row_index in order[start:]]
-                rows = index.open_block(block, payload, order)
-                assert rows.decode_rows(start, block.row_count) == (expected, {})
+                assert rows.take_rows(order[start:]).decode_rows() == (expected, {})
 
 
 def test_moved_corpus(tmp_path):

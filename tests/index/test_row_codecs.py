@@ -51,14 +51,11 @@ def encode_rows(location, columns=None):
 
 
 def decode_row(file, data, options):
-    decode = load_format(file.format_name).create_decoder(options).create_row_decoder(file)
-    buffer = bytearray(b"\0" + data)  # The row is unaligned.
+    codec = load_format(file.format_name).create_decoder(options).get_copy_codec(file)
     try:
-        row = decode(memoryview(buffer)[1:])
+        return codec.decode_row(data)
     except (ValueError, ArithmeticError) as error:
         return error
-    buffer.clear()  # Raises BufferError if the row refers to the buffer.
-    return row
 
 
 def compare_rows(location, columns=None, indexed_columns=None):
@@ -184,7 +181,7 @@ def test_rows_decode_without_importing_pyarrow(tmp_path, index_directory):
     ((file, data),) = encode_rows(index_directory(), list(row))
     script = (
         "import sys; from exactstream.formats import base, parquet;"
-        f"decode = parquet.create_decoder(base.ReadOptions()).create_row_decoder(base.{file!r});"
-        f"print(decode({data!r}), 'pyarrow' in sys.modules)"
+        f"codec = parquet.create_decoder(base.ReadOptions()).get_copy_codec(base.{file!r});"
+        f"print(codec.decode_row({data!r}), 'pyarrow' in sys.modules)"
     )
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == f"{row} False\n"

@@ -1,14 +1,19 @@
 """The memory budget causes rereads, never another order, and `close` releases what it covers."""
 
 import gc
+import json
 import weakref
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
-from exactstream import Loader, LoaderOptions, PrefetchOptions, TransformOptions
+from exactstream import Loader, LoaderOptions, PrefetchOptions, TransformOptions, build_index
 from exactstream.estimation import PlanRequest, compute_plan
-from exactstream.index import open_index
+from exactstream.index import open_index, publish
+from exactstream.index.segment import LoadedPage
+from exactstream.reading import block_table
 from exactstream.reading.memory import estimate_object_bytes
 from tests.support.loader_jobs import create_corpus, wait_until
 
@@ -41,6 +46,59 @@ def test_a_small_budget_rereads_as_planned_and_keeps_the_order(tmp_path, caplog)
         (world,) = compute_plan(index, request).worlds
     amplification = limited.bytes_read / unlimited.bytes_read
     assert amplification == pytest.approx(world.read_amplification, rel=0.2)
+
+
+@pytest.mark.parametrize("always_copy", [False, True])
+@pytest.mark.parametrize("max_segment_count", [2, 1 << 18])
+def test_parts_of_pages_and_blocks_give_the_same_rows(
+    tmp_path, monkeypatch, always_copy, max_segment_count
+):
+    """The files alternate between two formats, and have long rows, nulls and nested values."""
+    rows = [
+        {
+            "id": i,
+            "text": None if i % 7 == 0 else "\xe9" * (5000 if i % 50 < 4 else i % 90),
+            "tags": [{"a": i}],
+            "numbers": [i, None][: i % 3],
+        }
+        for i in range(1200)
+    ]
+    (tmp_path / "data").mkdir()
+    for start in range(0, len(rows), 200):
+        lines = map(json.dumps, rows[start : start + 100])
+        (tmp_path / f"data/{start:04d}.jsonl").write_text("\n".join(lines))
+        table = pa.Table.from_pylist(rows[start + 100 : start + 200])
+        pq.write_table(table, tmp_path / f"data/{start:04d}.parquet", row_group_size=4)
+    monkeypatch.setattr(publish, "MAX_SEGMENT_COUNT", max_segment_count)
+    monkeypatch.setattr(block_table, "_MIN_KEPT_BYTES", 0)
+    build_index(
+        tmp_path / "data",
+        tmp_path / "index",
+        block_bytes=1024,
+        always_copy=always_copy,
+        pattern="*.*",
+    )
+    window_bounds, select_blocks = [], LoadedPage.select_blocks
+
+    def record_window(page, *bounds):
+        window_bounds.append(bounds)
+        return select_blocks(page, *bounds)
+
+    def read_epochs(max_bytes):
+        options = LoaderOptions(prefetch=PrefetchOptions(max_bytes=max_bytes))
+        with Loader(
+            tmp_path / "index", global_batch_size=8, split_count=2, epoch_count=2, options=options
+        ) as loader:
+            return [
+                pair for batch in loader for pair in zip(batch.row_ids, batch.rows, strict=True)
+            ]
+
+    monkeypatch.setattr(LoadedPage, "select_blocks", record_window)
+    expected = read_epochs(1 << 30)
+    assert len(expected) == 2 * len(rows) and dict(expected) == dict(enumerate(rows))
+    assert not window_bounds
+    assert read_epochs(2000) == expected
+    assert any(start for start, _ in window_bounds)
 
 
 def test_close_releases_the_prefetched_rows_without_a_garbage_collection(arguments):

@@ -102,13 +102,11 @@ MUTATIONS = [
     ),
     Mutation(
         "treat_read_error_as_bad_row",
-        "reading/decoder.py",
-        "            contents[entry_id] = None\n",
-        "            contents[entry_id] = None\n"
-        "            try:\n"
-        "                payload = index.fetch_block(block) if payload is None else payload\n"
-        "            except OSError:\n"
-        "                payload = [b'unreadable']\n",
+        "index/fetch.py",
+        "        except ObjectChangedError as error:\n",
+        "        except OSError:\n"
+        "            return b'unreadable'\n"
+        "        except ObjectChangedError as error:\n",
         f"{_LOADER_TESTS}::test_read_error_makes_no_row_bad",
         "rows were lost or repeated",
     ),

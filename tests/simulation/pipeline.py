@@ -11,13 +11,12 @@ from types import SimpleNamespace
 import numpy as np
 from msgspec.structs import replace
 
+from exactstream.formats.row_table import CODEC, ROW_ID, OpenBlocks, RowTable
 from exactstream.index.row_selection import ExcludedRows, RowSelection
 from exactstream.options import PrefetchOptions
 from exactstream.order.events import PhaseChange
 from exactstream.order.steps import compute_release_round
 from exactstream.pipeline.scheduler import Scheduler, SchedulerSettings, TaskResult
-from exactstream.reading.block_cache import ABSENT, EXTRACTED, OPEN, STORED
-from exactstream.reading.planner import EXCLUDED_ROW_INDEX
 from tests.simulation.monitor import check_condition, check_equal
 from tests.simulation.workload import get_exclusion_level, set_exclusion_levels
 from tests.support.memory_job import create_probe_report, create_results
@@ -26,8 +25,18 @@ from tests.support.row_variants import RowVariant
 _ROW_BYTES = 100
 
 
+class SimulatedPage:
+    def __init__(self, blocks):
+        self.row_counts = [block.row_count for block in blocks]
+        self.byte_count = 40 * len(blocks)
+        self.get_block = blocks.__getitem__
+
+    def select_blocks(self, start, stop):
+        return SimulatedPage(self.get_block(slice(start, stop)))
+
+
 class SimulatedSource:
-    """A `SourceShape` with equal blocks. A block's content is the range of its row IDs."""
+    """A `BlockSource` with equal blocks. A block's payload is the range of its row IDs."""
 
     copy_reader = None
 
@@ -36,7 +45,7 @@ class SimulatedSource:
         self.selection = RowSelection(row_count)
         self.has_high_latency = has_high_latency
         self.stored_byte_count = self.decoded_byte_count = _ROW_BYTES * row_count
-        self.blocks_per_segment, self.segments_per_page = 2, 4
+        self.blocks_per_segment, self.segments_per_page = 3, 7
         starts = range(0, row_count, block_row_count)
         self._blocks = [range(row_count)[start : start + block_row_count] for start in starts]
         self.block_count = len(starts)
@@ -55,12 +64,21 @@ class SimulatedSource:
             )
             for row_ids in self._blocks[page_id * count :][:count]
         ]
-        row_counts = [block.row_count for block in blocks]
-        return SimpleNamespace(row_counts=row_counts, byte_count=0, get_block=blocks.__getitem__)
+        return SimulatedPage(blocks)
+
+    def fetch_blocks(self, blocks):
+        return [block.row_ids for block in blocks]
+
+    def open_blocks(self, blocks, payloads):
+        for block, payload in zip(blocks, payloads, strict=True):
+            check_condition(payload or not self.has_high_latency, "a task waits for a remote read")
+            row_ids = np.array(payload or block.row_ids)
+            rows = RowTable({CODEC: np.full(len(row_ids), self), ROW_ID: row_ids})
+            yield OpenBlocks(rows, np.array([[block.decoded_byte_count, 0]]))
 
 
 class SimulatedPipeline:
-    """Takes the role of `Prefetcher`, `BlockReader` and `RowProcessor`."""
+    """Takes the role of `Prefetcher` and `RowProcessor`."""
 
     def __init__(self, process, state, generation, job):
         run, random = process.launch.settings, process.simulation.random
@@ -142,7 +160,7 @@ class SimulatedPipeline:
         while is_busy:
             scheduler.advance_rounds(self._step_count, self._item_count, now)
             if task := scheduler.take_task():
-                self._start_task(task)
+                self._tasks.append((task, self._list_positions(task)))
             if len(self._tasks) > self._max_task_count:
                 self._finish_task()
             is_busy = self._start_reads(now) or task or scheduler.can_advance
@@ -160,12 +178,8 @@ class SimulatedPipeline:
     def _start_reads(self, now):
         scheduler, has_finished = self._scheduler, False
         for request in scheduler.take_reads(now):
-            source = self._sources[self.sequencer.source_names[request.source_index]]
-            if request.page_id is None:
-                result = [block.row_ids for block in scheduler.cache.blocks[request.entry_ids]]
-            else:
-                result = source.read_page(request.page_id)
-            if source.has_high_latency:
+            result = request.read_source()
+            if request.source.has_high_latency:
                 self._call_after_read(self._finish_read, request, result)
             else:
                 scheduler.finish_read(request, result)
@@ -176,32 +190,20 @@ class SimulatedPipeline:
         self._scheduler.finish_read(request, result)
         self._schedule_advance()
 
-    def _start_task(self, task):
-        cache = self._scheduler.cache
-        for entry_id in task.unopened_ids.tolist():
-            check_condition(cache.states[entry_id] in (ABSENT, STORED), "a block cannot be opened")
-            if cache.states[entry_id] == ABSENT:
-                cache.contents[entry_id] = cache.blocks[entry_id].row_ids
-        cache.set_state(task.unopened_ids, OPEN, cache.decoded_sizes[task.unopened_ids])
-        self._tasks.append(task)
+    def _list_positions(self, task):
+        indices = self.sequencer.buffer.get_stop_indices()
+        for earlier_task, _ in self._tasks:
+            indices[earlier_task.queue_ids] += earlier_task.counts
+        queues = self.sequencer.queues
+        return queues.list_positions(task.queue_ids, indices[task.queue_ids], task.counts)
 
     def _finish_task(self):
-        task, cache = self._tasks.popleft(), self._scheduler.cache
-        states = set(cache.states[task.entry_ids].tolist())
-        check_condition(states <= {OPEN, EXTRACTED}, "a task's block was freed")
-        rows = zip(
-            cache.contents[task.entry_ids], task.row_indices.tolist(), task.row_ids, strict=True
-        )
-        values = [n if i == EXCLUDED_ROW_INDEX else content[i] for content, i, n in rows]
-        row_ids = np.array([value() if callable(value) else value for value in values])
+        task, row_ids = self._tasks.popleft()
         check_condition((row_ids == task.row_ids).all(), "a task's blocks hold other rows")
         arguments = (task.queue_ids, task.counts, row_ids, self._get_lengths)
         results = create_results(self.sequencer, self._job.packing, *arguments)
-        unread = np.flatnonzero(task.row_indices == EXCLUDED_ROW_INDEX).tolist()
+        unread = [offset for offset, codec in enumerate(task.rows[CODEC]) if codec is None]
         check_equal(unread, results.skipped.excluded_offsets.tolist(), "the rows without a block")
         self._scheduler.finish_task(
             task, TaskResult(*results[3:5], _ROW_BYTES, 0.0, results.skipped)
         )
-        for entry_id, row_indices in self._scheduler.iterate_evictions(task):
-            kept = {index: cache.contents[entry_id][index] for index in row_indices.tolist()}
-            cache.extract_block(entry_id, kept, _ROW_BYTES * len(kept))

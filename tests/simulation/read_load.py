@@ -15,13 +15,13 @@ from types import SimpleNamespace
 import numpy as np
 from msgspec.structs import replace
 
+from exactstream.formats.row_table import CODEC, ROW_ID, OpenBlocks, RowTable
 from exactstream.index.row_selection import RowSelection
 from exactstream.options import PrefetchOptions
 from exactstream.order.layout import create_layout
 from exactstream.order.resume import create_initial_state
 from exactstream.order.state import JobSettings, SourceSettings
 from exactstream.pipeline.scheduler import Scheduler, SchedulerSettings, TaskResult
-from exactstream.reading.block_cache import OPEN
 from exactstream.reading.read_policy import FIRST_STEP_COUNT
 from exactstream.reading.row_batch import ObjectRows
 from exactstream.storage import ReadPriority
@@ -37,7 +37,7 @@ _COMMIT_REQUEST_COUNT = 2  # In sequence: the manifest, then the log record.
 
 
 class SimulatedCopy:
-    """A `SourceShape`, and its own `copy_reader`. Each segment has a page."""
+    """A `BlockSource`, and its own `copy_reader`. Each segment has a page."""
 
     has_high_latency = True
     blocks_per_segment, segments_per_page = len(_BLOCK_ROW_COUNTS), 1
@@ -61,9 +61,22 @@ class SimulatedCopy:
             decoded_byte_count=3 * _BLOCK_BYTES,
         )
 
-    def read_page(self, page_id):
-        get_block = partial(self.get_block, page_id)
-        return SimpleNamespace(row_counts=_BLOCK_ROW_COUNTS, byte_count=0, get_block=get_block)
+    def read_page(self, page_id, start=0, stop=None):
+        return SimpleNamespace(
+            row_counts=(row_counts := _BLOCK_ROW_COUNTS[start:stop]),
+            byte_count=40 * len(row_counts),
+            get_block=lambda index: self.get_block(page_id, start + index),
+            select_blocks=partial(self.read_page, page_id),
+        )
+
+    def fetch_blocks(self, blocks):
+        return [[b""]] * len(blocks)
+
+    def open_blocks(self, blocks, payloads):
+        assert all(payloads)
+        row_count = sum(block.row_count for block in blocks)
+        rows = RowTable({CODEC: np.empty(row_count, object), ROW_ID: np.zeros(row_count, int)})
+        yield OpenBlocks(rows, np.array([[block.decoded_byte_count] * 2 for block in blocks]))
 
     def find_block_ids(self, segment_ids, offsets):
         indices = _BLOCK_OFFSETS.searchsorted(offsets, "right") - 1
@@ -117,8 +130,7 @@ class SimulatedRank:
             item_count = job.step_count * job.settings.global_batch_size
             scheduler.advance_rounds(job.step_count, item_count, now)
             if task := scheduler.take_task():
-                cache, rows = scheduler.cache, ObjectRows(np.empty(len(task.row_ids), object))
-                cache.set_state(task.unopened_ids, OPEN, cache.decoded_sizes[task.unopened_ids])
+                rows = ObjectRows(np.empty(len(task.row_ids), object))
                 scheduler.finish_task(task, TaskResult(rows, {}, 16_000, 0.0))
             for request in scheduler.take_reads(now):
                 byte_count = request.byte_count or _PAGE_BYTES
@@ -154,10 +166,7 @@ class SimulatedRank:
         poll_hedge()
 
     def _finish_read(self, request, error):
-        result = [b""] * len(request.entry_ids)
-        if request.page_id is not None:
-            result = self._job.source.read_page(request.page_id)
-        self.scheduler.finish_read(request, error or result)
+        self.scheduler.finish_read(request, error or request.read_source())
         self.advance_scheduler()
 
 

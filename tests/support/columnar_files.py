@@ -64,11 +64,11 @@ def read_index(index_location, **read_options):
         for block in result.blocks:
             order = generator.permutation(block.row_count)
             row_ids = index.row_map.find_row_ids(order + block.stored_position).tolist()
-            block_rows = index.open_block(block, index.fetch_block(block), order)
+            block_rows = index.read_block(block)
             start = 0
             while start < block.row_count:
                 stop = min(block.row_count, start + int(generator.choice([1, 7, 300])))
-                rows, errors = block_rows.decode_rows(start, stop)
+                rows, errors = block_rows.take_rows(order[start:stop]).decode_rows()
                 for row_id, row in zip(row_ids[start:stop], rows, strict=True):
                     result.rows[row_id] = row
                 result.errors |= {row_ids[start + i]: error for i, error in errors.items()}

@@ -126,8 +126,7 @@ def read_all_rows(index_location, **options):
     with open_index(index_location, **options) as index:
         for block in iterate_blocks(index):
             assert block.stored_position == len(all_rows)
-            reader = index.open_block(block, index.fetch_block(block), np.arange(block.row_count))
-            rows, errors = reader.decode_rows(0, block.row_count)
+            rows, errors = index.read_block(block).decode_rows()
             all_rows += [errors.get(row_index, row) for row_index, row in enumerate(rows)]
         assert len(all_rows) == index.row_count
         positions = index.row_map.find_stored_positions(np.arange(index.row_count))

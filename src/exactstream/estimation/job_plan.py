@@ -19,16 +19,17 @@ from exactstream.options import PrefetchOptions, Source
 from exactstream.order.balance import MIN_UTILIZATION, compute_balance
 from exactstream.order.changes import check_weights
 from exactstream.order.defaults import choose_lane_counts, choose_split_count
+from exactstream.order.layout_v2 import MIN_UNMIRRORED_LANE_BLOCKS
 from exactstream.order.state import JobSettings, PackingSettings
-from exactstream.reading.memory import WorkerLoad, predict_memory
+from exactstream.reading.memory import PAGE_SHARE, WorkerLoad, predict_memory
+from exactstream.reading.row_store import OPEN_ROW_OVERHEAD_BYTES
 from exactstream.runtime.configuration import describe_batch_sizes, describe_source
 from exactstream.threads import map_requests
 from exactstream.validation import check_integer
 
 _SAMPLED_BLOCK_COUNT = 64
-_BYTES_PER_SEGMENT = 40  # The index and the layout hold five 64-bit arrays.
+_BYTES_PER_SEGMENT = 20  # In the block table and the layout of a source that the worker reads.
 _BYTES_PER_PAGE_BLOCK = 40  # Besides its record.
-_BYTES_PER_BLOCK_ROW = 24  # An open block's row offsets.
 _TOKEN_BYTES = 4  # Of a packed token, and of the text that one comes from.
 
 
@@ -238,21 +239,30 @@ def _describe_load(
     sources: list[_SourceSizes], request: PlanRequest, split_count: int, owned_split_count: int
 ) -> WorkerLoad:
     rank_share = owned_split_count / split_count
+    first_block_bytes = lane_row_count = segment_bytes = 0.0
     lane_bytes = page_bytes = stored_bytes = decoded_bytes = 0.0
     for source in sources:
         index = source.index
         # In a mixture, a source shares its first and last split with others.
         queue_count = source.share * split_count + (len(sources) > 1)
         lane_count = queue_count * rank_share * source.lane_count
-        lane_bytes += min(lane_count, index.block_count) * source.open_block_bytes
+        block_count = min(lane_count, index.block_count)
+        lane_bytes += block_count * source.open_block_bytes
+        lane_row_count += block_count * index.row_count / index.block_count
+        lane_block_count = index.block_count / (queue_count * source.lane_count)
+        is_mirrored = source.lane_count > 1 and lane_block_count < MIN_UNMIRRORED_LANE_BLOCKS
+        first_block_bytes += block_count * source.open_block_bytes / (1 + is_mirrored)
         page_bytes += min(2 * lane_count, source.page_count) * source.loaded_page_bytes
-        page_bytes += _BYTES_PER_SEGMENT * len(index.segment_row_counts)
+        segment_count = index.block_count / index.blocks_per_segment
+        segment_bytes += _BYTES_PER_SEGMENT * segment_count * min(1, queue_count * rank_share)
         item_count = source.item_count * index.row_count / index.selection.rows.row_count
         stored_bytes += source.share * index.stored_byte_count / item_count
         decoded_bytes += source.share * index.decoded_byte_count / item_count
     return WorkerLoad(
         lane_bytes,
-        page_bytes,
+        first_block_bytes,
+        lane_row_count,
+        min(page_bytes, PAGE_SHARE * request.prefetch_max_bytes) + segment_bytes,
         step_item_count=request.max_batch_size * rank_share,
         round_item_count=owned_split_count,
         max_item_count=sum(source.item_count for source in sources) * rank_share,
@@ -331,6 +341,6 @@ def _measure_source(index: Index, share: float, lane_count: int, item_count: flo
         loaded_page_bytes=table_bytes / page_count,
         stored_block_bytes=fmean(block.stored_byte_count for block in blocks),
         open_block_bytes=fmean(
-            block.decoded_byte_count + _BYTES_PER_BLOCK_ROW * block.row_count for block in blocks
+            block.decoded_byte_count + OPEN_ROW_OVERHEAD_BYTES * block.row_count for block in blocks
         ),
     )

@@ -7,7 +7,7 @@ that is stored beside the index.
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any, BinaryIO, Literal, NamedTuple, Protocol, TypeAlias
 
@@ -16,6 +16,7 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from exactstream.errors import ConfigurationError, DataError
+from exactstream.formats.row_table import ByteRowCodec, OpenBlocks
 from exactstream.formats.token_options import TokenFileOptions
 
 Buffer: TypeAlias = bytes | bytearray | memoryview
@@ -23,10 +24,7 @@ IntArray: TypeAlias = "np.ndarray[Any, np.dtype[np.int64]]"
 Payload: TypeAlias = list[Any]
 """The verified bytes of each extent that `BlockDecoder.select_extents` returned, in that order."""
 
-DecodeCopiedRow: TypeAlias = Callable[[Buffer], Any]
-"""Inverts `BlockDecoder.encode_rows` for one row.
-
-A bad row raises `ValueError` or `ArithmeticError`."""
+FetchedBlocks: TypeAlias = "Iterable[tuple[Block, Payload]]"
 
 CopyMode: TypeAlias = Literal["minimal", "auto", "always"]
 """Which rows get a seekable copy: those without any affordable block in the file, those without a
@@ -171,34 +169,20 @@ class FileScan:
     hash_lines: Callable[[list[bytes]], None] = field(kw_only=True)
 
 
-class BlockRows(Protocol):
-    """An open block."""
-
-    def decode_rows(self, start: int, stop: int) -> tuple[list[Any], dict[int, Exception]]:
-        """Return the rows `row_order[start:stop]`, and the errors of the bad ones by list index.
-
-        A bad row is None in the list. Successive calls have consecutive ranges, from any start.
-        `MemoryError` propagates and never makes a bad row.
-        """
-
-
 class BlockDecoder(Protocol):
     """Decodes the blocks of all files of one format. Every method is thread-safe."""
 
     def select_extents(self, block: Block) -> Sequence[Extent]:
         """Return the extents to read. Adjacent ones are fetched with one request."""
 
-    def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> BlockRows:
-        """Prepare to decode the rows in `row_order`, without I/O.
-
-        `row_order` holds distinct row indices of the block. A payload may be opened repeatedly.
-        """
+    def open_blocks(self, blocks: FetchedBlocks) -> Iterator[OpenBlocks]:
+        """Cut one or more blocks into rows, without I/O. Each result covers consecutive ones."""
 
     def encode_rows(self, block: Block, payload: Payload) -> list[bytes]:
         """Return each row of a fetched block, bad ones too, as a shuffled copy stores it."""
 
-    def create_row_decoder(self, file: FileRecord) -> DecodeCopiedRow:
-        """Return the decoder for the copied rows of `file`."""
+    def get_copy_codec(self, file: FileRecord) -> ByteRowCodec:
+        """Return the inverse of `encode_rows` for the rows of `file`."""
 
 
 class Format(Protocol):

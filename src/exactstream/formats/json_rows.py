@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from io import BytesIO
 from itertools import pairwise
@@ -15,22 +15,22 @@ from jiter import from_json
 from exactstream.errors import DataError
 from exactstream.formats.base import (
     Block,
-    BlockRows,
     Buffer,
-    DecodeCopiedRow,
     Extent,
+    FetchedBlocks,
     FileRecord,
-    IntArray,
     Payload,
     ReadOptions,
 )
 from exactstream.formats.row_table import (
+    ByteRowCodec,
     DecodedRows,
-    FetchedBlocks,
+    OpenBlocks,
+    RowCodec,
     RowTable,
-    StoreBuffer,
-    open_table_rows,
-    select_store,
+    collect_byte_rows,
+    get_byte_row_codec,
+    map_values,
 )
 
 MAX_NESTING_DEPTH = 200  # jiter's fixed limit, which does not depend on the caller's stack.
@@ -155,54 +155,32 @@ class JsonLinesDecoder:
         self._options = options
         self._has_options = options != ReadOptions()
         self._extract_text = extract_text
+        self._checked_codec = ByteRowCodec(lambda line: self._apply_options(decode_line(line)))
 
     def select_extents(self, block: Block) -> Sequence[Extent]:
         return block.extents
 
-    def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> BlockRows:
-        return open_table_rows(self.open_tables, block, payload, row_order)
+    def open_blocks(self, blocks: FetchedBlocks) -> Iterator[OpenBlocks]:
+        yield collect_byte_rows(
+            (self._select_codec(block), *self._locate_lines(block, payload))
+            for block, payload in blocks
+        )
 
-    def open_tables(self, blocks: FetchedBlocks, store_buffer: StoreBuffer) -> list[RowTable]:
-        """Store each block's text. A row's record is the start and the stop of its line."""
-        opened = []
-        for key, block, payload in blocks:
-            text, stops = self._locate_lines(block, payload)
-            content, offset = select_store(block, store_buffer)(key, text)
-            opened.append((key, content, offset, block.row_count, len(text), stops))
-        keys, contents, offsets, row_counts, byte_counts, block_stops = zip(*opened, strict=True)
-        counts = np.array(row_counts)
-        records = np.empty((sum(row_counts), 2), np.int64)
-        records[:, 1] = np.concatenate(block_stops) + np.array(offsets).repeat(counts)
-        records[1:, 0] = records[:-1, 1]
-        records[counts.cumsum() - counts, 0] = offsets
-        return [RowTable(self, keys, contents, row_counts, byte_counts, records)]
+    def _select_codec(self, block: Block) -> RowCodec:
+        is_plain = block.decoded_byte_count <= _MAX_UNCHECKED_LINE_BYTES and not self._has_options
+        return self if is_plain else self._checked_codec
 
-    def decode_rows(self, contents: Sequence[bytes], records: IntArray) -> DecodedRows:
-        """Copy each line only just before decoding it, so that it is in the CPU cache."""
-        starts, stops = records.T.tolist()
-        errors: dict[int, Exception] = {}
-        has_long_line = (records[:, 1] - records[:, 0]).max(initial=0) > _MAX_UNCHECKED_LINE_BYTES
-        decode: Callable[[bytes], Any] = decode_line if has_long_line else from_json
-        rows: list[Any] = []
-        for text, start, stop in zip(contents, starts, stops, strict=True):
-            try:
-                rows.append(decode(text[start:stop]))
-            except ValueError:
-                rows.append(None)
-        if not _ROW_TYPES.issuperset(map(type, rows)):
-            for index in [index for index, row in enumerate(rows) if type(row) is not dict]:
-                try:
-                    rows[index] = decode_line(contents[index][starts[index] : stops[index]])
-                except ValueError as error:
-                    error.__context__ = None  # Frames would keep the block alive in a cycle.
-                    rows[index], errors[index] = None, error.with_traceback(None)
-        for index, row in enumerate(rows if self._has_options else ()):
-            try:
-                rows[index] = None if row is None else self._apply_options(row)
-            except ValueError as error:
-                error.__context__ = None
-                rows[index], errors[index] = None, error.with_traceback(None)
-        return rows, errors
+    def decode_rows(self, rows: RowTable) -> DecodedRows:
+        """Call jiter directly, and `decode_line` only for the lines that it gives no dict for."""
+        values, errors = map_values(from_json, rows.iterate_bytes())
+        if not _ROW_TYPES.issuperset(map(type, values)):
+            indices = [index for index, value in enumerate(values) if type(value) is not dict]
+            lines = rows.take_rows(np.array(indices)).iterate_bytes()
+            retried_values, errors = map_values(decode_line, lines)
+            for index, value in zip(indices, retried_values, strict=True):
+                values[index] = value
+            errors = {indices[offset]: error for offset, error in errors.items()}
+        return values, errors
 
     def encode_rows(self, block: Block, payload: Payload) -> list[bytes]:
         columns, lines = self._options.columns, self.extract_lines(block, payload)
@@ -213,8 +191,8 @@ class JsonLinesDecoder:
                     return list(map(_encode_message, rows))
         return [_encode_line(line, columns) for line in lines]
 
-    def create_row_decoder(self, file: FileRecord) -> DecodeCopiedRow:
-        return self._decode_copied_row if self._has_options else _decode_message
+    def get_copy_codec(self, file: FileRecord) -> ByteRowCodec:
+        return get_byte_row_codec(self._decode_copied_row if self._has_options else _decode_message)
 
     def _decode_copied_row(self, data: Buffer) -> Row:
         return self._apply_options(_decode_message(data))
@@ -233,36 +211,34 @@ class JsonLinesDecoder:
 
     def extract_lines(self, block: Block, payload: Payload) -> list[bytes]:
         """Return the bytes of each row of a payload."""
-        text, stops = self._locate_lines(block, payload)
-        return [text[start:stop] for start, stop in pairwise([0, *stops])]
+        text, offsets = self._locate_lines(block, payload)
+        return [text[start:stop] for start, stop in pairwise(np.asarray(offsets).tolist())]
 
-    def _locate_lines(self, block: Block, payload: Payload) -> tuple[bytes, IntArray | list[int]]:
-        """Return the block's rows as one text, and the offset after each."""
+    def _locate_lines(self, block: Block, payload: Payload) -> tuple[bytes, Any]:
+        """Return the block's rows as one text, and each row's offset followed by the length."""
         layout = _decode_layout(block.context) if block.context else _DEFAULT_LAYOUT
         text = self._extract_text(block, layout, payload) if self._extract_text else payload[0]
         if layout.needs_stripping:
             text = b"".join(split_lines(text))
-        stops = _find_line_stops(text, block.row_count)
-        if (row_count := len(stops)) != block.row_count:
+        offsets = _find_line_offsets(text, block.row_count)
+        if (row_count := len(offsets) - 1) != block.row_count:
             raise DataError(
                 f"the block at row {block.first_row_index} of {block.path} has {row_count} rows, "
                 f"expected {block.row_count}"
             )
-        return text, stops
+        return text, offsets
 
 
-def _find_line_stops(text: bytes, expected_line_count: int) -> IntArray | list[int]:
-    """Return the offset after each line. The last is the length of `text`."""
+def _find_line_offsets(text: bytes, expected_line_count: int) -> Any:
     if 0 < len(text) < _LONG_LINE_BYTES * expected_line_count:
-        is_line_end = np.frombuffer(text, np.uint8) == ord("\n")
-        is_line_end[-1] = True
-        line_stops: IntArray = is_line_end.nonzero()[0] + 1
-        return line_stops
-    stops, stop = [], 0
-    while stop := text.find(b"\n", stop, -1) + 1:
-        stops.append(stop)
-    stops.append(len(text))
-    return stops
+        is_bound = np.empty(len(text) + 1, bool)
+        np.equal(np.frombuffer(text, np.uint8), ord("\n"), out=is_bound[1:])
+        is_bound[0] = is_bound[-1] = True
+        return is_bound.nonzero()[0]
+    offsets = [0]
+    while stop := text.find(b"\n", offsets[-1], -1) + 1:
+        offsets.append(stop)
+    return [*offsets, len(text)]
 
 
 def _encode_line(line: bytes, columns: Sequence[str] | None) -> bytes:

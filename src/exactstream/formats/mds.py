@@ -9,10 +9,9 @@ from __future__ import annotations
 
 import io
 import struct
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from functools import lru_cache
-from itertools import pairwise
-from typing import Any, BinaryIO
+from typing import BinaryIO
 
 import cramjam
 import msgspec
@@ -22,7 +21,6 @@ from exactstream.errors import DataError
 from exactstream.formats.base import (
     Block,
     BlockRecord,
-    Buffer,
     DamagedFileError,
     FileRecord,
     FileScan,
@@ -30,8 +28,8 @@ from exactstream.formats.base import (
     Payload,
 )
 from exactstream.formats.mds_encodings import find_value_decoder
+from exactstream.formats.row_table import ByteRowCodec, get_byte_row_codec
 from exactstream.formats.sized_rows import (
-    DecodeRow,
     SampleDecoder,
     check_columns,
     check_row_size,
@@ -110,11 +108,11 @@ class _SampleLayout:
             for name, encoding, size in zip(names, encodings, sizes, strict=True)
         ]
 
-    def decode_sample(self, data: bytes, start: int, stop: int) -> dict[str, object]:
-        row, offset = {}, start + self._header.size
+    def decode_sample(self, data: bytes) -> dict[str, object]:
+        row, offset, stop = {}, self._header.size, len(data)
         if offset > stop:
-            raise ValueError(f"the sample has {stop - start} bytes, fewer than its header")
-        variable_sizes = iter(self._header.unpack_from(data, start))
+            raise ValueError(f"the sample has {stop} bytes, fewer than its header")
+        variable_sizes = iter(self._header.unpack_from(data))
         try:
             for name, size, decode_value in self._fields:
                 value_start = offset
@@ -124,11 +122,8 @@ class _SampleLayout:
         except (struct.error, LookupError, ArithmeticError) as error:
             raise ValueError(f"the sample is malformed: {error!r}") from None
         if offset != stop:
-            raise ValueError(f"the sample has {stop - start} bytes, expected {offset - start}")
+            raise ValueError(f"the sample has {stop} bytes, expected {offset}")
         return {name: row[name] for name in self._selection} if self._selection else row
-
-    def decode_row(self, sample: Buffer) -> dict[str, object]:
-        return self.decode_sample(bytes(sample), 0, len(sample))
 
     def clear_unselected_values(self, sample: bytes) -> bytes:
         """Replace them with zeros, which compress well and keep a malformed sample malformed."""
@@ -146,15 +141,11 @@ _load_layout = lru_cache(maxsize=256)(_SampleLayout)
 
 class _MdsDecoder(SampleDecoder):
     def encode_rows(self, block: Block, payload: Payload) -> list[bytes]:
-        data, offsets, _ = self._load_block(block, payload)
         clear_values = self._get_layout(block.file).clear_unselected_values
-        return [clear_values(data[start:stop]) for start, stop in pairwise(offsets)]
+        return list(map(clear_values, self.split_block(block, payload)))
 
-    def create_row_decoder(self, file: FileRecord) -> Callable[[Buffer], Any]:
-        return self._get_layout(file).decode_row
-
-    def _create_sample_decoder(self, file: FileRecord) -> DecodeRow:
-        return self._get_layout(file).decode_sample
+    def get_codec(self, file: FileRecord) -> ByteRowCodec:
+        return get_byte_row_codec(self._get_layout(file).decode_sample)
 
     def _get_layout(self, file: FileRecord) -> _SampleLayout:
         layout = _load_layout(file.context, self._columns and tuple(self._columns))

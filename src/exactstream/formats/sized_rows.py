@@ -3,13 +3,11 @@
 from __future__ import annotations
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Collection, Iterator, Sequence
-from itertools import accumulate
-from typing import Any, NamedTuple, TypeAlias
+from collections.abc import Collection, Iterator, Sequence
+from itertools import pairwise
 
 import numpy as np
 import zstandard
-from numpy.typing import NDArray
 
 from exactstream.errors import ConfigurationError
 from exactstream.formats.base import (
@@ -17,6 +15,7 @@ from exactstream.formats.base import (
     BlockRecord,
     DamagedFileError,
     Extent,
+    FetchedBlocks,
     FileRecord,
     FileScan,
     IntArray,
@@ -26,9 +25,7 @@ from exactstream.formats.base import (
 )
 from exactstream.formats.compressed import thread_state
 from exactstream.formats.json_scan import MAX_ROW_BYTES
-
-DecodeRow: TypeAlias = Callable[[Any, int, int], Any]
-"""Takes a block's data and the start and stop of a row. Raises `ValueError` for a bad row."""
+from exactstream.formats.row_table import ByteRowCodec, OpenBlocks, collect_byte_rows
 
 
 def encode_sizes(offsets: IntArray) -> bytes:
@@ -37,9 +34,10 @@ def encode_sizes(offsets: IntArray) -> bytes:
     return sizes.astype(f"<u{np.min_scalar_type(sizes.max()).itemsize}").tobytes()
 
 
-def decode_sizes(data: bytes, row_count: int) -> NDArray[Any]:
-    """Invert `encode_sizes`."""
-    return np.frombuffer(data, f"<u{len(data) // row_count}")
+def decode_offsets(data: bytes, row_count: int) -> IntArray:
+    """Invert `encode_sizes`, for offsets that start at 0."""
+    item_size = len(data) // row_count
+    return np.frombuffer(bytes(item_size) + data, f"<u{item_size}").astype(np.int64).cumsum()
 
 
 def check_row_size(byte_count: int) -> None:
@@ -81,54 +79,38 @@ def create_sample_block(
     return BlockRecord(len(offsets) - 1, len(data), (extent,), encode_sizes(offsets))
 
 
-class OpenBlock(NamedTuple):
-    """Row `i` is `decode_row(data, offsets[i], offsets[i + 1])`."""
-
-    data: Any
-    offsets: Sequence[int]
-    decode_row: DecodeRow
-
-
-class SizedRows(NamedTuple):
-    """Implements `BlockRows`."""
-
-    block: OpenBlock
-    row_order: IntArray
-
-    def decode_rows(self, start: int, stop: int) -> tuple[list[Any], dict[int, Exception]]:
-        data, offsets, decode_row = self.block
-        rows: list[Any] = []
-        errors: dict[int, Exception] = {}
-        for index in self.row_order[start:stop].tolist():
-            try:
-                rows.append(decode_row(data, offsets[index], offsets[index + 1]))
-            except ValueError as error:
-                errors[len(rows)] = error.with_traceback(None)
-                rows.append(None)
-        return rows, errors
-
-
 class SampleDecoder(ABC):
-    """The base of a `BlockDecoder` for the records of `create_sample_block`."""
+    """The base of a `BlockDecoder` for blocks that are the bytes of consecutive rows."""
 
     def __init__(self, options: ReadOptions) -> None:
         self._columns = options.columns
 
     @abstractmethod
-    def _create_sample_decoder(self, file: FileRecord) -> DecodeRow: ...
+    def get_codec(self, file: FileRecord) -> ByteRowCodec:
+        """Return the codec for the results of `split_block`."""
 
     def select_extents(self, block: Block) -> Sequence[Extent]:
         return block.extents
 
-    def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> SizedRows:
-        return SizedRows(self._load_block(block, payload), row_order)
+    def open_blocks(self, blocks: FetchedBlocks) -> Iterator[OpenBlocks]:
+        yield collect_byte_rows(
+            (self.get_codec(block.file), *self._locate_rows(block, payload))
+            for block, payload in blocks
+        )
 
-    def _load_block(self, block: Block, payload: Payload) -> OpenBlock:
-        if not isinstance(data := payload[0], OpenBlock):
-            if block.extents[0].is_in_sidecar:
-                data = thread_state.zstd_decompressor.decompress(data)
-            sizes = decode_sizes(block.context, block.row_count).tolist()
-            offsets = list(accumulate(sizes, initial=0))
-            decode_row = self._create_sample_decoder(block.file)
-            data = payload[0] = OpenBlock(bytes(data), offsets, decode_row)
-        return data
+    def encode_rows(self, block: Block, payload: Payload) -> list[bytes]:
+        return self.split_block(block, payload)
+
+    def get_copy_codec(self, file: FileRecord) -> ByteRowCodec:
+        return self.get_codec(file)
+
+    def split_block(self, block: Block, payload: Payload) -> list[bytes]:
+        data, offsets = self._locate_rows(block, payload)
+        return [data[start:stop] for start, stop in pairwise(offsets.tolist())]
+
+    def _locate_rows(self, block: Block, payload: Payload) -> tuple[bytes, IntArray]:
+        """Return the rows of a result of `create_sample_block`, and their boundaries."""
+        data = payload[0]
+        if block.extents[0].is_in_sidecar:
+            data = thread_state.zstd_decompressor.decompress(data)
+        return bytes(data), decode_offsets(block.context, block.row_count)

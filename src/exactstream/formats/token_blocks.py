@@ -2,10 +2,9 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Sequence
 from functools import lru_cache
-from itertools import pairwise
-from typing import Any, NamedTuple
+from itertools import groupby
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -14,18 +13,18 @@ from numpy.typing import NDArray
 from exactstream.errors import DataError
 from exactstream.formats.base import (
     Block,
-    Buffer,
-    Extent,
     FileRecord,
     FileScan,
     IntArray,
     Payload,
-    ReadOptions,
 )
-from exactstream.formats.sized_rows import OpenBlock, SizedRows, check_columns, decode_sizes
+from exactstream.formats.row_table import DATA, ByteRowCodec, RowTable
+from exactstream.formats.sized_rows import SampleDecoder, check_columns, decode_offsets
 from exactstream.formats.token_options import MAX_TOKEN_ID, TokenFileOptions
 
 TOKEN_COLUMN = "token_ids"
+_LAST_TOKEN = "last token"  # A key of a `RowTable`.
+_UNCHECKED = 1 << 62  # Its value for a row that may be bad.
 
 
 def set_token_layout(scan: FileScan, dtype: np.dtype[Any], **row_options: int | None) -> None:
@@ -39,62 +38,61 @@ def set_token_layout(scan: FileScan, dtype: np.dtype[Any], **row_options: int | 
     scan.file_context = msgspec.msgpack.encode(layout)
 
 
-class TokenBlock(NamedTuple):
-    """A block's tokens, the index of each row's last token, and whether any row is bad."""
-
-    tokens: NDArray[Any]
-    row_ends: IntArray
-    has_bad_rows: bool
-
-
-class TokenLayout:
-    """Finds and checks the rows in the blocks of all files with one context."""
+class TokenLayout(ByteRowCodec):
+    """Finds, checks and decodes the rows of all files with one context."""
 
     def __init__(self, context: bytes) -> None:
+        super().__init__(self._decode_tokens)
         options = self._options = msgspec.msgpack.decode(context, type=TokenFileOptions)
-        self._dtype = np.dtype(options.dtype)
+        self.dtype = np.dtype(options.dtype)
         self._valid_ids = range(-MAX_TOKEN_ID - 1, MAX_TOKEN_ID + 1)
         if options.vocabulary_size:
             self._valid_ids = range(options.vocabulary_size)
-        self._checks_minimum = np.iinfo(self._dtype).min not in self._valid_ids
-        self._checks_maximum = np.iinfo(self._dtype).max not in self._valid_ids
+        self._checks_minimum = np.iinfo(self.dtype).min not in self._valid_ids
+        self._checks_maximum = np.iinfo(self.dtype).max not in self._valid_ids
 
-    def parse_block(self, block: Block, data: Buffer) -> TokenBlock:
-        tokens = np.frombuffer(data, self._dtype)
-        if not self._dtype.isnative:
-            tokens = tokens.astype(self._dtype.name)
+    def locate_rows(self, block: Block, data: bytes) -> IntArray:
+        """Return the byte offset of each row of a block, followed by its size."""
+        token_count = len(data) // self.dtype.itemsize
         if block.context:
-            ends = decode_sizes(block.context, block.row_count).astype(np.int64).cumsum() - 1
+            offsets = decode_offsets(block.context, block.row_count)
         elif row_length := self._options.row_length:
-            ends = np.arange(row_length - 1, len(tokens) + row_length - 1, row_length)
-            ends[-1] = len(tokens) - 1
+            offsets = np.append(np.arange(0, token_count, row_length), token_count)
         else:
-            is_last = tokens == self._options.eos_token_id
-            is_last[-1] = True
-            ends = is_last.nonzero()[0]
-        return TokenBlock(tokens, ends, self._find_invalid_token(tokens) is not None)
+            is_bound = np.empty(token_count + 1, bool)
+            is_bound[1:] = np.frombuffer(data, self.dtype) == self._options.eos_token_id
+            is_bound[0] = is_bound[-1] = True
+            offsets = is_bound.nonzero()[0]
+        offsets *= self.dtype.itemsize
+        return offsets
 
-    def encode_rows(self, block: TokenBlock) -> list[bytes]:
-        """Return the tokens of each row as the file stores them."""
-        tokens = block.tokens.astype(self._dtype, copy=False)
-        offsets = [0, *(block.row_ends + 1).tolist()]
-        return [tokens[start:stop].tobytes() for start, stop in pairwise(offsets)]
+    def find_last_tokens(self, rows: RowTable) -> IntArray:
+        """Return each row's last token, which is arbitrary for an empty row, or `_UNCHECKED`."""
+        last_tokens, size, stop = np.full(rows.row_count, _UNCHECKED), self.dtype.itemsize, 0
+        if self._checks_minimum or self._checks_maximum:
+            tokens = np.frombuffer(b"".join(rows.iterate_bytes()), self.dtype)
+            if self._find_invalid_token(tokens) is not None:
+                return last_tokens
+        offsets = rows.get_ranges()[:, 1].astype(np.int64) - size
+        for data, group in groupby(rows[DATA].tolist()):
+            data, part = data or bytes(size), slice(stop, stop := stop + len(list(group)))
+            tokens = np.ndarray(len(data) - size + 1, self.dtype, data, 0, 1)  # One at every byte.
+            last_tokens[part] = tokens[offsets[part] % len(tokens)]
+        return last_tokens
 
-    def decode_stored_row(self, data: Buffer) -> dict[str, Any]:
-        """Invert `encode_rows` for one row."""
-        tokens = np.frombuffer(data, self._dtype).astype(self._dtype.type)
-        return {TOKEN_COLUMN: self._check_tokens(tokens)}
+    def count_tokens(self, rows: RowTable, separator: int | None) -> IntArray:
+        """Return each row's length without a final `separator`, or -1 if it must be decoded."""
+        starts, stops = rows.get_ranges().T.astype(np.int64)
+        lengths = (stops - starts) // self.dtype.itemsize
+        if separator is not None:
+            lengths -= (rows[_LAST_TOKEN] == separator) & (lengths > 0)
+        return np.where(rows[_LAST_TOKEN] == _UNCHECKED, -1, lengths)
 
-    def decode_row(self, tokens: NDArray[Any], start: int, stop: int) -> dict[str, Any]:
-        return {TOKEN_COLUMN: tokens[start:stop].copy()}  # A transform may modify it.
-
-    def decode_checked_row(self, tokens: NDArray[Any], start: int, stop: int) -> dict[str, Any]:
-        return {TOKEN_COLUMN: self._check_tokens(tokens[start:stop].copy())}
-
-    def _check_tokens(self, tokens: NDArray[Any]) -> NDArray[Any]:
+    def _decode_tokens(self, data: bytes) -> dict[str, Any]:
+        tokens = np.frombuffer(data, self.dtype).astype(self.dtype.type)
         if (token_id := self._find_invalid_token(tokens)) is not None:
             raise ValueError(f"the token ID {token_id} is not in {self._valid_ids}")
-        return tokens
+        return {TOKEN_COLUMN: tokens}
 
     def _find_invalid_token(self, tokens: NDArray[Any]) -> int | None:
         if self._checks_maximum and (token_id := int(tokens.max(initial=0))) not in self._valid_ids:
@@ -107,34 +105,22 @@ class TokenLayout:
 load_token_layout = lru_cache(maxsize=256)(TokenLayout)
 
 
-class TokenDecoder:
+def inspect_token_rows(rows: RowTable) -> None:
+    """Add what `count_tokens` needs to newly opened rows, while they are in the CPU cache."""
+    last_tokens = np.full(rows.row_count, _UNCHECKED)
+    for codec, indices, group in rows.group_by_codec():
+        if isinstance(codec, TokenLayout):
+            last_tokens[indices] = codec.find_last_tokens(group)
+    rows[_LAST_TOKEN] = last_tokens
+
+
+class TokenDecoder(SampleDecoder):
     """The `BlockDecoder` of token files. A row is `{"token_ids": array}`, in the file's dtype."""
 
-    def __init__(self, options: ReadOptions) -> None:
-        self._columns = options.columns
-
-    def select_extents(self, block: Block) -> Sequence[Extent]:
-        if self._columns:
-            check_columns(self._columns, [TOKEN_COLUMN], block.path)
-        return block.extents
-
-    def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> SizedRows:
-        tokens, row_ends, has_bad_rows = load_token_block(block, payload)
-        layout = load_token_layout(block.file.context)
-        decode_row = layout.decode_checked_row if has_bad_rows else layout.decode_row
-        offsets = memoryview(bytes(8) + (row_ends + 1).tobytes()).cast("q")
-        return SizedRows(OpenBlock(tokens, offsets, decode_row), row_order)
-
-    def encode_rows(self, block: Block, payload: Payload) -> list[bytes]:
-        return load_token_layout(block.file.context).encode_rows(load_token_block(block, payload))
-
-    def create_row_decoder(self, file: FileRecord) -> Callable[[Buffer], Any]:
+    def get_codec(self, file: FileRecord) -> TokenLayout:
         check_columns(self._columns, [TOKEN_COLUMN], file.path)
-        return load_token_layout(file.context).decode_stored_row
+        return load_token_layout(file.context)
 
-
-def load_token_block(block: Block, payload: Payload) -> TokenBlock:
-    """Parse a fetched block. The result replaces the bytes in `payload`, for the next call."""
-    if not isinstance(content := payload[0], TokenBlock):
-        content = payload[0] = load_token_layout(block.file.context).parse_block(block, content)
-    return content
+    def _locate_rows(self, block: Block, payload: Payload) -> tuple[bytes, IntArray]:
+        data = bytes(payload[0])
+        return data, load_token_layout(block.file.context).locate_rows(block, data)

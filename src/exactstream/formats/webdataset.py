@@ -12,7 +12,7 @@ import re
 import tarfile
 import zlib
 from collections.abc import Callable, Iterable, Iterator
-from itertools import pairwise
+from functools import lru_cache
 from typing import Any, cast
 
 import numpy as np
@@ -20,15 +20,14 @@ import numpy as np
 from exactstream.formats.base import (
     Block,
     BlockRecord,
-    Buffer,
     DamagedFileError,
     FileRecord,
     FileScan,
     Payload,
 )
 from exactstream.formats.registry import find_format_by_extension
+from exactstream.formats.row_table import ByteRowCodec
 from exactstream.formats.sized_rows import (
-    DecodeRow,
     SampleDecoder,
     check_row_size,
     create_sample_block,
@@ -154,22 +153,18 @@ def _split_name(name: str) -> tuple[str, str]:
 class _WebDatasetDecoder(SampleDecoder):
     def encode_rows(self, block: Block, payload: Payload) -> list[bytes]:
         """Return each sample's member names and contents. An unselected member is empty."""
-        data, offsets, _ = self._load_block(block, payload)
-        return [self._encode_sample(data, start, stop) for start, stop in pairwise(offsets)]
+        return list(map(self._encode_sample, self.split_block(block, payload)))
 
-    def create_row_decoder(self, file: FileRecord) -> Callable[[Buffer], Any]:
-        return lambda data: self._create_row(
-            file.path,
-            [(name.decode("utf-8", "surrogatepass"), value) for name, value in decode_value(data)],
-        )
+    def get_codec(self, file: FileRecord) -> ByteRowCodec:
+        return _get_codec(self, file.path, _list_members)
 
-    def _create_sample_decoder(self, file: FileRecord) -> DecodeRow:
-        return lambda *sample: self._create_row(file.path, _list_members(*sample))
+    def get_copy_codec(self, file: FileRecord) -> ByteRowCodec:
+        return _get_codec(self, file.path, _list_copied_members)
 
-    def _encode_sample(self, data: bytes, start: int, stop: int) -> bytes:
+    def _encode_sample(self, data: bytes) -> bytes:
         members = []
         try:
-            for name, value in _list_members(data, start, stop):
+            for name, value in _list_members(data):
                 is_selected = not self._columns or _split_name(name)[1] in self._columns
                 members.append(
                     [name.encode("utf-8", "surrogatepass"), value if is_selected else b""]
@@ -178,7 +173,7 @@ class _WebDatasetDecoder(SampleDecoder):
             return encode_value(error)
         return encode_value(members)
 
-    def _create_row(self, path: str, members: Iterable[tuple[str, bytes]]) -> dict[str, Any]:
+    def create_row(self, path: str, members: Iterable[tuple[str, bytes]]) -> dict[str, Any]:
         row: dict[str, Any] = {"__key__": "", "__url__": path}
         for name, value in members:
             key, extension = _split_name(name)
@@ -195,13 +190,24 @@ class _WebDatasetDecoder(SampleDecoder):
 create_decoder = _WebDatasetDecoder
 
 
-def _list_plain_members(data: bytes, offset: int, stop: int) -> list[tuple[str, bytes]]:
+@lru_cache(maxsize=4096)
+def _get_codec(
+    decoder: _WebDatasetDecoder, path: str, list_members: Callable[[bytes], list[tuple[str, bytes]]]
+) -> ByteRowCodec:
+    return ByteRowCodec(lambda data: decoder.create_row(path, list_members(data)))
+
+
+def _list_copied_members(data: bytes) -> list[tuple[str, bytes]]:
+    return [(name.decode("utf-8", "surrogatepass"), value) for name, value in decode_value(data)]
+
+
+def _list_plain_members(data: bytes) -> list[tuple[str, bytes]]:
     """Return regular members with short names, or nothing if the sample needs `tarfile`.
 
     Indexing has validated the headers, so this reads only the name, size and type of each.
     """
-    members = []
-    while offset < stop:
+    members, offset = [], 0
+    while offset < len(data):
         kind, start = data[offset + 156], offset + 512
         if kind not in b"0x" or data[offset + 345] or data[offset + 135] not in b"\0 ":
             return []
@@ -215,9 +221,9 @@ def _list_plain_members(data: bytes, offset: int, stop: int) -> list[tuple[str, 
     return members
 
 
-def _list_members(data: bytes, start: int, stop: int) -> list[tuple[str, bytes]]:
-    if members := _list_plain_members(data, start, stop):
+def _list_members(data: bytes) -> list[tuple[str, bytes]]:
+    if members := _list_plain_members(data):
         return members
-    with tarfile.open(fileobj=io.BytesIO(data[start:stop]), mode="r:", encoding="utf-8") as archive:
+    with tarfile.open(fileobj=io.BytesIO(data), mode="r:", encoding="utf-8") as archive:
         files = ((item.name, archive.extractfile(item)) for item in archive if item.isreg())
         return [(name, file.read()) for name, file in files if file]

@@ -5,20 +5,21 @@ from __future__ import annotations
 import re
 import threading
 from bisect import bisect_right
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from copy import copy
 from dataclasses import replace
-from functools import cached_property, partial
-from itertools import accumulate
+from functools import cached_property, lru_cache, partial
+from itertools import accumulate, groupby
 from typing import Any, NamedTuple, Self
 
 import numpy as np
 import zstandard
 
 from exactstream.errors import ConfigurationError
-from exactstream.formats.base import Block, BlockRows, IntArray, Payload, ReadOptions
+from exactstream.formats.base import Block, IntArray, Payload, ReadOptions
 from exactstream.formats.registry import Decoders
-from exactstream.formats.row_table import OpenTables
+from exactstream.formats.row_table import ROW_ID, OpenBlocks, RowTable
+from exactstream.formats.token_blocks import inspect_token_rows
 from exactstream.index import layout
 from exactstream.index.data_location import locate_data, select_data_store
 from exactstream.index.fetch import ExtentFetcher
@@ -33,6 +34,7 @@ from exactstream.index.segment import LoadedPage, Segment
 from exactstream.index.shuffled.blocks import decode_block
 from exactstream.index.shuffled.reader import CopyReader, create_tombstone_error
 from exactstream.index.subsets import select_subset
+from exactstream.order.ragged import expand_ranges
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import compute_offsets
 from exactstream.order.state import WHOLE_SUBSET, Exclusions
@@ -84,6 +86,11 @@ def _open_data_store(
     return open_store(data_location, options)
 
 
+@lru_cache(maxsize=8)
+def _unpack_offsets(packed_counts: bytes) -> IntArray:
+    return compute_offsets(layout.unpack_integers(packed_counts))
+
+
 class IndexSnapshot(NamedTuple):
     """A picklable form of an open index, from which another process opens it without a read."""
 
@@ -124,8 +131,6 @@ class Index:
     Attributes:
         fingerprint: Identifies the files' paths, content and block boundaries, but no location.
         has_token_rows: Whether the files are Megatron files or flat token arrays.
-        segment_row_counts: The row count of each segment, all above 0.
-        segment_row_offsets: The first stored position of each segment, followed by `row_count`.
         copy_reader: The reader of the shuffled copy, if the index has one.
         selection: The rows that a job's source may read. All others keep their row IDs.
     """
@@ -150,8 +155,6 @@ class Index:
         self.block_count = root.block_count
         self.stored_byte_count = root.stored_byte_count
         self.decoded_byte_count = root.decoded_byte_count
-        self.segment_row_counts = layout.unpack_integers(root.segment_row_counts)
-        self.segment_row_offsets = compute_offsets(self.segment_row_counts)
         self.blocks_per_segment = root.blocks_per_segment
         self.segments_per_page = root.segments_per_page
         self._exclusions: Exclusions | None = None
@@ -163,14 +166,25 @@ class Index:
         self._open_data_store = open_data_store
         self._replaced_indexes: dict[str, Index] = {}
         self._replaced_indexes_lock = threading.Lock()
-        self._page_offsets = compute_offsets(layout.unpack_integers(root.page_sizes))
-        self._inline_table = root.inline_table and zstandard.decompress(root.inline_table)
         self._pages: dict[int, LoadedPage] = {}
         self._decoders = Decoders(read_options)
         self._fetcher = ExtentFetcher(data_store, index_store)
         self.copy_reader = CopyReader(root.copy, index_store, read_options) if root.copy else None
         self.row_map = self.copy_reader.row_map if self.copy_reader else IDENTITY_MAP
         self.selection = RowSelection(root.row_count, self.row_map)
+
+    @property
+    def segment_row_offsets(self) -> IntArray:
+        """The first stored position of each segment, followed by `row_count`.
+
+        An index does not keep this array, because a worker reads few sources of a large mixture.
+        """
+        return _unpack_offsets(self._root.segment_row_counts)
+
+    @property
+    def segment_row_counts(self) -> IntArray:
+        """The row count of each segment, all above 0."""
+        return np.diff(self.segment_row_offsets)
 
     @property
     def has_high_latency(self) -> bool:
@@ -270,8 +284,7 @@ class Index:
         This also loads the part of each compiled exclusion list that covers their rows.
         """
         if excluded := self.selection.unread_rows:
-            offsets = self.segment_row_offsets[page_number * self.segments_per_page :]
-            excluded.load_pages(offsets.item(0), offsets[: self.segments_per_page + 1].item(-1))
+            excluded.load_pages(*self._page_positions[page_number : page_number + 2].tolist())
         return self._pages.get(page_number) or self._read_page(page_number)
 
     def read_segment(self, segment_id: int) -> Segment:
@@ -298,14 +311,28 @@ class Index:
             excluded.load_pages(blocks[0].stored_position, stop_position)
         return self.copy_reader.fetch_blocks(blocks)
 
-    def get_table_opener(self, format_name: str) -> OpenTables | None:
-        """Return the `open_tables` of a format's decoder, or None if it has only `open_block`."""
-        return getattr(self.copy_reader or self._decoders[format_name], "open_tables", None)
+    def open_blocks(
+        self, blocks: Sequence[Block], payloads: Sequence[Payload | None]
+    ) -> Iterator[OpenBlocks]:
+        """Like `BlockDecoder.open_blocks`. The rows also have their `ROW_ID`.
 
-    def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> BlockRows:
-        """Prepare to decode the rows of a fetched block in `row_order`, without I/O."""
-        decoder = self.copy_reader or self._decoders[block.file.format_name]
-        return decoder.open_block(block, payload, row_order)
+        A payload that is None is read just before its use, so that it is still in the CPU cache.
+        """
+        start, pairs = 0, zip(blocks, payloads, strict=True)
+        for format_name, group in groupby(pairs, lambda pair: pair[0].file.format_name):
+            fetched = ((b, payload or self.fetch_blocks((b,))[0]) for b, payload in group)
+            for opened in (self.copy_reader or self._decoders[format_name]).open_blocks(fetched):
+                if ROW_ID not in opened.rows:
+                    part = blocks[start : (start := start + len(opened.byte_counts))]
+                    ranges = [[b.stored_position for b in part], [b.row_count for b in part]]
+                    opened.rows[ROW_ID] = expand_ranges(*np.array(ranges))
+                if self.has_token_rows:
+                    inspect_token_rows(opened.rows)
+                yield opened
+
+    def read_block(self, block: Block) -> RowTable:
+        """Read and open one block."""
+        return next(self.open_blocks([block], [None])).rows
 
     def find_stored_block(self, stored_position: int) -> Block:
         """Return the block that holds `stored_position`."""
@@ -329,7 +356,7 @@ class Index:
     def read_row(self, row_id: int) -> dict[str, Any]:
         """Return one decoded row. A bad row raises its decoding error."""
         block, row_order = self._find_row(row_id)
-        rows, errors = self.open_block(block, self.fetch_block(block), row_order).decode_rows(0, 1)
+        rows, errors = self.read_block(block).take_rows(row_order).decode_rows()
         if errors:
             raise errors[0]
         return dict(rows[0])
@@ -384,6 +411,18 @@ class Index:
         row_counts = np.array([file.row_count for file in files], np.int64)
         return np.array([file.path for file in files], object), compute_offsets(row_counts)
 
+    @cached_property
+    def _page_offsets(self) -> IntArray:
+        return compute_offsets(layout.unpack_integers(self._root.page_sizes))
+
+    @cached_property
+    def _page_positions(self) -> IntArray:
+        return np.append(self.segment_row_offsets[: -1 : self.segments_per_page], self.row_count)
+
+    @cached_property
+    def _inline_table(self) -> bytes:
+        return self._root.inline_table and zstandard.decompress(self._root.inline_table)
+
     def _check_row_id(self, row_id: int) -> None:
         if not 0 <= row_id < self.row_count:
             raise ConfigurationError(f"row_id must be from 0 to {self.row_count - 1}, got {row_id}")
@@ -401,7 +440,7 @@ class Index:
         except (FileNotFoundError, ObjectChangedError) as error:
             raise layout.create_damage_error(path, "it is missing or truncated") from error
         seed = layout.get_page_seed(root.fingerprint, page_number)
-        first_row_id = self.segment_row_offsets.item(page_number * root.segments_per_page)
+        first_row_id = self._page_positions.item(page_number)
         page = LoadedPage(layout.decode_object(data, layout.IndexPage, path, seed), first_row_id)
         if root.table_byte_count <= _MAX_CACHED_TABLE_BYTES:
             self._pages[page_number] = page

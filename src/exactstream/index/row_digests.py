@@ -6,7 +6,7 @@ before it. It depends on neither the file's path and compression, nor its blocks
 
 from collections.abc import Iterable, Iterator, Mapping
 from functools import cache
-from itertools import pairwise, repeat
+from itertools import repeat
 
 import msgspec
 import numpy as np
@@ -15,7 +15,8 @@ from xxhash import xxh3_64_intdigest
 from exactstream.formats.base import Block, BlockDecoder, Buffer, Payload, ReadOptions
 from exactstream.formats.json_rows import WHITESPACE, JsonLinesDecoder
 from exactstream.formats.registry import load_format
-from exactstream.formats.sized_rows import SizedRows
+from exactstream.formats.sized_rows import SampleDecoder
+from exactstream.formats.token_blocks import TokenLayout
 
 _encode_row = msgspec.msgpack.Encoder(enc_hook=np.ndarray.tobytes).encode
 
@@ -72,11 +73,12 @@ def iterate_row_contents(block: Block, payload: Payload) -> Iterator[Buffer]:
     decoder = _create_decoder(block.file.format_name)
     if isinstance(decoder, JsonLinesDecoder):
         return _strip_lines(decoder.extract_lines(block, payload))
-    rows = decoder.open_block(block, payload, np.arange(block.row_count))
-    if isinstance(rows, SizedRows):
-        data, offsets, _ = rows.block
-        return (data[start:stop] for start, stop in pairwise(offsets))
-    return map(_encode_row, rows.decode_rows(0, block.row_count)[0])
+    if not isinstance(decoder, SampleDecoder):
+        return map(_encode_row, next(decoder.open_blocks([(block, payload)])).rows.decode_rows()[0])
+    codec, rows = decoder.get_codec(block.file), decoder.split_block(block, payload)
+    if isinstance(codec, TokenLayout) and not codec.dtype.isnative:
+        return (np.frombuffer(row, codec.dtype).byteswap().tobytes() for row in rows)
+    return iter(rows)
 
 
 def _strip_lines(lines: Iterable[bytes]) -> Iterator[bytes]:

@@ -1,6 +1,7 @@
 """The mapping of positions to rows that all order versions share."""
 
 from collections.abc import Callable, Sequence
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -30,14 +31,18 @@ class Layout:
     def __init__(self, segment_row_counts: IntArray, segment_order: IntArray | None = None) -> None:
         if segment_order is None:
             segment_order = np.arange(len(segment_row_counts))
-        self._segment_order = segment_order
+        self._segment_order = segment_order.astype(np.int32)
         self._segment_positions = compute_offsets(segment_row_counts[segment_order])
-        self._segment_starts = compute_offsets(segment_row_counts)
+
+    @cached_property
+    def _segment_starts(self) -> IntArray:
+        return compute_offsets(np.diff(self._segment_positions)[self._segment_order.argsort()])
 
     def locate_positions(self, positions: IntArray) -> tuple[IntArray, IntArray]:
         """Return each position's segment ID, and its offset in that segment's ordered blocks."""
         indices = self._segment_positions.searchsorted(positions, "right") - 1
-        return self._segment_order[indices], positions - self._segment_positions[indices]
+        segment_ids = self._segment_order[indices].astype(np.int64)
+        return segment_ids, positions - self._segment_positions[indices]
 
     def get_directions(self, positions: IntArray) -> IntArray | int:
         """Return 1 where a lane runs forward through its segment, -1 for backward, or else 0."""

@@ -257,7 +257,7 @@ class Prefetcher:
         """Submit reads with high latency, and perform others. Return whether one has finished."""
         scheduler, has_finished = self._scheduler, False
         for request in scheduler.take_reads(now):
-            read = self._processor.reader.prepare_read(request)
+            read = request.read_source
             name = scheduler.sequencer.source_names[request.source_index]
             if self._settings.indexes[name].has_high_latency:
                 future = self._read_threads.submit_task(read)

@@ -10,20 +10,19 @@ from typing import Any
 
 import numpy as np
 
-from exactstream.index import Block, Index
+from exactstream.formats.row_table import CODEC, DATA, create_object_array
+from exactstream.formats.token_blocks import TOKEN_COLUMN, TokenLayout
+from exactstream.index import Index
 from exactstream.order.buffers import SkippedRows
 from exactstream.order.events import PhaseChange, PlannerEvent
 from exactstream.order.ragged import encode_runs
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import DROPPED_STAGE, BadRow, JobSettings, JobState
-from exactstream.pipeline.scheduler import RowTask, Scheduler, TaskResult
-from exactstream.pipeline.token_reader import LocatedTokens, TokenReader
-from exactstream.reading.block_cache import OPEN
-from exactstream.reading.decoder import BlockReader
+from exactstream.pipeline.scheduler import Scheduler, TaskResult
 from exactstream.reading.memory import estimate_object_bytes
-from exactstream.reading.planner import EXCLUDED_ROW_INDEX
-from exactstream.reading.row_batch import NO_TOKENS, ObjectRows, TokenRows, create_object_array
+from exactstream.reading.row_batch import NO_TOKENS, ObjectRows, TokenRows
 from exactstream.reading.source_rows import SourceRow, describe_row
+from exactstream.reading.tasks import RowTask
 from exactstream.transform.bad_rows import BadRowRecorder, shorten_message
 from exactstream.transform.caller import RowContext, TransformResult
 from exactstream.transform.executor import RowKeys, TransformPool, TransformTask
@@ -42,17 +41,24 @@ _TOKEN_CHANGE = Failure(
 @dataclass(slots=True)
 class _StartedTask:
     task: RowTask
-    row_sources: IntArray
     offsets: IntArray  # Of the rows that were decoded without an error.
-    decode_errors: dict[int, Exception]
-    excluded_offsets: IntArray
+    decode_errors: dict[int, Exception] = field(default_factory=dict)
     seconds: float = 0.0
-    located: LocatedTokens | None = None  # Rows of token files, not in `offsets`.
+    # Rows of token files that are packed as they are stored, with their offsets.
+    stored_tokens: list[tuple[IntArray, TokenRows]] = field(default_factory=list)
     # For consecutive parts of `offsets`.
     results: list[TransformResult | Future[TransformResult]] = field(default_factory=list)
 
     def count_running_calls(self) -> int:
         return sum(isinstance(result, Future) and not result.done() for result in self.results)
+
+
+def _remove_separator(tokens: Any, separator_token_id: int | None) -> Any:
+    """Return a token file's row without a final separator, which packing appends again."""
+    if isinstance(tokens, dict):
+        tokens = tokens[TOKEN_COLUMN]
+    token_ids = tokens[TOKEN_COLUMN] if tokens.dtype.names else tokens
+    return tokens[:-1] if len(tokens) and token_ids.item(-1) == separator_token_id else tokens
 
 
 class RowProcessor:
@@ -70,27 +76,24 @@ class RowProcessor:
         self._source_names = names = scheduler.sequencer.source_names
         self._source_epochs = scheduler.sequencer.source_epochs
         self._indexes = {i: indexes[name] for i, name in enumerate(names) if name in indexes}
-        self.reader = BlockReader(self._indexes, scheduler.cache)
         self.resolvers = {
             name: VerdictResolver(pool, settings, name, index, state.samples.get(name, ()))
             for name, index in indexes.items()
             if pool
         }
-        self._copied_sources = {i for i, index in self._indexes.items() if index.copy_reader}
-        phases = state.phase.sources
-        self._has_functions = np.array(
-            [s.settings.has_filter or s.settings.has_transform for s in phases]
+        self._packs_token_files = settings.packing and any(
+            i.has_token_rows for i in indexes.values()
         )
+        self._has_functions = np.array(
+            [s.settings.has_filter or s.settings.has_transform for s in state.phase.sources]
+        ) & bool(pool)
+        self._separator = settings.packing.separator_token_id if settings.packing else None
         self._has_filters = any(source.has_filter for source in settings.sources)
         self._unfiltered_sources = {s.name for s in settings.sources if not s.has_filter}
         self._scheduler = scheduler
         self._pool = pool
         self._settings = settings
         self._recorder = recorder
-        self._token_reader: TokenReader | None = None
-        if settings.packing and any(index.has_token_rows for index in self._indexes.values()):
-            separator = settings.packing.separator_token_id
-            self._token_reader = TokenReader(scheduler.cache, self._indexes, separator)
         self._started_tasks: deque[_StartedTask] = deque()
         self._source_row_counts = np.zeros(len(names), np.int64)
         # By source and row ID, the results of rows that a tail has divided among several queues.
@@ -112,8 +115,6 @@ class RowProcessor:
     def start_task(self, task: RowTask, notify: Callable[[Any], None] | None = None) -> None:
         """Decode the rows, and transform them or submit them to the pool, which calls `notify`."""
         start_time, pool = time.monotonic(), self._pool
-        if len(task.unopened_ids):
-            self.reader.open_blocks(task.unopened_ids)
         started, rows = self._decode_rows(task)
         if pool is None or not rows:
             started.results.append((rows, {}))
@@ -135,61 +136,51 @@ class RowProcessor:
         tasks = self._started_tasks
         while tasks and (should_wait or not tasks[0].count_running_calls()):
             started = tasks.popleft()
-            result = self._collect_results(started)
-            self._scheduler.finish_task(started.task, result)
-            for entry_id, row_indices in self._scheduler.iterate_evictions(started.task):
-                self.reader.extract_block(entry_id, row_indices)
+            self._scheduler.finish_task(started.task, self._collect_results(started))
 
     def _decode_rows(self, task: RowTask) -> tuple[_StartedTask, list[Any]]:
         """Return the rows that decode, except for excluded ones and repeats of a divided row."""
-        sources, offsets = task.source_indices.repeat(task.counts), np.arange(len(task.row_ids))
-        excluded_offsets = self._identify_rows(task, sources)
-        entry_ids, row_indices, repeats = task.entry_ids, task.row_indices, []
+        is_decoded, stored_tokens = np.ones(len(task.row_ids), bool), []
+        is_decoded[task.excluded_offsets] = False
+        if self._packs_token_files:
+            stored_tokens = self._take_stored_tokens(task, is_decoded)
         for offset in task.divided_offsets.tolist():
-            if (key := (sources.item(offset), task.row_ids.item(offset))) in self._divided_rows:
-                repeats.append(offset)
+            key = (task.source_indices.item(offset), task.row_ids.item(offset))
+            is_decoded[offset] &= key not in self._divided_rows
             self._divided_rows.setdefault(key, None)
-        if omitted_offsets := repeats + excluded_offsets.tolist():
-            offsets = np.delete(offsets, omitted_offsets)
-        located = None
-        if self._token_reader and self._pool is None:
-            located, offsets = self._token_reader.locate_rows(task, offsets, sources)
-        elif self._token_reader:
-            plain_offsets = offsets[~self._has_functions[sources[offsets]]]
-            located, _ = self._token_reader.locate_rows(task, plain_offsets, sources)
-            offsets = np.setdiff1d(offsets, located.offsets, assume_unique=True)
-            located = located if len(located.offsets) else None
-        if len(offsets) < len(entry_ids):
-            entry_ids, row_indices = entry_ids[offsets], row_indices[offsets]
-        rows, errors = self.reader.decode_rows(entry_ids, row_indices) if len(offsets) else ([], {})
-        decode_errors = {offsets.item(index): error for index, error in errors.items()}
+        started = _StartedTask(
+            task, offsets := is_decoded.nonzero()[0], stored_tokens=stored_tokens
+        )
+        rows, errors = task.select_rows(offsets).decode_rows()
         if errors:
-            offsets = np.delete(offsets, list(errors))
+            started.decode_errors = {offsets.item(index): error for index, error in errors.items()}
+            started.offsets = np.delete(offsets, list(errors))
             for index in sorted(errors, reverse=True):
                 del rows[index]
-        return _StartedTask(
-            task, sources, offsets, decode_errors, excluded_offsets, located=located
-        ), rows
+        return started, rows
 
-    def _identify_rows(self, task: RowTask, sources: IntArray) -> IntArray:
-        """Set the row IDs that the blocks of copies name. Return the offsets of excluded rows."""
-        is_excluded = task.row_indices == EXCLUDED_ROW_INDEX
-        for source in self._copied_sources.intersection(task.source_indices.tolist()):
-            part = np.flatnonzero(sources == source)
-            row_ids = self.reader.find_row_ids(source, task.entry_ids[part], task.row_indices[part])
-            task.row_ids[part] = row_ids
-            if excluded := self._indexes[source].selection.excluded:
-                is_excluded[part] = excluded.contains_rows(row_ids, task.stored_positions[part])
-        return np.flatnonzero(is_excluded)
-
-    def _get_block(self, task: RowTask, offset: int) -> Block:
-        return self.reader.get_block(task.entry_ids.item(offset))
+    def _take_stored_tokens(
+        self, task: RowTask, is_decoded: Any
+    ) -> list[tuple[IntArray, TokenRows]]:
+        """Return the rows that packing can use without decoding, and clear their `is_decoded`."""
+        is_eligible, parts = is_decoded & ~self._has_functions[task.source_indices], []
+        is_eligible[task.divided_offsets] = False
+        offsets = is_eligible.nonzero()[0]
+        for codec, indices, rows in task.select_rows(offsets).group_by_codec():
+            if isinstance(codec, TokenLayout):
+                lengths = codec.count_tokens(rows, self._separator)
+                kept, starts = (lengths >= 0).nonzero()[0], rows.get_ranges()[:, 0].astype(np.int64)
+                dtypes = create_object_array([codec.dtype]).repeat(len(kept))
+                tokens = TokenRows(rows[DATA].take(kept), dtypes, starts[kept], lengths[kept])
+                parts.append((kept_offsets := offsets[indices[kept]], tokens))
+                is_decoded[kept_offsets] = False
+        return parts
 
     def _create_call(
         self, started: _StartedTask, rows: list[Any], offsets: IntArray
     ) -> TransformTask:
         contexts: list[RowContext] | None = None
-        sources, row_ids = started.row_sources[offsets], started.task.row_ids[offsets]
+        sources, row_ids = started.task.source_indices[offsets], started.task.row_ids[offsets]
         if self._pool and self._pool.options.with_context:
             names = map(self._source_names.__getitem__, sources.tolist())
             epochs = self._source_epochs[sources].tolist()
@@ -210,8 +201,8 @@ class RowProcessor:
 
     def _describe_row(self, started: _StartedTask, offsets: IntArray, index: int) -> str:
         task, offset = started.task, offsets.item(index)
-        source_index = self._indexes[started.row_sources.item(offset)]
-        return describe_row(source_index, task.row_ids.item(offset), self._get_block(task, offset))
+        source_index = self._indexes[started.task.source_indices.item(offset)]
+        return describe_row(source_index, task.row_ids.item(offset), task.blocks[offset])
 
     def _collect_results(self, started: _StartedTask) -> TaskResult:
         task, is_packed = started.task, self._settings.packing is not None
@@ -235,37 +226,47 @@ class RowProcessor:
         bad_rows = {}
         if failures or started.decode_errors:
             bad_rows = self._resolve_failures(started, values, failures)
-        np.add.at(self._source_row_counts, task.source_indices, task.counts)
+        np.add.at(self._source_row_counts, task.source_indices, 1)
         if bad_rows:
             self._recorder.check_bad_fraction(int(self._source_row_counts.sum()))
         filtered = [i for i, failure in failures.items() if failure.kind is FailureKind.FILTERED]
         skipped = SkippedRows(
-            started.excluded_offsets,
+            task.excluded_offsets,
             np.array(filtered, np.int64),
             partial(self._create_bad_row, started, DROPPED_STAGE, _TOKEN_CHANGE),
         )
         if not is_packed:
             return TaskResult(ObjectRows(values), bad_rows, row_bytes, started.seconds, skipped)
-        for offset in (*bad_rows, *filtered, *started.excluded_offsets.tolist()):
+        for offset in (*bad_rows, *filtered, *task.excluded_offsets.tolist()):
             values[offset] = NO_TOKENS
-        if self._token_reader:
-            self._token_reader.convert_rows(values, started.offsets, started.row_sources)
+        rows = self._collect_tokens(started, values)
+        if started.stored_tokens:
+            row_bytes = NO_TOKENS.itemsize * int(rows.lengths.sum()) / len(values)
+        return TaskResult(rows, bad_rows, row_bytes, started.seconds, skipped)
+
+    def _collect_tokens(self, started: _StartedTask, values: Any) -> TokenRows:
+        """Return all rows of the task. `values` has those that are not in `stored_tokens`."""
+        task = started.task
+        for offset in started.offsets.tolist() if self._packs_token_files else ():
+            if isinstance(task.rows[CODEC][offset], TokenLayout):
+                values[offset] = _remove_separator(values[offset], self._separator)
         for offset in task.divided_offsets.tolist():
-            key = (started.row_sources.item(offset), task.row_ids.item(offset))
+            key = (task.source_indices.item(offset), task.row_ids.item(offset))
             if values[offset] is None:
                 values[offset] = self._divided_rows[key]
             self._divided_rows[key] = values[offset]
-        if started.located:
-            rows = started.located.merge_rows(values)
-            row_bytes = NO_TOKENS.itemsize * int(rows.lengths.sum()) / max(1, len(values))
-            return TaskResult(rows, bad_rows, row_bytes, started.seconds, skipped)
-        return TaskResult(
-            TokenRows.from_list(values.tolist()), bad_rows, row_bytes, started.seconds, skipped
-        )
+        if not started.stored_tokens:
+            return TokenRows.from_list(values.tolist())
+        offsets, parts = zip(*started.stored_tokens, strict=True)
+        if len(offsets[0]) == len(values):
+            return started.stored_tokens[0][1]
+        other_offsets = np.delete(np.arange(len(values)), np.concatenate(offsets))
+        rows = TokenRows.from_list(values[other_offsets].tolist()).concatenate_rows(parts)
+        return rows.take_rows(np.concatenate([other_offsets, *offsets]).argsort())
 
     def _suggest_controls(self, started: _StartedTask, failures: dict[int, Failure]) -> None:
         offsets = np.setdiff1d(started.offsets, list(failures), assume_unique=True)
-        sources, run_lengths = encode_runs(started.row_sources[offsets])
+        sources, run_lengths = encode_runs(started.task.source_indices[offsets])
         row_ids = started.task.row_ids[offsets[run_lengths.cumsum() - 1]]
         for source, row_id in zip(sources.tolist(), row_ids.tolist(), strict=True):
             self.resolvers[self._source_names[source]].suggest_control(row_id)
@@ -281,14 +282,11 @@ class RowProcessor:
                 failure = describe_decode_error(error)
                 bad_rows[offset] = self._record_row(started, offset, "decode", failure)
                 continue
-            source, selection = started.row_sources.item(offset), slice(offset, offset + 1)
-            # The failed call may have modified its row.
-            rows, _ = self.reader.decode_rows(
-                task.entry_ids[selection], task.row_indices[selection]
-            )
-            epoch = self._source_epochs.item(source)
-            row = SourceRow(self._indexes[source], task.row_ids.item(offset), epoch, rows[0])
-            nearby_rows = self._iterate_nearby_rows(source, task.entry_ids.item(offset))
+            row = self._decode_source_row(
+                task, offset
+            )  # The failed call may have modified its row.
+            source = task.source_indices.item(offset)
+            nearby_rows = self._iterate_nearby_rows(started, source)
             resolver = self.resolvers[self._source_names[source]]
             values[offset], cause = resolver.resolve_failure(row, failures[offset], nearby_rows)
             if cause == FILTERED:
@@ -298,23 +296,22 @@ class RowProcessor:
                 self._recorder.report_cause(bad_rows[offset], cause, row)
         return bad_rows
 
-    def _iterate_nearby_rows(self, source: int, entry_id: int) -> Iterator[SourceRow]:
-        """Yield evenly spread rows of a block, if it is open."""
-        block, epoch = self.reader.get_block(entry_id), self._source_epochs.item(source)
-        row_count = block.row_count if self._scheduler.cache.states[entry_id] == OPEN else 0
-        indices = np.arange(0, row_count, -(-row_count // _NEARBY_ROW_COUNT) | 1)
-        row_ids = self.reader.find_row_ids(source, np.full(len(indices), entry_id), indices)
-        for index, row_id in zip(indices.tolist(), row_ids.tolist(), strict=True):
-            if not self._indexes[source].selection.filter_row_ids([row_id]):
-                continue
-            rows, errors = self.reader.decode_rows(np.array([entry_id]), np.array([index]))
-            yield SourceRow(self._indexes[source], row_id, epoch, rows[0], errors.get(0))
+    def _iterate_nearby_rows(self, started: _StartedTask, source: int) -> Iterator[SourceRow]:
+        """Yield evenly spread rows that the task has of `source`."""
+        offsets = started.offsets[started.task.source_indices[started.offsets] == source]
+        for offset in offsets[:: -(-len(offsets) // _NEARBY_ROW_COUNT) | 1].tolist():
+            yield self._decode_source_row(started.task, offset)
+
+    def _decode_source_row(self, task: RowTask, offset: int) -> SourceRow:
+        (row,), _ = task.rows.take_rows(np.array([offset])).decode_rows()
+        source, row_id = task.source_indices.item(offset), task.row_ids.item(offset)
+        return SourceRow(self._indexes[source], row_id, self._source_epochs.item(source), row)
 
     def _create_bad_row(
         self, started: _StartedTask, stage: str, failure: Failure, offset: int
     ) -> BadRow:
-        source, row_id = started.row_sources.item(offset), started.task.row_ids.item(offset)
-        block = self._get_block(started.task, offset)
+        source, row_id = started.task.source_indices.item(offset), started.task.row_ids.item(offset)
+        block = started.task.blocks[offset]
         return BadRow(
             *self._indexes[source].locate_row(row_id, block),
             row_id,
@@ -328,9 +325,9 @@ class RowProcessor:
     def _record_row(
         self, started: _StartedTask, offset: int, stage: str, failure: Failure
     ) -> BadRow:
-        source = started.row_sources.item(offset)
+        source = started.task.source_indices.item(offset)
         row = self._create_bad_row(started, stage, failure, offset)
-        earlier_count = int(np.count_nonzero(started.row_sources[:offset] == source))
+        earlier_count = int(np.count_nonzero(started.task.source_indices[:offset] == source))
         self._recorder.record_row(
             row, failure, self._source_row_counts.item(source) + earlier_count
         )

@@ -1,14 +1,19 @@
-"""Tracks the blocks that a rank's planned rows lie in. It does no I/O."""
+"""Tracks the blocks that a rank's planned rows lie in."""
 
+import logging
+from collections.abc import Mapping
 from itertools import repeat
 from typing import Any
 
 import numpy as np
 
-from exactstream.order.ragged import EMPTY_INTEGERS, extend_array
+from exactstream.formats.base import Payload
+from exactstream.formats.row_table import RowTable, create_object_array
+from exactstream.order.ragged import EMPTY_INTEGERS, encode_runs, expand_ranges, extend_array
 from exactstream.order.shuffle import IntArray
-from exactstream.reading.block_table import BlockTable
-from exactstream.reading.row_batch import create_object_array
+from exactstream.reading.block_table import BlockSource, BlockTable
+from exactstream.reading.row_store import OPEN_ROW_OVERHEAD_BYTES, RowStore
+from exactstream.storage.posix import keep_files_open
 
 # The states of an entry. An extracted block is closed, and only its planned rows are kept.
 FREE, ABSENT, REQUESTED, STORED, OPEN, EXTRACTED = range(6)
@@ -18,38 +23,49 @@ _INTEGER_FIELDS = (
     "keys",
     "planned_counts",
     "stored_sizes",
-    "decoded_sizes",
+    "open_sizes",
     "last_queue_ids",
     "expiry_indices",
     "lane_row_counts",
     "_held_sizes",
     "_unread_counts",
+    "_row_counts",
+    "_row_sizes",
+    "_freed_row_sizes",
 )
+_RETAINED_ROW_COUNT = 1 << 62  # The unread count of a block that stays after its last row.
+
+logger = logging.getLogger(__name__)
 
 
 class BlockCache:
     """Holds a rank's stored and open blocks, and counts their bytes.
 
-    Has an *entry* per block. Each array has an element per entry ID.
+    Has an *entry* per block. Each array has an element per entry ID, and only this class
+    modifies them.
 
     Attributes:
         keys: The source index and the block ID in one integer.
-        planned_counts: The block's planned rows that have no result yet.
+        planned_counts: The block's planned rows that no task has taken yet.
+        open_sizes: The expected memory of the block when it is opened.
         last_queue_ids: The queue that planned a row of the block last.
         expiry_indices: Once that queue is planned up to here, its lanes have left the block.
         lane_row_counts: The rows that the block's lane has left, negated if it runs backward.
         blocks: The index's record of each block.
-        contents: The block's data, in the form that the reader has chosen for its state.
         byte_counts: The memory of the entries in each state.
         reread_byte_count: The bytes that were read again because their block was extracted.
     """
 
     def __init__(self) -> None:
         self.states = self.keys = self.planned_counts = self.lane_row_counts = EMPTY_INTEGERS
-        self.stored_sizes = self.decoded_sizes = self._held_sizes = EMPTY_INTEGERS
+        self.stored_sizes = self.open_sizes = self._held_sizes = EMPTY_INTEGERS
         self.last_queue_ids = self.expiry_indices = self._unread_counts = EMPTY_INTEGERS
         self.blocks: Any = np.empty(0, object)
-        self.contents: Any = np.empty(0, object)
+        self._row_counts = self._row_sizes = EMPTY_INTEGERS  # A size is that of a mean row.
+        self._freed_row_sizes = EMPTY_INTEGERS  # The part that is freed when a row is taken.
+        self._store = RowStore()
+        self._has_warned = False
+        self._payloads: Any = np.empty(0, object)
         self.byte_counts = np.zeros(EXTRACTED + 1, np.int64)
         self.reread_byte_count = 0
         self._entry_ids: dict[int, int] = {}  # By key.
@@ -97,6 +113,17 @@ class BlockCache:
         self.planned_counts[entry_ids] += np.bincount(inverse)
         return entry_ids[inverse]
 
+    def set_expiry(self, entry_ids: IntArray, queue_ids: IntArray, indices: IntArray) -> None:
+        self.last_queue_ids[entry_ids], self.expiry_indices[entry_ids] = queue_ids, indices
+
+    def expire_queues(self, is_expired: Any) -> None:
+        """Record that the lanes of the queues in this mask have left all of their blocks."""
+        self.expiry_indices[is_expired[self.last_queue_ids]] = 0
+
+    def set_lane_row_counts(self, entry_ids: IntArray, row_counts: IntArray) -> None:
+        """Keep the first value for each entry."""
+        self.lane_row_counts[entry_ids[::-1]] = row_counts[::-1]
+
     def add_following_block(self, previous_id: int, key: int, block: Any, lane_count: int) -> int:
         """Return a new entry for the unplanned block that follows `previous_id` in its lane."""
         entry_id: int = self._add_entries(np.array([key]), [block], False).item()
@@ -119,31 +146,77 @@ class BlockCache:
         np.subtract.at(self.planned_counts, entry_ids, 1)
         self._free_finished_entries()
 
-    def finish_rows(self, entry_ids: IntArray) -> None:
-        """Record a result for one row of each of `entry_ids`, and free the finished blocks."""
+    def request_blocks(self, entry_ids: IntArray) -> int:
+        """Reserve the memory for reading absent blocks, and return it."""
+        self._set_state(entry_ids, REQUESTED, sizes := self.stored_sizes[entry_ids])
+        return int(sizes.sum())
+
+    def store_blocks(self, entry_ids: IntArray, payloads: list[Payload]) -> None:
+        self._payloads[entry_ids] = create_object_array(payloads)
+        self._set_state(entry_ids, STORED, self.stored_sizes[entry_ids])
+
+    def require_rows(self, entry_ids: IntArray, row_indices: IntArray) -> None:
+        """Make an open block absent if one of these planned rows was taken before.
+
+        A rebalance, a tail or the next epoch can plan a row again.
+        """
+        is_open = self.states[entry_ids] == OPEN
+        slots = self._store.find_slots(entry_ids := entry_ids[is_open], row_indices[is_open])
+        if len(entry_ids := entry_ids[self._store.find_released(slots)]):
+            self._store.remove_entries(entry_ids := np.unique(entry_ids))
+            self._set_state(entry_ids, ABSENT, 0)
+
+    def open_blocks(self, entry_ids: IntArray, sources: Mapping[int, BlockSource]) -> None:
+        """Open distinct stored blocks, and read and open absent ones."""
+        entry_ids = entry_ids[self.keys[entry_ids].argsort()]  # Each file is then opened once.
+        source_indices, counts = encode_runs(self.keys[entry_ids] >> _SOURCE_SHIFT)
+        for source_index, count in zip(source_indices.tolist(), counts.tolist(), strict=True):
+            ids = entry_ids[:count]
+            blocks, payloads = self.blocks[ids].tolist(), self._payloads[ids].tolist()
+            self._payloads[ids] = None
+            with keep_files_open():
+                for rows, byte_counts in sources[source_index].open_blocks(blocks, payloads):
+                    ids, entry_ids = entry_ids[: len(byte_counts)], entry_ids[len(byte_counts) :]
+                    sizes = byte_counts.T // self._row_counts[ids]
+                    self._row_sizes[ids], self._freed_row_sizes[ids] = sizes
+                    self._hold_rows(ids, OPEN, self._row_counts[ids], rows)
+
+    def take_rows(self, entry_ids: IntArray, row_indices: IntArray) -> RowTable:
+        """Remove planned rows from their open or extracted blocks, and free the finished blocks."""
+        rows = self._store.rows.take_rows(slots := self._store.find_slots(entry_ids, row_indices))
         counts = np.bincount(entry_ids, minlength=len(self.states))
         self.planned_counts -= counts
+        counts *= (is_released := self._unread_counts < _RETAINED_ROW_COUNT)
         self._unread_counts -= counts
+        self._held_sizes -= (sizes := counts * self._freed_row_sizes)
+        np.subtract.at(self.byte_counts, self.states, sizes)
+        self._store.release_rows(slots[is_released[entry_ids]], slots[sizes[entry_ids] > 0])
         self._free_finished_entries()
+        return rows
 
-    def set_state(self, entry_ids: IntArray, state: int, held_sizes: IntArray | int) -> None:
-        """Change the state and the accounted memory of distinct entries."""
-        np.subtract.at(self.byte_counts, self.states[entry_ids], self._held_sizes[entry_ids])
-        self.states[entry_ids], self._held_sizes[entry_ids] = state, held_sizes
-        self.byte_counts[state] += self._held_sizes[entry_ids].sum()
-        if self._reread_ids and (reread_ids := self._reread_ids.intersection(entry_ids.tolist())):
-            self._reread_ids -= reread_ids
-            if state != FREE:
-                self.reread_byte_count += int(self.stored_sizes[list(reread_ids)].sum())
+    def extract_rows(self, entry_ids: IntArray, row_indices: IntArray) -> IntArray:
+        """Keep only the planned rows of open blocks, and return their new indices.
 
-    def extract_block(self, entry_id: int, rows: Any, byte_count: int) -> None:
-        """Replace an open block with its planned `rows`. Rows planned later read it again."""
-        key = self.keys.item(entry_id)
-        del self._entry_ids[key]
-        if (count := self._unread_counts.item(entry_id) - self.planned_counts.item(entry_id)) > 0:
-            self._extracted_counts[key] = count
-        self.contents[entry_id], self._unread_counts[entry_id] = rows, 0
-        self.set_state(np.array([entry_id]), EXTRACTED, byte_count)
+        `row_indices` lists those rows in the order of `entry_ids`. Later rows need another read.
+        """
+        if not self._has_warned:
+            self._has_warned = True
+            logger.warning(
+                "This worker's open blocks exceed PrefetchOptions.max_bytes, so some are read more "
+                "than once. Raise it, use more workers, or index with a smaller block_bytes"
+            )
+        store, counts = self._store, self.planned_counts[entry_ids]
+        unread_counts = (self._unread_counts[entry_ids] - counts).tolist()
+        for key, unread_count in zip(self.keys[entry_ids].tolist(), unread_counts, strict=True):
+            del self._entry_ids[key]
+            if unread_count > 0:
+                self._extracted_counts[key] = unread_count
+        self._unread_counts[entry_ids] = 0
+        rows = store.rows.take_rows(store.find_slots(entry_ids.repeat(counts), row_indices))
+        rows.detach_rows(counts.tolist())
+        store.remove_entries(entry_ids)
+        self._hold_rows(entry_ids, EXTRACTED, counts, rows)
+        return expand_ranges(np.zeros_like(counts), counts)
 
     def free_abandoned_entries(self, planned_indices: IntArray, max_byte_count: float) -> None:
         """Free the unfinished blocks that all lanes have left, if they exceed `max_byte_count`.
@@ -152,12 +225,27 @@ class BlockCache:
         """
         entry_ids = ((self.planned_counts == 0) & self._is_settled()).nonzero()[0]
         has_left = planned_indices[self.last_queue_ids[entry_ids]] >= self.expiry_indices[entry_ids]
-        if self.decoded_sizes[entry_ids[has_left]].sum() > max_byte_count:
+        if self.open_sizes[entry_ids[has_left]].sum() > max_byte_count:
             self._free_entries(entry_ids[has_left])
 
     def count_arrived_rows(self) -> int:
         """Count the planned rows whose blocks are in memory."""
         return int(self.planned_counts[self.states >= STORED].sum())
+
+    def _hold_rows(self, entry_ids: IntArray, state: int, counts: IntArray, rows: RowTable) -> None:
+        self._store.add_entries(entry_ids, counts, rows)
+        row_sizes = self._row_sizes[entry_ids] + self._store.slot_bytes
+        self._set_state(entry_ids, state, counts * row_sizes)
+
+    def _set_state(self, entry_ids: IntArray, state: int, held_sizes: IntArray | int) -> None:
+        """Change the state and the accounted memory of distinct entries."""
+        np.subtract.at(self.byte_counts, self.states[entry_ids], self._held_sizes[entry_ids])
+        self.states[entry_ids], self._held_sizes[entry_ids] = state, held_sizes
+        self.byte_counts[state] += self._held_sizes[entry_ids].sum()
+        if self._reread_ids and (reread_ids := self._reread_ids.intersection(entry_ids.tolist())):
+            self._reread_ids -= reread_ids
+            if state != FREE:
+                self.reread_byte_count += int(self.stored_sizes[list(reread_ids)].sum())
 
     def _is_settled(self) -> Any:
         return (self.states != FREE) & (self.states != REQUESTED)
@@ -172,8 +260,10 @@ class BlockCache:
         self.states[entry_ids], self.keys[entry_ids] = ABSENT, keys
         self.blocks[entry_ids] = create_object_array(blocks)
         self.stored_sizes[entry_ids] = [block.stored_byte_count for block in blocks]
-        self.decoded_sizes[entry_ids] = [block.decoded_byte_count for block in blocks]
-        self._unread_counts[entry_ids] = 1 << 62 if is_retained else [b.row_count for b in blocks]
+        self._row_counts[entry_ids] = row_counts = np.array([block.row_count for block in blocks])
+        sizes = [block.decoded_byte_count for block in blocks]
+        self.open_sizes[entry_ids] = OPEN_ROW_OVERHEAD_BYTES * row_counts + sizes
+        self._unread_counts[entry_ids] = _RETAINED_ROW_COUNT if is_retained else row_counts
         if self._extracted_counts:
             for key, entry_id in zip(key_list, id_list, strict=True):
                 if count := self._extracted_counts.pop(key, 0):
@@ -184,10 +274,11 @@ class BlockCache:
     def _grow_arrays(self, added_count: int) -> None:
         length = len(self.states) + added_count
         self._free_ids += range(len(self.states), length)
+        self._store.set_entry_count(length)
         for name in _INTEGER_FIELDS:
             setattr(self, name, extend_array(getattr(self, name), length))
         self.blocks = np.concatenate([self.blocks, np.empty(added_count, object)])
-        self.contents = np.concatenate([self.contents, np.empty(added_count, object)])
+        self._payloads = np.concatenate([self._payloads, np.empty(added_count, object)])
 
     def _free_finished_entries(self) -> None:
         is_finished = (self.planned_counts == 0) & (self._unread_counts <= 0) & self._is_settled()
@@ -197,6 +288,7 @@ class BlockCache:
     def _free_entries(self, entry_ids: IntArray) -> None:
         for key in self.keys[entry_ids[self.states[entry_ids] != EXTRACTED]].tolist():
             del self._entry_ids[key]
-        self.set_state(entry_ids, FREE, 0)
-        self.blocks[entry_ids] = self.contents[entry_ids] = None
+        self._set_state(entry_ids, FREE, 0)
+        self._store.remove_entries(entry_ids)
+        self.blocks[entry_ids] = self._payloads[entry_ids] = None
         self._free_ids += entry_ids.tolist()

@@ -1,31 +1,40 @@
-"""Maps positions to blocks and rows, with the pages of a source's index that are in memory."""
+"""Maps positions to blocks and rows, with the block records of a source that are in memory."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
-from exactstream.formats.base import Block
+from exactstream.formats.base import Block, Payload
+from exactstream.formats.row_table import OpenBlocks, create_object_array
 from exactstream.index.row_selection import RowSelection
+from exactstream.index.segment import LoadedPage
 from exactstream.index.shuffled.reader import CopyReader
 from exactstream.order.layout import CorpusShape
 from exactstream.order.layout_base import Layout
 from exactstream.order.ragged import extend_array
 from exactstream.order.shuffle import IntArray
 
+MAX_WINDOWS_PER_LANE = 3
 _MIN_KEPT_BYTES = 1 << 20
+_MIN_WINDOW_BLOCK_COUNT = 8
+# The fields of a window: its stored positions, its first block's ID and index in `_row_offsets`,
+# and when it was last used, or 0.
+_START, _STOP, _BLOCK_ID, _OFFSET_INDEX, _USE_NUMBER = range(5)
 
 
-class SourceShape(CorpusShape, Protocol):
-    """What the scheduler needs of an `Index`. It reads nothing through it."""
+class BlockSource(CorpusShape, Protocol):
+    """What the scheduler needs of an `Index`."""
 
     row_count: int
     stored_byte_count: int
     decoded_byte_count: int
     blocks_per_segment: int
     segments_per_page: int
-    segment_row_offsets: IntArray
     selection: RowSelection
+
+    @property
+    def segment_row_offsets(self) -> IntArray: ...
 
     @property
     def has_high_latency(self) -> bool: ...
@@ -33,17 +42,13 @@ class SourceShape(CorpusShape, Protocol):
     @property
     def copy_reader(self) -> CopyReader | None: ...
 
+    def read_page(self, page_number: int) -> LoadedPage: ...
 
-class BlockPage(Protocol):
-    """The block records of consecutive segments, which one read returns."""
+    def fetch_blocks(self, blocks: Sequence[Block]) -> list[Payload]: ...
 
-    @property
-    def row_counts(self) -> Sequence[int]: ...
-
-    @property
-    def byte_count(self) -> int: ...
-
-    def get_block(self, index: int) -> Any: ...
+    def open_blocks(
+        self, blocks: Sequence[Block], payloads: Sequence[Payload | None]
+    ) -> Iterator[OpenBlocks]: ...
 
 
 class LocatedRows(NamedTuple):
@@ -52,59 +57,74 @@ class LocatedRows(NamedTuple):
     stored_positions: IntArray
 
 
-class BlockTable:
-    """Holds pages of one source. Their blocks form one array, so that one search finds all rows."""
+class _SavedBlock(NamedTuple):
+    """A window of one block, from a checkpoint."""
 
-    def __init__(self, source: SourceShape, resume_blocks: Mapping[int, Block]) -> None:
+    block: Block
+    row_counts: Sequence[int]
+    byte_count: int = 0
+
+    def get_block(self, index: int) -> Block:
+        return self.block
+
+
+class BlockTable:
+    """Holds *windows*: the records of consecutive blocks, as a page of the index or a part of one.
+
+    They are sorted, and none contains another, so that one search finds the windows of all rows.
+    """
+
+    def __init__(self, source: BlockSource, resume_blocks: Mapping[int, Block]) -> None:
         """`resume_blocks` has the records that a checkpoint saved, by block ID."""
+        self.source = source
         self.byte_count = 0
-        self._source = source
+        self._segment_row_offsets = source.segment_row_offsets
         self._blocks_per_page = source.blocks_per_segment * source.segments_per_page
-        self._pages: dict[int, BlockPage] = {}
-        page_count = -(-len(source.segment_row_counts) // source.segments_per_page)
-        self._first_blocks = np.full(page_count, -1, np.int32)  # Indices into `_row_offsets`.
-        self._use_numbers = np.zeros(page_count, np.int32)  # 0 until a page is first used.
-        self._use_number = 0
-        self._row_offsets: IntArray = np.zeros(1, np.int64)
-        self._block_count = 0
-        self._resume_blocks = resume_blocks
-        values = sorted((i, b.stored_position, b.row_count) for i, b in resume_blocks.items())
-        # The first column is for the positions before all blocks.
-        self._resume_table = np.array([(-1, -1, 0), *values], np.int64).T.copy()
+        # The first window is empty, and precedes all positions.
+        self._fields: IntArray = np.array([[-1, -1, -1, 0, 0]], np.int64).T
+        self._windows: Any = np.empty(1, object)
+        self._added: list[tuple[Any, list[int]]] = []  # With their fields, until the next search.
+        self._use_number = self._block_count = 0
+        self._row_offsets: IntArray = np.zeros(1, np.int64)  # Of all windows' blocks, end to end.
+        for block_id, block in resume_blocks.items():
+            self._add_window(_SavedBlock(block, [block.row_count]), block_id, block.stored_position)
 
     def find_missing_pages(
         self, segment_ids: IntArray, offsets: IntArray
-    ) -> tuple[IntArray, IntArray]:
-        """Return the indices of the located positions that lack a page, and those pages."""
-        page_ids = segment_ids // self._source.segments_per_page
-        indices = (self._first_blocks[page_ids] < 0).nonzero()[0]
-        if len(indices) and self._resume_blocks:
-            _, row_indices, row_counts = self._search_resume_blocks(
-                segment_ids[indices], offsets[indices]
-            )
-            indices = indices[row_indices >= row_counts]
-        return indices, page_ids[indices]
+    ) -> tuple[IntArray, IntArray, IntArray]:
+        """Return the indices of the located positions without a window, their pages and rows."""
+        positions = self._segment_row_offsets[segment_ids] + offsets
+        windows = self._find_windows(_START, positions)
+        indices = (positions >= self._fields[_STOP][windows]).nonzero()[0]
+        return indices, segment_ids[indices] // self.source.segments_per_page, positions[indices]
 
-    def add_page(self, page_id: int, page: BlockPage) -> None:
-        start, stop = self._block_count, self._block_count + len(page.row_counts)
-        if stop >= len(self._row_offsets):
-            self._row_offsets = extend_array(self._row_offsets, 3 * stop // 2 + 1)
-        offsets = self._row_offsets[start : stop + 1]
-        offsets[1:] = page.row_counts
-        offsets.cumsum(out=offsets)
-        self._pages[page_id], self._first_blocks[page_id], self._block_count = page, start, stop
-        self.byte_count += page.byte_count + offsets.nbytes
+    def add_page(
+        self, page_id: int, page: LoadedPage, positions: IntArray, lane_count: int, max_bytes: float
+    ) -> None:
+        """Keep a page, or its parts around `positions` if the lanes' pages exceed `max_bytes`."""
+        block_id, window_count = page_id * self._blocks_per_page, MAX_WINDOWS_PER_LANE * lane_count
+        start = self._segment_row_offsets.item(page_id * self.source.segments_per_page)
+        block_bytes = page.byte_count / len(page.row_counts) + self._row_offsets.itemsize
+        block_count = min(self.source.block_count, window_count * self._blocks_per_page)
+        if block_count * block_bytes <= max_bytes:
+            self._add_window(page, block_id, start)
+            return
+        length = max(_MIN_WINDOW_BLOCK_COUNT, int(max_bytes / window_count / block_bytes))
+        starts = (start + np.cumsum(page.row_counts) - page.row_counts)[::length]
+        for number in set((starts.searchsorted(positions, "right") - 1).tolist()):
+            window = page.select_blocks(number * length, (number + 1) * length)
+            self._add_window(window, block_id + number * length, starts.item(number))
 
     def locate_rows(self, layout: Layout, segment_ids: IntArray, offsets: IntArray) -> LocatedRows:
         """Complete a non-empty result of `layout.locate_positions` that lacks no page."""
-        positions = self._source.segment_row_offsets[segment_ids]
+        positions = self._segment_row_offsets[segment_ids]
         if layout.permutes_blocks:
             locations = layout.locate_rows(segment_ids, offsets, self._get_row_counts)
             offsets = locations.stored_positions - positions
         block_ids, row_indices, row_counts = self.find_blocks(segment_ids, offsets)
         positions += offsets - row_indices
         if not layout.permutes_blocks:
-            block_indices = block_ids - segment_ids * self._source.blocks_per_segment
+            block_indices = block_ids - segment_ids * self.source.blocks_per_segment
             row_indices = layout.permute_rows(
                 segment_ids, block_indices, row_counts, row_indices, positions
             )
@@ -112,74 +132,88 @@ class BlockTable:
 
     def find_blocks(self, segment_ids: IntArray, offsets: IntArray) -> Sequence[IntArray]:
         """Return the block ID, the index in the block and its row count for segments' `offsets`."""
-        page_ids = segment_ids // self._source.segments_per_page
-        if (is_held := self._first_blocks[page_ids] >= 0).all():
-            return self._search_pages(page_ids, segment_ids, offsets)
-        values, held, other = np.empty((3, len(offsets)), np.int64), is_held, ~is_held
-        values[:, held] = self._search_pages(page_ids[held], segment_ids[held], offsets[held])
-        values[:, other] = self._search_resume_blocks(segment_ids[other], offsets[other])
-        return list(values)
-
-    def _search_pages(
-        self, page_ids: IntArray, segment_ids: IntArray, offsets: IntArray
-    ) -> Sequence[IntArray]:
-        row_offsets = self._row_offsets[: self._block_count + 1]
+        positions = self._segment_row_offsets[segment_ids] + offsets
+        windows = self._find_windows(_START, positions)
+        fields, row_offsets = self._fields, self._row_offsets[: self._block_count + 1]
         self._use_number += 1
-        self._use_numbers[page_ids] = self._use_number
-        first_block_ids = segment_ids * self._source.blocks_per_segment
-        shifts = self._first_blocks[page_ids] - page_ids * self._blocks_per_page
-        blocks = first_block_ids + shifts
-        rows = row_offsets[blocks] + offsets
-        if self._source.blocks_per_segment > 1:
-            blocks = row_offsets[1:].searchsorted(rows, "right")
-        starts = row_offsets[blocks]
-        return blocks - shifts, rows - starts, row_offsets[1:][blocks] - starts
-
-    def _search_resume_blocks(self, segment_ids: IntArray, offsets: IntArray) -> Sequence[IntArray]:
-        positions = self._source.segment_row_offsets[segment_ids] + offsets
-        columns = self._resume_table[1].searchsorted(positions, "right") - 1
-        block_ids, starts, row_counts = self._resume_table[:, columns]
-        return block_ids, positions - starts, row_counts
-
-    def _get_row_counts(self, segment_id: int) -> Sequence[int]:
-        page_id, start = divmod(segment_id * self._source.blocks_per_segment, self._blocks_per_page)
-        return self._pages[page_id].row_counts[start : start + self._source.blocks_per_segment]
+        fields[_USE_NUMBER][windows] = self._use_number
+        if self.source.blocks_per_segment == 1:
+            return (
+                segment_ids,
+                offsets,
+                self._segment_row_offsets[1:][segment_ids] - positions + offsets,
+            )
+        first_indices = fields[_OFFSET_INDEX][windows]
+        rows = row_offsets[first_indices] + positions - fields[_START][windows]
+        indices = row_offsets[1:].searchsorted(rows, "right")
+        starts, block_ids = (
+            row_offsets[indices],
+            fields[_BLOCK_ID][windows] + indices - first_indices,
+        )
+        return block_ids, rows - starts, row_offsets[1:][indices] - starts
 
     def list_blocks(self, block_ids: IntArray) -> list[Any]:
-        """Return the records of blocks that `find_blocks` returned."""
-        return list(map(self._find_block, block_ids.tolist()))
+        """Return each block's record, or None if no window has it."""
+        windows = self._find_windows(_BLOCK_ID, block_ids)
+        indices = (block_ids - self._fields[_BLOCK_ID][windows]).tolist()
+        return [
+            window.get_block(index) if window and index < len(window.row_counts) else None
+            for window, index in zip(self._windows[windows].tolist(), indices, strict=True)
+        ]
 
     def find_adjacent_block(self, block_id: int, direction: int) -> Any:
         """Return the block that a lane reads after `block_id`, or None if it is not known."""
-        source = self._source
+        source = self.source
         if not 0 <= block_id % source.blocks_per_segment + direction < source.blocks_per_segment:
             return None
-        block = self._find_block(block_id + direction)
+        (block,) = self.list_blocks(np.array([block_id + direction]))
         if block and source.selection.subset:
             bounds = block.stored_position + np.array([0, block.row_count])
             start, stop = source.selection.stored_rows.count_rows_before(bounds)
             return block if start < stop else None
         return block
 
-    def _find_block(self, block_id: int) -> Any:
-        page_id, index = divmod(block_id, self._blocks_per_page)
-        if (page := self._pages.get(page_id)) and index < len(page.row_counts):
-            return page.get_block(index)
-        return self._resume_blocks.get(block_id)
+    def evict_windows(self, lane_count: int) -> None:
+        """Forget the used windows that none of the rank's `lane_count` lanes is likely to be in."""
+        max_count, use_numbers = MAX_WINDOWS_PER_LANE * lane_count, self._fields[_USE_NUMBER]
+        if self.byte_count <= _MIN_KEPT_BYTES or np.count_nonzero(use_numbers) <= max_count:
+            return
+        is_kept = (use_numbers == 0) | (use_numbers >= np.sort(use_numbers)[-2 * lane_count - 1])
+        if 4 * np.count_nonzero(is_kept) > 3 * len(is_kept):
+            return
+        windows, fields = self._windows[is_kept], self._fields[:, is_kept]
+        self._windows, self._fields = windows[:1].copy(), fields[:, :1]
+        self._block_count = self.byte_count = 0
+        for window, values in zip(windows[1:], fields.T[1:].tolist(), strict=True):
+            self._add_window(window, values[_BLOCK_ID], values[_START], values[_USE_NUMBER])
 
-    def evict_pages(self, lane_count: int) -> None:
-        """Forget the used pages that none of the rank's `lane_count` lanes is likely to be in."""
-        if len(self._pages) <= 3 * lane_count or self.byte_count <= _MIN_KEPT_BYTES:
-            return
-        page_ids = np.fromiter(self._pages, np.int64)
-        used_ids = page_ids[self._use_numbers[page_ids] > 0]
-        if len(used_ids) <= 3 * lane_count:
-            return
-        use_numbers = self._use_numbers[used_ids]
-        evicted_ids = used_ids[use_numbers < np.sort(use_numbers)[-2 * lane_count - 1]]
-        if 4 * len(evicted_ids) < len(page_ids):
-            return
-        self._first_blocks[evicted_ids], self._use_numbers[evicted_ids] = -1, 0
-        pages, self._pages, self._block_count, self.byte_count = self._pages, {}, 0, 0
-        for page_id in page_ids[self._first_blocks[page_ids] >= 0].tolist():
-            self.add_page(page_id, pages[page_id])
+    def _add_window(self, window: Any, block_id: int, start: int, use_number: int = 0) -> None:
+        index, stop_index = self._block_count, self._block_count + len(window.row_counts)
+        if stop_index >= len(self._row_offsets):
+            self._row_offsets = extend_array(self._row_offsets, 3 * stop_index // 2 + 1)
+        offsets = self._row_offsets[index : stop_index + 1]
+        offsets[1:] = window.row_counts
+        offsets.cumsum(out=offsets)
+        stop = start + offsets.item(-1) - offsets.item(0)
+        self._added.append((window, [start, stop, block_id, index, use_number]))
+        self._block_count = stop_index
+        self.byte_count += window.byte_count + offsets.nbytes
+
+    def _find_windows(self, field: int, values: IntArray) -> IntArray:
+        """Return the index of the last window whose `field` is at most each of `values`."""
+        if self._added:
+            (windows, added_fields), self._added = zip(*self._added, strict=True), []
+            fields = np.concatenate([self._fields, np.array(added_fields).T], axis=1)
+            order = fields[_START].argsort(kind="stable")
+            order = order[np.diff(np.maximum.accumulate(fields[_STOP][order]), prepend=-2) > 0]
+            self._fields = fields.take(order, axis=1)
+            self._windows = np.concatenate([self._windows, create_object_array(windows)])[order]
+        indices: IntArray = self._fields[field].searchsorted(values, "right") - 1
+        return indices
+
+    def _get_row_counts(self, segment_id: int) -> Sequence[int]:
+        block_id = segment_id * (block_count := self.source.blocks_per_segment)
+        index = self._find_windows(_BLOCK_ID, np.array(block_id))
+        start = block_id - self._fields[_BLOCK_ID, index]
+        row_counts: Sequence[int] = self._windows[index].row_counts[start : start + block_count]
+        return row_counts

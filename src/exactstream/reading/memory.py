@@ -5,12 +5,16 @@ import sys
 from itertools import islice
 from typing import Any, NamedTuple
 
+from exactstream.formats.row_table import MIN_SEPARATE_ROW_BYTES
 from exactstream.reading.depth import DepthController
 from exactstream.reading.read_policy import count_read_ahead_steps
 
+PLANNED_ROW_BYTES = 80  # A record of the plan, and its copies while the plan is extended.
+PAGE_SHARE = 1 / 8  # Of the budget, for the block records of all lanes.
 RESERVE_SHARE = 1 / 16  # Of the budget, for the blocks of the next task.
 _BLOCK_SHARE = 0.75  # Of the budget, for open blocks and the rows extracted from closed ones.
 _RESULT_SHARE = 0.125
+_HELD_SHARE = 0.6  # Of an open block of long rows, on average, since each is freed after its use.
 _EXTRACTION_MARGIN = 1.15  # Extracted rows are planned in increments, and have overhead.
 _ALLOCATOR_FACTOR = 1.1  # Resident memory over allocated memory, from `benchmarks/memory.py`.
 _MAX_WORKING_BYTES = 32 << 20  # The decoded rows of a task, its plan and their copies.
@@ -22,40 +26,49 @@ class MemoryLimits(NamedTuple):
     """One worker's division of `PrefetchOptions.max_bytes`. Stored blocks take what is left.
 
     Attributes:
-        open_bytes: Above this, a block is closed after use, and its planned rows are extracted.
+        reserve_bytes: What the blocks of the next task may take beyond the other limits.
+        block_bytes: Above this, a block is closed after use, and its planned rows are extracted.
         result_bytes: For decoded and transformed rows, except those of the next two steps.
         extracted_bytes: How far to plan, in decoded bytes, if not all blocks can stay open.
         read_amplification: The expected reads per block.
     """
 
-    open_bytes: float
+    reserve_bytes: float
+    block_bytes: float
     result_bytes: float
     extracted_bytes: float = 0.0
     read_amplification: float = 1.0
 
 
-def divide_budget(max_bytes: int, lane_bytes: float) -> MemoryLimits:
+def divide_budget(max_bytes: int, lane_bytes: float, lane_row_count: float) -> MemoryLimits:
     """Return the limits of a worker whose lanes need `lane_bytes` to keep a block open each.
 
     If that is too much, as many blocks as possible stay open, and each of the others is read in
     the fewest equal parts that fit.
     """
-    block_bytes, result_bytes = max(1.0, _BLOCK_SHARE * max_bytes), _RESULT_SHARE * max_bytes
+    block_bytes = max(1.0, _BLOCK_SHARE * max_bytes)
+    limits = MemoryLimits(RESERVE_SHARE * max_bytes, block_bytes, _RESULT_SHARE * max_bytes)
     if lane_bytes <= block_bytes:
-        return MemoryLimits(block_bytes, result_bytes)
-    part_count = math.ceil(_EXTRACTION_MARGIN * lane_bytes / block_bytes)
-    part_bytes = _EXTRACTION_MARGIN * lane_bytes / part_count
-    open_share = (block_bytes - part_bytes) / (lane_bytes - part_bytes)
+        return limits
+    planned_bytes = lane_bytes + PLANNED_ROW_BYTES * lane_row_count
+    part_count = math.ceil(_EXTRACTION_MARGIN * planned_bytes / block_bytes)
+    part_bytes = planned_bytes / part_count
+    held_bytes = max(block_bytes, _estimate_held_bytes(lane_bytes, lane_row_count))
+    open_share = (block_bytes - part_bytes) / (held_bytes - part_bytes)
     amplification = open_share + (1 - open_share) * part_count
-    return MemoryLimits(
-        open_share * lane_bytes, result_bytes, lane_bytes / part_count, amplification
-    )
+    return limits._replace(extracted_bytes=part_bytes, read_amplification=amplification)
+
+
+def _estimate_held_bytes(lane_bytes: float, row_count: float) -> float:
+    return lane_bytes * (_HELD_SHARE if lane_bytes >= MIN_SEPARATE_ROW_BYTES * row_count else 1)
 
 
 class WorkerLoad(NamedTuple):
     """What one worker's memory depends on. Item counts are that worker's."""
 
     lane_bytes: float  # Of one open block for each lane.
+    first_block_bytes: float  # Of the distinct blocks that the lanes start in.
+    lane_row_count: float  # In `lane_bytes`.
     page_bytes: float  # Of the index pages that those lanes are in.
     step_item_count: float
     round_item_count: float
@@ -74,7 +87,10 @@ class MemoryPrediction(NamedTuple):
 
 def predict_memory(load: WorkerLoad, max_bytes: int, prefetch_rows: int | None) -> MemoryPrediction:
     """Predict the memory of blocks, index pages and rows once the scheduler's queues are full."""
-    limits, depth = divide_budget(max_bytes, load.lane_bytes), DepthController(load.has_transform)
+    limits, depth = (
+        divide_budget(max_bytes, load.lane_bytes, load.lane_row_count),
+        DepthController(load.has_transform),
+    )
     depth.step_count, depth.steps_per_second = sys.maxsize, load.steps_per_second
     result_count = depth.count_result_steps(load.has_high_latency) * load.step_item_count
     result_count = min(result_count, limits.result_bytes / load.result_item_bytes)
@@ -89,11 +105,11 @@ def predict_memory(load: WorkerLoad, max_bytes: int, prefetch_rows: int | None) 
         result_count = min(result_count, queue_count)
     result_count = min(result_count, load.max_item_count)
     byte_count = load.page_bytes + result_count * load.result_item_bytes
-    if limits.extracted_bytes:
-        byte_count += _BLOCK_SHARE * max_bytes
-    else:
-        # A lane starts inside a block, which may stay after the lane has left it.
-        byte_count += load.lane_bytes + min(load.lane_bytes, RESERVE_SHARE / 2 * max_bytes)
+    # A lane starts inside a block, which may stay after the lane has left it.
+    held_bytes = _estimate_held_bytes(load.lane_bytes, load.lane_row_count)
+    held_bytes += min(load.lane_bytes / 2, RESERVE_SHARE / 2 * max_bytes)
+    byte_count += min(max(held_bytes, load.first_block_bytes), _BLOCK_SHARE * max_bytes)
+    if not limits.extracted_bytes:
         queue_bytes = (
             min(queue_count, load.max_item_count) - result_count
         ) * load.stored_item_bytes

@@ -1,5 +1,6 @@
-"""The blocks and rows at the next positions of all of a rank's queues. It does no I/O."""
+"""The blocks and rows at the next positions of all of a rank's queues."""
 
+import math
 from collections import defaultdict
 from collections.abc import Mapping
 from typing import Any
@@ -18,18 +19,22 @@ from exactstream.order.sequencer import Sequencer
 from exactstream.order.shuffle import IntArray, group_indices
 from exactstream.order.state import BlockRecords, JobSettings
 from exactstream.reading.block_cache import BlockCache
-from exactstream.reading.block_table import BlockTable, SourceShape
+from exactstream.reading.block_table import BlockSource, BlockTable
+from exactstream.reading.memory import PAGE_SHARE, RESERVE_SHARE
 from exactstream.reading.read_queue import ReadQueue
 
 ENTRY_ID, ROW_INDEX, STORED_POSITION = range(3)  # The fields of a planned row.
 EXCLUDED_ROW_INDEX = -1  # Such a row's entry has no block, so nothing is read for it.
 TOKEN_BYTES = 4  # The memory of a token ID, and about the text of a token.
+_MAX_LOCATED_ROW_COUNT = 1 << 15  # At once, which limits the temporary arrays.
 
 
 class RowPlan:
     """Has a record for each planned position that has no result in the sequencer's buffer.
 
     Attributes:
+        pending_counts: How many of each queue's first records belong to unfinished tasks.
+        lane_counts: The rank's lanes in each source.
         row_rates: The expected rows of each queue per item of the job.
         reads_ahead: For each source, whether its blocks are read before a task needs them.
         demand_deadline: The latest deadline of a read that the sequencer's demands need.
@@ -39,69 +44,71 @@ class RowPlan:
         self,
         settings: JobSettings,
         sequencer: Sequencer,
-        sources: Mapping[int, SourceShape],
-        max_idle_bytes: float,
+        sources: Mapping[int, BlockSource],
+        max_bytes: int,
         resume_blocks: BlockRecords,
     ) -> None:
-        """Blocks without planned rows that no lane is in may take `max_idle_bytes`."""
+        """`max_bytes` is that of `PrefetchOptions`."""
         self.table = RaggedQueues(3)
         self.cache = BlockCache()
         self.row_rates: Any = np.empty(0)
         self.reads_ahead = np.zeros(len(sequencer.source_names), bool)
         self.demand_deadline = self.page_byte_count = 0
-        self._sequencer = sequencer
-        self._sources = sources
-        self._max_idle_bytes = max_idle_bytes
+        self.sequencer = sequencer
+        self.sources = sources
+        self._max_idle_bytes = RESERVE_SHARE / 2 * max_bytes  # For blocks that no lane is in.
+        self._max_page_bytes = PAGE_SHARE * max_bytes
+        self._resume_blocks = resume_blocks
         self._layouts = LayoutCache(settings)
-        self._packing = settings.packing
+        self.packing = settings.packing
         self._block_tables: dict[int, BlockTable] = {}
-        for index, source in sources.items():
-            records = resume_blocks.get(sequencer.source_names[index], {}).values()
-            blocks = source.copy_reader.decode_records(records) if source.copy_reader else {}
-            self._block_tables[index] = BlockTable(source, blocks)
         self.reads = ReadQueue(self.cache, self._block_tables)
         self._awaited_pages = EMPTY_INTEGERS  # By queue, 1 + the page that it lacks, or 0.
+        self._awaited_positions = EMPTY_INTEGERS  # The stored position that needs that page.
         self._waiting_queues: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
         self._item_rates: Any = np.empty(0)
         self.change_phase(EMPTY_INTEGERS)
 
     def change_phase(self, replaced_ids: IntArray) -> None:
         """Discard the plans of `replaced_ids`, and the positions that a rebalance has removed."""
-        queues, schedule = self._sequencer.queues, self._sequencer.schedule
+        queues, schedule = self.sequencer.queues, self.sequencer.schedule
         self.table.set_queue_count(len(queues))
         self._awaited_pages = extend_array(self._awaited_pages, len(queues))
         self._awaited_pages[replaced_ids] = 0
-        max_counts = queues.lengths - self._sequencer.buffer.get_stop_indices()
+        self._awaited_positions = extend_array(self._awaited_positions, len(queues))
+        self.pending_counts = np.zeros(len(queues), np.int64)
+        max_counts = queues.lengths - self.sequencer.buffer.get_stop_indices()
         max_counts[replaced_ids] = 0
         if len(removed := self.table.truncate_queues(max_counts)):
             self.cache.cancel_rows(self.table.records[removed, ENTRY_ID])
         if len(replaced_ids):
-            self.cache.expiry_indices[max_counts[self.cache.last_queue_ids] == 0] = 0
+            self.cache.expire_queues(max_counts == 0)
         # A source's positions are divided among its queues in proportion to their rates.
         shares = np.zeros(len(self.reads_ahead))
         shares[list(schedule.shares)] = list(schedule.shares.values())
-        self._queue_counts = np.bincount(queues.source_indices, minlength=len(shares))
         lengths = np.bincount(queues.source_indices, queues.lengths, len(shares))
         shares /= max(1, shares.sum()) * np.maximum(lengths, 1)
         rates = shares[queues.source_indices] * queues.lengths
-        self._item_rates = np.minimum(rates, 1 / self._sequencer.split_count)
+        self._item_rates = np.minimum(rates, 1 / self.sequencer.split_count)
         if len(schedule.shares) == 1:
-            self._item_rates = (rates > 0) / self._sequencer.split_count
+            self._item_rates = (rates > 0) / self.sequencer.split_count
         self.update_rates()
 
     def update_rates(self) -> None:
-        rows_per_item = self._sequencer.buffer.estimate_rows_per_item()
-        sources = self._sequencer.queues.source_indices
+        rows_per_item = self.sequencer.buffer.estimate_rows_per_item()
+        sources = self.sequencer.queues.source_indices
         self.row_rates = self._item_rates * rows_per_item[sources]
         item_bytes = np.zeros(len(rows_per_item))
-        for index, source in self._sources.items():
+        for index, source in self.sources.items():
             row_count = rows_per_item[index]
-            if self._packing and row_count == 1:  # No row has been tokenized yet.
-                sequence_bytes = TOKEN_BYTES * self._packing.sequence_length
+            if self.packing and row_count == 1:  # No row has been tokenized yet.
+                sequence_bytes = TOKEN_BYTES * self.packing.sequence_length
                 row_count = sequence_bytes * source.row_count / source.decoded_byte_count
             item_bytes[index] = row_count * source.stored_byte_count / source.row_count
-        lane_counts = [source.lane_count for source in self._sequencer.schedule.phase.sources]
+        lane_counts = [source.lane_count for source in self.sequencer.schedule.phase.sources]
         self.reads.lane_counts = np.array(lane_counts)[sources]
+        used_counts = self.reads.lane_counts * (self.row_rates > 0)
+        self.lane_counts = np.bincount(sources, used_counts, len(lane_counts)).astype(np.int64)
         self.reads.byte_rates = self._item_rates * item_bytes[sources]
 
     def describe_next_blocks(self, cursors: IntArray, item_count: float) -> BlockRecords:
@@ -109,10 +116,10 @@ class RowPlan:
 
         `cursors` has an entry per queue. A block is left out if its page is no longer held.
         """
-        sequencer, queues, records = self._sequencer, self._sequencer.queues, {}
+        sequencer, queues, records = self.sequencer, self.sequencer.queues, {}
         cursors = np.minimum(extend_array(cursors, len(queues)), queues.lengths)
         counts = np.minimum((item_count * self.row_rates + 1).astype(int), queues.lengths - cursors)
-        for index, source in self._sources.items():
+        for index, source in self.sources.items():
             queue_ids, columns = queues.list_queues(index)
             if not (source.copy_reader and source.has_high_latency and counts[queue_ids].any()):
                 continue
@@ -120,7 +127,7 @@ class RowPlan:
             if layout.permutes_blocks:
                 continue
             positions = queues.list_positions(queue_ids, cursors[queue_ids], counts[queue_ids])
-            table, located = self._block_tables[index], layout.locate_positions(positions)
+            table, located = self._get_block_table(index), layout.locate_positions(positions)
             split_ids = sequencer.split_ids[columns].repeat(counts[queue_ids])
             known = np.delete([split_ids, *located], table.find_missing_pages(*located)[0], axis=1)
             pairs = known[0] * source.block_count + table.find_blocks(*known[1:])[0]
@@ -136,8 +143,8 @@ class RowPlan:
 
         A queue stops at a page that is not in memory, whose read is then queued.
         """
-        queues, table = self._sequencer.queues, self.table
-        stop_indices = self._sequencer.buffer.get_stop_indices()
+        queues, table = self.sequencer.queues, self.table
+        stop_indices = self.sequencer.buffer.get_stop_indices()
         missing_counts = np.minimum(counts, queues.lengths - stop_indices) - table.counts
         is_extendable = (missing_counts > 0) & (self._awaited_pages == 0)
         is_selected = np.zeros(len(self.reads_ahead), bool)
@@ -145,8 +152,9 @@ class RowPlan:
         if len(queue_ids := (is_extendable & is_selected[queues.source_indices]).nonzero()[0]):
             indices = stop_indices + table.counts
             for group in group_indices(queues.source_indices[queue_ids]):
-                ids = queue_ids[group]
-                self._plan_positions(ids, indices[ids], missing_counts[ids])
+                part_count = missing_counts[queue_ids[group]].sum() // _MAX_LOCATED_ROW_COUNT + 1
+                for ids in np.array_split(queue_ids[group], min(part_count, len(group))):
+                    self._plan_positions(ids, indices[ids], missing_counts[ids])
             table.merge_records()
             indices = stop_indices + table.counts
             indices[indices == queues.lengths] = 1 << 62
@@ -157,36 +165,53 @@ class RowPlan:
     def add_page(self, source_index: int, page_id: int, page: Any) -> None:
         """Store a page of the source's index."""
         block_table = self._block_tables[source_index]
+        queue_ids = np.array(self._waiting_queues.pop((source_index, page_id)))
+        queue_ids = queue_ids[self._awaited_pages[queue_ids] == page_id + 1]
+        lane_count = max(1, self.lane_counts.item(source_index))
+        max_bytes = self._max_page_bytes * lane_count / max(1, self.lane_counts.sum())
+        if self.sequencer.schedule.phase.sources[source_index].stripes is None:
+            max_bytes = math.inf  # Order version 1 permutes all blocks of a segment.
         self.page_byte_count -= block_table.byte_count
-        block_table.add_page(page_id, page)
+        block_table.add_page(
+            page_id, page, self._awaited_positions[queue_ids], lane_count, max_bytes
+        )
         self.page_byte_count += block_table.byte_count
         self.reads.finish_page(source_index, page_id)
-        self._awaited_pages[self._waiting_queues.pop((source_index, page_id))] = 0
+        self._awaited_pages[queue_ids] = 0
 
     def estimate_deadlines(self, queue_ids: IntArray, offsets: IntArray) -> IntArray:
         """Return after how many of the run's items the rows at `offsets` of the plan are needed."""
-        offsets = offsets + self._sequencer.buffer.row_counts[queue_ids]
+        offsets = offsets + self.sequencer.buffer.row_counts[queue_ids]
         delays: IntArray = (offsets / np.maximum(self.row_rates[queue_ids], 1e-9)).astype(np.int64)
-        return delays + self._sequencer.builder.assembled_item_count
+        return delays + self.sequencer.builder.assembled_item_count
+
+    def _get_block_table(self, index: int) -> BlockTable:
+        """Create a source's table on first use. A rank reads few sources of a large mixture."""
+        if index not in self._block_tables:
+            source = self.sources[index]
+            records = self._resume_blocks.get(self.sequencer.source_names[index], {}).values()
+            blocks = source.copy_reader.decode_records(records) if source.copy_reader else {}
+            self._block_tables[index] = BlockTable(source, blocks)
+        return self._block_tables[index]
 
     def _queue_pages(self, queue_ids: IntArray, is_demanded: bool = True) -> None:
         deadlines = self.estimate_deadlines(queue_ids, self.table.counts[queue_ids])
         if is_demanded:
             deadlines = np.minimum(deadlines, self.demand_deadline)
-        sources = self._sequencer.queues.source_indices[queue_ids].tolist()
+        sources = self.sequencer.queues.source_indices[queue_ids].tolist()
         page_ids = (self._awaited_pages[queue_ids] - 1).tolist()
         for entry in zip(sources, page_ids, deadlines.tolist(), strict=True):
             self.reads.add_page(*entry)
 
     def _plan_positions(self, queue_ids: IntArray, indices: IntArray, counts: IntArray) -> None:
         """Append `counts` records to queues of one source, or as many as its pages allow."""
-        queues, phase = self._sequencer.queues, self._sequencer.schedule.phase
+        queues, phase = self.sequencer.queues, self.sequencer.schedule.phase
         source_index = queues.source_indices.item(queue_ids[0])
-        source, block_table = self._sources[source_index], self._block_tables[source_index]
+        source, block_table = self.sources[source_index], self._get_block_table(source_index)
         layout = self._layouts.get_layout(phase, source_index, source)
         positions = queues.list_positions(queue_ids, indices, counts)
         segment_ids, offsets = layout.locate_positions(positions)
-        missing, page_ids = block_table.find_missing_pages(segment_ids, offsets)
+        missing, page_ids, missing_positions = block_table.find_missing_pages(segment_ids, offsets)
         waiting_ids = EMPTY_INTEGERS
         if len(missing):
             starts = counts.cumsum() - counts
@@ -194,6 +219,7 @@ class RowPlan:
             firsts, waiting_ids = run_lengths.cumsum() - run_lengths, queue_ids[groups]
             counts[groups] = missing[firsts] - starts[groups]
             self._awaited_pages[waiting_ids] = page_ids[firsts] + 1
+            self._awaited_positions[waiting_ids] = missing_positions[firsts]
             for pair in zip(page_ids[firsts].tolist(), waiting_ids.tolist(), strict=True):
                 self._waiting_queues[source_index, pair[0]].append(pair[1])
             kept, groups = expand_ranges(starts, counts), counts.nonzero()[0]
@@ -212,22 +238,21 @@ class RowPlan:
                 rows, offsets, block_ids = rows[is_kept], offsets[is_kept], block_ids[is_kept]
                 row_indices, stored_positions = row_indices[is_kept], stored_positions[is_kept]
         if len(offsets):
-            is_small = source.decoded_byte_count * len(self._sources) <= self._max_idle_bytes
+            is_small = source.decoded_byte_count * len(self.sources) <= self._max_idle_bytes
             entry_ids = self.cache.plan_rows(source_index, block_ids, block_table, is_small)
             row_queue_ids = queue_ids.repeat(counts)[rows]
-            self.cache.last_queue_ids[entry_ids] = row_queue_ids
             expiry_indices = expand_ranges(indices + 2 * layout.lane_count, counts)
-            self.cache.expiry_indices[entry_ids] = expiry_indices[rows]
+            self.cache.set_expiry(entry_ids, row_queue_ids, expiry_indices[rows])
             if self.reads_ahead[source_index]:
                 offsets = expand_ranges(self.table.counts[queue_ids], counts)[rows]
                 self.reads.add_blocks(entry_ids, self.estimate_deadlines(row_queue_ids, offsets))
                 row_counts = queues.lengths[row_queue_ids] - expand_ranges(indices, counts)[rows]
                 row_counts //= layout.lane_count
                 row_counts *= layout.get_directions(positions[rows])
-                self.cache.lane_row_counts[entry_ids[::-1]] = row_counts[::-1]
+                self.cache.set_lane_row_counts(entry_ids, row_counts)
             records.T[:, rows] = (entry_ids, row_indices, stored_positions)
             self.page_byte_count -= block_table.byte_count
-            block_table.evict_pages(layout.lane_count * self._queue_counts.item(source_index))
+            block_table.evict_windows(max(1, self.lane_counts.item(source_index)))
             self.page_byte_count += block_table.byte_count
         if len(records):
             self.table.append_records(queue_ids, counts, records)

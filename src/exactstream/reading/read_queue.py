@@ -1,16 +1,17 @@
-"""Orders a rank's reads by the item that needs them, and merges adjacent ones. It does no I/O."""
+"""Orders a rank's reads by the item that needs them, and merges adjacent ones."""
 
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from heapq import heappop, heappush
+from typing import Any
 
 import numpy as np
 
 from exactstream.order.ragged import EMPTY_INTEGERS
 from exactstream.order.shuffle import IntArray
-from exactstream.reading.block_cache import ABSENT, REQUESTED, BlockCache
-from exactstream.reading.block_table import BlockTable
+from exactstream.reading.block_cache import ABSENT, BlockCache
+from exactstream.reading.block_table import BlockSource, BlockTable
 from exactstream.storage import ReadPriority
 
 MAX_REQUEST_BYTES = 1 << 20  # Of all lanes of a queue together, beyond their first blocks.
@@ -22,12 +23,24 @@ _BLOCK = -1  # Takes the place of a page's source index in a heap entry.
 class ReadRequest:
     """One page of a source's index, or else adjacent blocks of one file in ascending order."""
 
+    source: BlockSource
     source_index: int
     page_id: int | None
     entry_ids: IntArray
+    blocks: list[Any]
     byte_count: int
     deadline: int
     priority: ReadPriority = field(default_factory=ReadPriority)
+
+    def read_source(self) -> Any:
+        """Return the page, each block's payload, or the exception. Any thread may call this."""
+        try:
+            with self.priority.apply_to_reads():
+                if self.page_id is not None:
+                    return self.source.read_page(self.page_id)
+                return self.source.fetch_blocks(self.blocks)
+        except Exception as error:
+            return error
 
 
 class ReadQueue:
@@ -80,7 +93,8 @@ class ReadQueue:
         cache, (deadline, source_index, key) = self.cache, heappop(self._heap)
         if source_index != _BLOCK:
             self._deadlines[source_index, key] = -math.inf  # It is not queued again.
-            return ReadRequest(source_index, key, EMPTY_INTEGERS, 0, deadline)
+            source = self._block_tables[source_index].source
+            return ReadRequest(source, source_index, key, EMPTY_INTEGERS, [], 0, deadline)
         del self._deadlines[source_index, key]
         entry_id = cache.get_entry_id(key)
         queue_id = cache.last_queue_ids.item(entry_id)
@@ -90,9 +104,9 @@ class ReadQueue:
         if max_item_count < math.inf:
             max_bytes = min(max_bytes, max_item_count * self.byte_rates.item(queue_id) / lane_count)
         entry_ids = np.array(self._list_adjacent_entries(entry_id, max_bytes, max_block_bytes))
-        cache.set_state(entry_ids, REQUESTED, sizes := cache.stored_sizes[entry_ids])
-        source_index = cache.get_source_index(entry_id)
-        return ReadRequest(source_index, None, entry_ids, int(sizes.sum()), deadline)
+        byte_count, source_index = cache.request_blocks(entry_ids), cache.get_source_index(entry_id)
+        source, blocks = self._block_tables[source_index].source, cache.blocks[entry_ids].tolist()
+        return ReadRequest(source, source_index, None, entry_ids, blocks, byte_count, deadline)
 
     def _list_adjacent_entries(
         self, first_id: int, max_bytes: float, max_block_bytes: float

@@ -1,6 +1,5 @@
 """The values of many rows, which can be selected and concatenated without a loop over them."""
 
-from collections import deque
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from itertools import islice, pairwise
@@ -10,17 +9,14 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from exactstream.formats.row_table import create_object_array
 from exactstream.order.packing import TokenArray
 from exactstream.order.shuffle import IntArray
 from exactstream.order.token_fields import TOKEN_FIELD
 
 NO_TOKENS: TokenArray = np.empty(0, np.int32)
+_ARRAY_NAMES = ("buffers", "dtypes", "starts", "lengths")
 _JOINED_TOKEN_COUNT = 1 << 15  # These stay in the CPU cache between the join and the cast.
-
-
-def create_object_array(values: Sequence[Any]) -> NDArray[np.object_]:
-    """Return a one-dimensional array, also if the values are sequences."""
-    return np.fromiter(values, object, len(values))
 
 
 @dataclass(slots=True, eq=False)
@@ -48,14 +44,14 @@ class ObjectRows:
 
 @dataclass(slots=True, eq=False)
 class TokenRows:
-    """Ragged token IDs: row `i` is `buffers[i][starts[i] : starts[i] + lengths[i]]`.
+    """Ragged token IDs: row `i` has `lengths[i]` of them, from byte `starts[i]` of `buffers[i]`.
 
-    A buffer is a contiguous array whose integers fit in 32 bits. Rows may share one, and nothing
-    may modify it. Only `copy_tokens` copies tokens. With `has_fields`, a buffer may instead be a
-    structured array of `order.token_fields`.
+    A buffer is `bytes` or a contiguous array, with integers of `dtypes[i]` that fit in 32 bits.
+    Nothing may modify it. With `has_fields`, a dtype may be a structure of `order.token_fields`.
     """
 
     buffers: NDArray[np.object_]
+    dtypes: NDArray[np.object_]
     starts: IntArray
     lengths: IntArray
     has_fields: bool = False
@@ -63,22 +59,22 @@ class TokenRows:
     @classmethod
     def from_list(cls, rows: Sequence[NDArray[Any]]) -> "TokenRows":
         lengths = np.fromiter(map(len, rows), np.int64, len(rows))
-        has_fields = any(map(attrgetter("dtype.names"), rows))
-        return cls(create_object_array(rows), np.zeros(len(rows), np.int64), lengths, has_fields)
+        dtypes = list(map(attrgetter("dtype"), rows))
+        has_fields = any(map(attrgetter("names"), dtypes))
+        return cls(
+            create_object_array(rows), create_object_array(dtypes), 0 * lengths, lengths, has_fields
+        )
 
     def take_rows(self, indices: IntArray) -> "TokenRows":
-        return TokenRows(
-            self.buffers.take(indices), self.starts[indices], self.lengths[indices], self.has_fields
-        )
+        arrays = {name: getattr(self, name).take(indices) for name in _ARRAY_NAMES}
+        return TokenRows(**arrays, has_fields=self.has_fields)
 
     def concatenate_rows(self, others: Sequence["TokenRows"]) -> "TokenRows":
         batches = (self, *others)
-        return TokenRows(
-            np.concatenate([batch.buffers for batch in batches]),
-            np.concatenate([batch.starts for batch in batches]),
-            np.concatenate([batch.lengths for batch in batches]),
-            any(batch.has_fields for batch in batches),
-        )
+        arrays = {
+            name: np.concatenate([getattr(b, name) for b in batches]) for name in _ARRAY_NAMES
+        }
+        return TokenRows(**arrays, has_fields=any(batch.has_fields for batch in batches))
 
     def list_rows(self, indices: IntArray) -> list[TokenArray]:
         """Return the rows as 32-bit or structured arrays, which may be views."""
@@ -95,42 +91,39 @@ class TokenRows:
     ) -> None:
         """Copy `counts[i]` tokens, from offset `starts[i]` of row `indices[i]`, into `output`.
 
-        `output_offsets` must ascend. The elements between the copied ranges may be set to 0.
+        `output_offsets` must ascend. The elements between the copied ranges get arbitrary values.
         """
-        parts = self._iterate_parts(indices, self.starts[indices] + starts, counts)
-        dtypes = set(map(attrgetter("dtype"), self.buffers.take(indices).tolist()))
-        if not self.has_fields and len(dtypes) == 1 and output.dtype not in dtypes:
-            _cast_parts(parts, dtypes.pop(), counts, output, output_offsets)
+        buffers, dtypes = self.buffers.take(indices).tolist(), self.dtypes.take(indices).tolist()
+        is_uniform = (
+            dtypes.count(dtype := dtypes[0]) == len(dtypes) and len(set(map(type, buffers))) == 1
+        )
+        if self.has_fields or not is_uniform:
+            starts = self.starts[indices] + starts * [dtype.itemsize for dtype in dtypes]
+            parts = self._iterate_parts(indices, starts, counts)
+            for offset, part in zip(output_offsets.tolist(), parts, strict=True):
+                output[offset : offset + len(part)] = (
+                    part[TOKEN_FIELD] if part.dtype.names else part
+                )
             return
-        if self.has_fields:
-            parts = (part[TOKEN_FIELD] if part.dtype.names else part for part in parts)
-        deque(map(output.__setitem__, _iterate_slices(output_offsets, counts), parts), maxlen=0)
+        # NumPy's setup of a cast exceeds a short copy, so rows and gaps are joined first.
+        unit = dtype.itemsize if type(buffers[0]) is bytes else 1  # An array starts at its byte 0.
+        starts = self.starts[indices] + starts * unit
+        parts = map(
+            getitem, buffers, map(slice, starts.tolist(), (starts + counts * unit).tolist())
+        )
+        gaps = np.diff(output_offsets, append=len(output)) - counts
+        fillers, sizes = np.empty(gaps.max() + 1, object), np.bincount(gaps).nonzero()[0]
+        fillers[sizes] = create_object_array(list(map(bytes, (sizes * dtype.itemsize).tolist())))
+        bounds = np.diff(output_offsets // _JOINED_TOKEN_COUNT, prepend=-1).nonzero()[0].tolist()
+        filler_list, offsets = fillers.take(gaps).tolist(), output_offsets[bounds].tolist()
+        for offset, (start, stop) in zip(offsets, pairwise([*bounds, len(indices)]), strict=True):
+            items = [b""] * (2 * (stop - start))
+            items[::2], items[1::2] = islice(parts, stop - start), filler_list[start:stop]
+            tokens = np.frombuffer(b"".join(items), dtype)
+            output[offset : offset + len(tokens)] = tokens
 
     def _iterate_parts(
-        self, indices: IntArray, buffer_offsets: IntArray, counts: IntArray
+        self, indices: IntArray, byte_offsets: IntArray, counts: IntArray
     ) -> Iterator[Any]:
-        buffers = self.buffers.take(indices).tolist()
-        return map(getitem, buffers, _iterate_slices(buffer_offsets, counts))
-
-
-def _cast_parts(
-    parts: Iterator[Any],
-    dtype: np.dtype[Any],
-    counts: IntArray,
-    output: TokenArray,
-    offsets: IntArray,
-) -> None:
-    """Copy `parts` to `offsets`, joined in groups: NumPy's setup of a cast exceeds a short copy."""
-    gaps = np.append(np.diff(offsets) - counts[:-1], 0)
-    sizes, inverse = np.unique(gaps * dtype.itemsize, return_inverse=True)
-    fillers = create_object_array(list(map(bytes, sizes.tolist())))[inverse].tolist()
-    group_starts = np.diff(offsets // _JOINED_TOKEN_COUNT, prepend=-1).nonzero()[0].tolist()
-    for start, stop in pairwise([*group_starts, len(counts)]):
-        items = [b""] * (2 * (stop - start))
-        items[::2], items[1::2] = islice(parts, stop - start), fillers[start:stop]
-        tokens, offset = np.frombuffer(b"".join(items), dtype), offsets.item(start)
-        output[offset : offset + len(tokens)] = tokens
-
-
-def _iterate_slices(starts: IntArray, counts: IntArray) -> Iterator[slice]:
-    return map(slice, starts.tolist(), (starts + counts).tolist())
+        arguments = (self.buffers.take(indices), self.dtypes.take(indices), counts, byte_offsets)
+        return map(np.frombuffer, *(values.tolist() for values in arguments))

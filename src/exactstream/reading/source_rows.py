@@ -58,9 +58,9 @@ def read_rows(index: Index, row_ids: Sequence[int], epoch: int) -> Iterator[Sour
         block = index.find_stored_block(positions.item(start))
         indices = positions[start:] - block.stored_position
         count = int(np.append((indices >= 0) & (indices < block.row_count), False).argmin())
-        block_rows = index.open_block(block, index.fetch_block(block), indices[:count])
+        block_rows = index.read_block(block)
         for offset in range(count):
-            rows, errors = block_rows.decode_rows(offset, offset + 1)
+            rows, errors = block_rows.take_rows(indices[offset : offset + 1]).decode_rows()
             yield SourceRow(index, row_ids[start + offset], epoch, rows[0], errors.get(0))
         start += count
 

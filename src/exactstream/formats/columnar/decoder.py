@@ -1,9 +1,9 @@
 """Selects a block's extents by column, and opens them. pyarrow is imported only if needed."""
 
-from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from functools import cached_property, lru_cache
-from itertools import accumulate
+from itertools import accumulate, groupby
+from operator import itemgetter
 from typing import TYPE_CHECKING, Any, TypedDict, cast
 
 import msgspec
@@ -13,8 +13,8 @@ from exactstream.formats.base import (
     Block,
     Buffer,
     Extent,
+    FetchedBlocks,
     FileRecord,
-    IntArray,
     Payload,
     ReadOptions,
 )
@@ -29,21 +29,16 @@ from exactstream.formats.columnar.layout import (
 from exactstream.formats.columnar.rows import (
     Column,
     ColumnarCodec,
-    ColumnForm,
-    OpenBlock,
-    create_row_table,
     open_arrow_column,
     open_buffer_column,
 )
 from exactstream.formats.columnar.snappy import decompress_elements
 from exactstream.formats.compressed import thread_state
 from exactstream.formats.row_table import (
-    FetchedBlocks,
-    RowTable,
-    StoreBuffer,
-    TableRows,
-    open_table_rows,
-    select_store,
+    CODEC,
+    ByteRowCodec,
+    OpenBlocks,
+    get_byte_row_codec,
 )
 from exactstream.formats.sized_rows import check_columns
 from exactstream.formats.value_encoding import create_value_decoder, encode_value
@@ -92,6 +87,13 @@ class _ShardReader:
 _load_shard_reader = lru_cache(maxsize=256)(_ShardReader)
 
 
+@lru_cache(maxsize=1024)
+def _get_codec(
+    shard: _ShardReader, indices: Sequence[int], lists_as_numpy: bool, *forms: Any
+) -> ColumnarCodec:
+    return ColumnarCodec([shard.columns[index] for index in indices], forms, lists_as_numpy)
+
+
 def _decompress_buffers(column: BufferColumn, data: Payload) -> list[memoryview]:
     first = data[0]
     if column.zstd_size:
@@ -101,7 +103,7 @@ def _decompress_buffers(column: BufferColumn, data: Payload) -> list[memoryview]
     if column.snappy_size:
         buffers.append(decompress_elements(data[1], column.snappy_size))
     elif column.extent_count == 2:
-        buffers.append(memoryview(data[1]))
+        buffers.append(data[1])
     return buffers
 
 
@@ -118,44 +120,38 @@ class ColumnarDecoder:
         indices = self._select_columns(block.file, _load_shard_reader(block.file.context))
         return [extent for i in indices for extent in block.extents[bounds[i] : bounds[i + 1]]]
 
-    def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> TableRows:
-        return open_table_rows(self.open_tables, block, payload, row_order)
-
-    def open_tables(self, blocks: FetchedBlocks, store_buffer: StoreBuffer) -> list[RowTable]:
-        """Return a table for each combination of a schema and the columns that have nulls."""
-        groups: defaultdict[tuple[Any, ...], list[OpenBlock]] = defaultdict(list)
-        for key, block, payload in blocks:
-            shard = _load_shard_reader(block.file.context)
-            indices = self._select_columns(block.file, shard)
-            store = select_store(block, store_buffer)
-            columns = _open_columns(shard, indices, block, payload, key, store)
-            null_flags = [validity is not None for _, _, _, validity, _, _ in columns]
-            groups[shard, indices, *null_flags].append((key, block.row_count, columns))
-        tables = []
-        for (shard, indices, *null_flags), open_blocks in groups.items():
-            forms = tuple(
-                ColumnForm(shard.columns[index], has_nulls, self._options.lists_as_numpy)
-                for index, has_nulls in zip(indices, null_flags, strict=True)
-            )
-            tables.append(create_row_table(forms, open_blocks))
-        return tables
+    def open_blocks(self, blocks: FetchedBlocks) -> Iterator[OpenBlocks]:
+        """Yield a result for each run of blocks with the same schema and columns with nulls."""
+        for codec, group in groupby(self._iterate_columns(blocks), itemgetter(0)):
+            yield codec.collect_blocks(map(itemgetter(1), group))
 
     def encode_rows(self, block: Block, payload: Payload) -> list[bytes]:
         """Return a MessagePack map of each row's selected columns, in the file's column order."""
         decoder = ColumnarDecoder(ReadOptions(self._options.columns, lists_as_numpy=True))
-        table = decoder.open_block(block, payload, np.arange(block.row_count)).table
-        contents = [table.contents[0]] * block.row_count
-        rows, _ = cast(ColumnarCodec, table.codec).convert_rows(contents, table.records)
+        rows = next(decoder.open_blocks([(block, payload)])).rows
+        codec = rows[CODEC][0]
+        columns = dict(zip(codec.names, codec.decode_columns(rows)[0], strict=True))
         names = sorted(
-            rows[0], key=_load_shard_reader(block.file.context).index_by_name.__getitem__
+            columns, key=_load_shard_reader(block.file.context).index_by_name.__getitem__
         )
-        return [encode_value({name: row[name] for name in names}) for row in rows]
+        return [encode_value({n: columns[n][i] for n in names}) for i in range(block.row_count)]
 
-    def create_row_decoder(self, file: FileRecord) -> Callable[[Buffer], Any]:
+    def get_copy_codec(self, file: FileRecord) -> ByteRowCodec:
         indices = list(self._select_columns(file, _load_shard_reader(file.context)))
-        return _compile_row_decoder(self._options, indices == sorted(indices))
+        return get_byte_row_codec(_compile_row_decoder(self._options, indices == sorted(indices)))
 
-    def _select_columns(self, file: FileRecord, shard: _ShardReader) -> Sequence[int]:
+    def _iterate_columns(
+        self, blocks: FetchedBlocks
+    ) -> Iterator[tuple[ColumnarCodec, list[Column]]]:
+        """Yield each block's codec and its selected columns."""
+        lists_as_numpy, get_form = self._options.lists_as_numpy, itemgetter(0)
+        for block, payload in blocks:
+            shard = _load_shard_reader(block.file.context)
+            indices = self._select_columns(block.file, shard)
+            columns = _open_columns(shard, indices, block, payload)
+            yield _get_codec(shard, indices, lists_as_numpy, *map(get_form, columns)), columns
+
+    def _select_columns(self, file: FileRecord, shard: _ShardReader) -> range | tuple[int, ...]:
         if self._options.columns is None:
             return range(len(shard.columns))
         check_columns(self._options.columns, shard.index_by_name, file.path)
@@ -184,12 +180,7 @@ def _compile_row_decoder(options: ReadOptions, is_in_file_order: bool) -> Callab
 
 
 def _open_columns(
-    shard: _ShardReader,
-    indices: Sequence[int],
-    block: Block,
-    payload: Payload,
-    key: int,
-    store_buffer: StoreBuffer,
+    shard: _ShardReader, indices: Sequence[int], block: Block, payload: Payload
 ) -> list[Column]:
     """Open the columns at `indices` of one block, whose extents `payload` holds in that order."""
     stored_columns, row_count = _decode_columns(block.context), block.row_count
@@ -206,7 +197,7 @@ def _open_columns(
         elif schema.kind is ColumnKind.OTHER:
             from exactstream.formats.columnar.arrays import build_array
 
-            data = list(map(bytes, data))  # A view would keep the other columns in memory twice.
+            data = list(map(bytes, data))  # pyarrow needs aligned buffers.
             nodes = iter(stored.node_lengths), iter(_decompress_buffers(stored, data))
             columns[index] = open_arrow_column(build_array(shard.fields[index].type, *nodes))
         else:
@@ -214,9 +205,7 @@ def _open_columns(
             if isinstance(stored, NarrowListColumn):
                 values = np.frombuffer(buffers[-1], stored.stored_dtype)
                 buffers[-1] = values.astype(schema.value_dtype).view(np.uint8).data
-            columns[index] = open_buffer_column(
-                schema, buffers, stored.prefix_size, row_count, key, store_buffer
-            )
+            columns[index] = open_buffer_column(schema, buffers, stored.prefix_size, row_count)
     if chunks:
         from exactstream.formats.columnar.arrays import get_buffers
 
@@ -226,7 +215,5 @@ def _open_columns(
             if (schema := shard.columns[index]).kind is ColumnKind.OTHER:
                 columns[index] = open_arrow_column(array)
             else:
-                columns[index] = open_buffer_column(
-                    schema, get_buffers(array), 0, row_count, key, store_buffer
-                )
+                columns[index] = open_buffer_column(schema, get_buffers(array), 0, row_count)
     return [columns[index] for index in indices]

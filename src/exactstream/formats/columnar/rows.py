@@ -1,21 +1,28 @@
 """Turns columns into Python rows, with one call for the rows of many blocks.
 
-Numbers, strings, bytes and lists of numbers are read from their Arrow buffers with NumPy alone.
-That saves the import of pyarrow at resume, and the copy that `Array.take` would make.
+Numbers, strings, bytes and lists of numbers are read from their Arrow buffers with NumPy alone,
+which saves the import of pyarrow at resume.
 """
 
-from collections import defaultdict
-from collections.abc import Sequence
-from functools import lru_cache
-from operator import itemgetter
-from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from functools import partial
+from itertools import accumulate, pairwise
+from typing import TYPE_CHECKING, Any, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
-from exactstream.formats.base import IntArray
 from exactstream.formats.columnar.layout import ColumnKind, ColumnSchema
-from exactstream.formats.row_table import DecodedRows, RowTable, StoreBuffer
+from exactstream.formats.row_table import (
+    CODEC,
+    ByteColumn,
+    DecodedRows,
+    OpenBlocks,
+    RowTable,
+    map_values,
+)
+from exactstream.formats.value_encoding import create_value_decoder, encode_value
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -23,24 +30,15 @@ if TYPE_CHECKING:
 Buffers: TypeAlias = Sequence[memoryview]
 """An array's buffers in the order of `pyarrow.Array.buffers`. An absent buffer is empty."""
 
-_WIDE_DTYPES = {"i": "i8", "u": "u8", "f": "f8"}
-_NUMBER, _NUMBER_LIST = ColumnKind.NUMBER, ColumnKind.NUMBER_LIST  # Enum attributes are slow.
+Column: TypeAlias = tuple[tuple[ColumnKind, bool], Any, Any]
+"""One column of one block: its form, its values, and each row's validity or None.
 
+The form is its kind and whether it has nulls. The values are the bytes of numbers, or else the
+arguments of `ByteColumn.add_block`. Those of `ColumnKind.OTHER` come from `encode_value`."""
 
-class ColumnForm(NamedTuple):
-    """How a column's values follow from its content and from its fields of a row's record."""
-
-    schema: ColumnSchema
-    has_nulls: bool  # If so, the last field is 0 for a null.
-    lists_as_numpy: bool
-
-
-Column: TypeAlias = tuple[Any, int, Any, Any, int, int]
-"""One column of one block: its content, that content's size, its stored numbers or offsets, each
-row's validity or None, and what to add to an offset for a value's start and for its stop."""
-
-OpenBlock: TypeAlias = tuple[int, int, list[Column]]
-"""A block's key, row count and columns."""
+# Enum attributes are slow.
+_NUMBER, _STRING, _NUMBER_LIST = ColumnKind.NUMBER, ColumnKind.STRING, ColumnKind.NUMBER_LIST
+_OFFSET_FORMATS: dict[str, Any] = {"<i4": "i", "<i8": "q"}
 
 
 def _unpack_validity(bitmap: memoryview) -> NDArray[np.bool_]:
@@ -48,138 +46,48 @@ def _unpack_validity(bitmap: memoryview) -> NDArray[np.bool_]:
 
 
 def _insert_nulls(values: list[Any], validity: NDArray[np.bool_]) -> list[Any]:
-    return [
-        value if valid else None for value, valid in zip(values, validity.tolist(), strict=True)
-    ]
+    pairs = zip(values, validity.tolist(), strict=False)
+    return [value if is_valid else None for value, is_valid in pairs]
 
 
 def open_buffer_column(
-    schema: ColumnSchema,
-    buffers: Buffers,
-    prefix_size: int,
-    row_count: int,
-    key: int,
-    store_buffer: StoreBuffer,
+    schema: ColumnSchema, buffers: Buffers, prefix_size: int, row_count: int
 ) -> Column:
-    """Store the values of strings, bytes or lists. Numbers go into the records instead.
-
-    Numbers and offsets are copied, because a view would keep the whole payload in memory.
-    """
     validity = _unpack_validity(buffers[0])[:row_count] if buffers[0] else None
+    form = schema.kind, validity is not None
     if schema.kind is _NUMBER:
-        numbers = buffers[1][: row_count * int(schema.value_dtype[2])].tobytes()
-        return None, 0, numbers, validity, 0, 0
-    content, offset = store_buffer(key, values := buffers[-1])
-    if schema.kind is _NUMBER_LIST:
-        item_size = int(schema.value_dtype[2])
-        elements = np.frombuffer(content, schema.value_dtype, len(values) // item_size, offset)
-        content, offset = (elements, _unpack_validity(buffers[-2]) if buffers[-2] else None), 0
+        return form, buffers[1][: row_count * int(schema.value_dtype[2])], validity
     if schema.list_size:
-        offsets: Any = np.arange(row_count + 1, dtype=np.int64) * schema.list_size
+        offsets: Any = range(0, (row_count + 1) * schema.list_size, schema.list_size)
     else:
-        offsets = buffers[1][: (row_count + 1) * int(schema.offset_dtype[2])].tobytes()
-    return content, len(values), offsets, validity, offset + prefix_size, offset
+        offsets = buffers[1][: (row_count + 1) * int(schema.offset_dtype[2])]
+        offsets = offsets.cast(_OFFSET_FORMATS[schema.offset_dtype])
+    if schema.kind is not _NUMBER_LIST:
+        return form, (buffers[-1], offsets, prefix_size), validity
+    if not buffers[-2]:
+        return (
+            form,
+            (buffers[-1], np.array(offsets, np.int64) * int(schema.value_dtype[2])),
+            validity,
+        )
+    elements = np.frombuffer(buffers[-1], schema.value_dtype, offsets[-1])
+    is_valid = _unpack_validity(buffers[-2])
+    parts = [(elements[start:stop], is_valid[start:stop]) for start, stop in pairwise(offsets)]
+    values = [v.copy() if mask.all() else _insert_nulls(v.tolist(), mask) for v, mask in parts]
+    return _encode_column(values if validity is None else _insert_nulls(values, validity))
 
 
 def open_arrow_column(array: "pa.Array") -> Column:
-    """Describe values of any other type by their index. pyarrow converts them."""
-    return array, array.get_total_buffer_size(), None, None, 0, 0
+    """Encode each value of any other type, or the error with which pyarrow refuses it."""
+    with suppress(ValueError, ArithmeticError):
+        return _encode_column(array.to_pylist())
+    values, errors = map_values(lambda i: array.slice(i, 1).to_pylist()[0], range(len(array)))
+    return _encode_column(errors.get(index, value) for index, value in enumerate(values))
 
 
-def create_row_table(forms: tuple[ColumnForm, ...], blocks: list[OpenBlock]) -> RowTable:
-    """Build the records of blocks with equal `forms`, with no NumPy call per block."""
-    keys, row_counts, block_columns = zip(*blocks, strict=True)
-    counts, rows = np.array(row_counts), np.arange(sum(row_counts))
-    offset_indices = rows + np.arange(len(blocks)).repeat(counts)  # A block has an extra offset.
-    fields, column_contents, column_sizes = [], [], []
-    for form, columns in zip(forms, zip(*block_columns, strict=True), strict=True):
-        contents, sizes, stored, validities, *bases = zip(*columns, strict=True)
-        column_contents.append(contents)
-        column_sizes.append(sizes)
-        if form.schema.kind is ColumnKind.OTHER:
-            fields.append(rows - (counts.cumsum() - counts).repeat(counts))
-        elif form.schema.kind is _NUMBER:
-            numbers = np.frombuffer(b"".join(stored), form.schema.value_dtype)
-            with np.errstate(invalid="ignore"):  # A signaling NaN.
-                fields.append(numbers.astype(_WIDE_DTYPES[numbers.dtype.kind]).view(np.int64))
-        else:
-            offsets = np.frombuffer(b"".join(stored), form.schema.offset_dtype or "i8")
-            starts, stops = np.array(bases, np.int64).repeat(counts, axis=1)
-            fields += [starts + offsets[offset_indices], stops + offsets[1:][offset_indices]]
-        if form.has_nulls:
-            fields.append(np.concatenate(validities))
-    block_contents = list(zip(*column_contents, strict=True))
-    byte_counts = list(map(sum, zip(*column_sizes, strict=True)))
-    records = np.array(fields, np.int64).T
-    return RowTable(_get_codec(forms), keys, block_contents, row_counts, byte_counts, records)
-
-
-def _decode_strings(
-    name: str, ranges: list[list[Any]], errors: dict[int, Exception]
-) -> list[str | None]:
-    values: list[str | None] = []
-    for data, start, stop in zip(*ranges, strict=True):
-        part = data[start:stop]
-        try:
-            values.append(part.decode() if type(part) is bytes else str(part, "utf-8"))
-        except UnicodeDecodeError as error:
-            error.reason += f" (column {name!r})"
-            errors.setdefault(len(values), error.with_traceback(None))
-            values.append(None)
-    return values
-
-
-def _convert_lists(ranges: list[list[Any]], lists_as_numpy: bool) -> list[Any]:
-    values = []
-    for (elements, validity), start, stop in zip(*ranges, strict=True):
-        if validity is not None and not validity[start:stop].all():
-            values.append(_insert_nulls(elements[start:stop].tolist(), validity[start:stop]))
-        elif lists_as_numpy:  # A copy is writable, and does not keep the block in memory.
-            values.append(elements[start:stop].copy())
-        else:
-            values.append(elements[start:stop].tolist())
-    return values
-
-
-def _convert_arrow_values(
-    arrays: "list[pa.Array]", indices: IntArray, errors: dict[int, Exception]
-) -> list[Any]:
-    import pyarrow as pa
-
-    values: list[Any] = [None] * len(arrays)
-    groups = defaultdict(list)
-    for offset, array in enumerate(arrays):
-        groups[id(array)].append(offset)
-    for offsets in groups.values():
-        # `pa.array(indices)` would import pandas wherever that is installed.
-        array, buffers = arrays[offsets[0]], [None, pa.py_buffer(indices[offsets])]
-        try:
-            taken = array.take(pa.Array.from_buffers(pa.int64(), len(offsets), buffers))
-            for offset, value in zip(offsets, taken.to_pylist(), strict=True):
-                values[offset] = value
-        except (ValueError, ArithmeticError, NotImplementedError):  # `take` lacks a few types.
-            for offset in offsets:
-                try:
-                    (values[offset],) = array.slice(indices.item(offset), 1).to_pylist()
-                except (ValueError, ArithmeticError) as error:
-                    error.__context__ = None
-                    errors.setdefault(offset, error.with_traceback(None))
-    return values
-
-
-def _convert_values(
-    form: ColumnForm, contents: list[Any], fields: IntArray, errors: dict[int, Exception]
-) -> list[Any]:
-    if form.schema.kind is ColumnKind.OTHER:
-        return _convert_arrow_values(contents, fields[0], errors)
-    # The range of a null may hold arbitrary bytes, so it is read as an empty range.
-    stops = fields[1] * fields[2] if form.has_nulls else fields[1]
-    ranges = [contents, fields[0].tolist(), stops.tolist()]
-    if form.schema.kind is ColumnKind.STRING:
-        return _decode_strings(form.schema.name, ranges, errors)
-    if form.schema.kind is ColumnKind.BINARY:
-        return [bytes(data[start:stop]) for data, start, stop in zip(*ranges, strict=True)]
-    return _convert_lists(ranges, form.lists_as_numpy)
+def _encode_column(values: Iterable[Any]) -> Column:
+    parts = list(map(encode_value, values))
+    return (ColumnKind.OTHER, False), (b"".join(parts), [0, *accumulate(map(len, parts))]), None
 
 
 def _create_dicts(names: list[str], columns: list[list[Any]]) -> list[Any]:
@@ -196,35 +104,74 @@ def _create_dicts(names: list[str], columns: list[list[Any]]) -> list[Any]:
 
 
 class ColumnarCodec:
-    """Implements `RowCodec` for the blocks whose columns have the same forms."""
+    """The `RowCodec` of the blocks whose columns have the same schemas and forms."""
 
-    def __init__(self, forms: tuple[ColumnForm, ...]) -> None:
-        self._forms = forms
+    def __init__(
+        self,
+        schemas: Sequence[ColumnSchema],
+        forms: Sequence[tuple[ColumnKind, bool]],
+        lists_as_numpy: bool,
+    ) -> None:
+        self.names = [schema.name for schema in schemas]
+        self._lists_as_numpy = lists_as_numpy
+        self._decode_value = create_value_decoder(arrays_as_lists=not lists_as_numpy)
+        # Codecs share the arrays of a `RowTable` whose keys are equal.
+        types = [schema.value_dtype if schema.kind is _NUMBER else "bytes" for schema in schemas]
+        keys = [f"{name} {types[:index].count(name)}" for index, name in enumerate(types)]
+        self._columns = list(zip(keys, schemas, forms, strict=True))
 
-    def decode_rows(self, contents: Sequence[Any], records: IntArray) -> DecodedRows:
-        rows, errors = self.convert_rows(contents, records)
-        for index in errors:
-            rows[index] = None
-        return rows, errors
-
-    def convert_rows(self, contents: Sequence[Any], records: IntArray) -> DecodedRows:
-        """Like `decode_rows`, but a bad row holds an exception in place of each invalid value."""
-        fields, columns = records.T, []
-        row_errors: dict[int, Exception] = {}
-        for index, form in enumerate(self._forms):
-            errors: dict[int, Exception] = {}
-            if form.schema.kind is ColumnKind.NUMBER:
-                values = fields[0].view(_WIDE_DTYPES[form.schema.value_dtype[1]]).tolist()
+    def collect_blocks(self, blocks: Iterable[Sequence[Column]]) -> OpenBlocks:
+        """Concatenate the columns of `blocks`, which are opened one at a time."""
+        collected: list[Any] = [(ByteColumn(), bytearray(), []) for _ in self._columns]
+        for columns in blocks:
+            for ((kind, _), values, validity), parts in zip(columns, collected, strict=True):
+                if kind is _NUMBER:
+                    parts[1].extend(values)
+                else:
+                    parts[0].add_block(*values)
+                parts[2].append(validity)
+        rows, byte_counts = RowTable(), np.zeros((len(collected[0][2]), 2), np.int64)
+        for (key, schema, (kind, has_nulls)), parts in zip(self._columns, collected, strict=True):
+            column, numbers, validities = parts
+            if kind is _NUMBER:
+                rows[key] = np.frombuffer(numbers, schema.value_dtype)
             else:
-                column_contents = list(map(itemgetter(index), contents))
-                values = _convert_values(form, column_contents, fields, errors)
-            for row_index, error in errors.items():
-                values[row_index] = error
-                row_errors.setdefault(row_index, error)
-            count = 1 if form.schema.kind in (ColumnKind.NUMBER, ColumnKind.OTHER) else 2
-            columns.append(_insert_nulls(values, fields[count]) if form.has_nulls else values)
-            fields = fields[count + form.has_nulls :]
-        return _create_dicts([form.schema.name for form in self._forms], columns), row_errors
+                rows.update(column.create_arrays(key))
+                byte_counts += column.byte_counts
+            if has_nulls:
+                rows[f"{key} validity"] = np.concatenate(validities)
+        rows[CODEC] = np.array([self]).repeat(len(rows[key]))
+        return OpenBlocks(rows, byte_counts)
 
+    def decode_rows(self, rows: RowTable) -> DecodedRows:
+        columns, errors = self.decode_columns(rows)
+        results = _create_dicts(self.names, columns)
+        for index in errors:
+            results[index] = None
+        return results, errors
 
-_get_codec = lru_cache(maxsize=1024)(ColumnarCodec)
+    def decode_columns(self, rows: RowTable) -> tuple[list[list[Any]], dict[int, Exception]]:
+        """Return the columns, with an exception for each invalid value, and each row's first."""
+        columns, row_errors = [], dict[int, Exception]()
+        for key, schema, (kind, has_nulls) in self._columns:
+            values, errors = self._decode_column(rows, key, kind, schema.value_dtype)
+            for index, error in errors.items():
+                if kind is _STRING and isinstance(error, UnicodeDecodeError):
+                    error.reason += f" (column {schema.name!r})"
+                values[index] = error
+            if has_nulls:  # The range of a null may hold arbitrary bytes.
+                values = _insert_nulls(values, rows[f"{key} validity"])
+            row_errors = {i: error for i, error in errors.items() if values[i]} | row_errors
+            columns.append(values)
+        return columns, row_errors
+
+    def _decode_column(self, rows: RowTable, key: str, kind: ColumnKind, dtype: str) -> DecodedRows:
+        if kind is _NUMBER:
+            return rows[key].tolist(), {}
+        values: Iterable[Any] = rows.iterate_bytes(key)
+        if kind in (_STRING, ColumnKind.OTHER):
+            return map_values(bytes.decode if kind is _STRING else self._decode_value, values)
+        if kind is _NUMBER_LIST:
+            arrays = map(partial(np.frombuffer, dtype=np.dtype(dtype)), values)
+            values = [array.copy() if self._lists_as_numpy else array.tolist() for array in arrays]
+        return list(values), {}

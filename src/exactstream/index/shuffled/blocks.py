@@ -54,17 +54,17 @@ def _locate_moved_frame(block: Buffer) -> range:
 
 def extract_frame(
     block: Buffer, seed: int, read_range: Callable[[int, int], bytes]
-) -> bytes | None:
+) -> Buffer | None:
     """Return a block's frame, or None if it fails its checksum. `read_range` reads the object."""
     checksum, frame_size = _HEADER.unpack_from(block)
-    if offsets := _locate_moved_frame(block):
+    frame = block[_HEADER.size : _HEADER.size + frame_size]
+    if len(frame) < frame_size:
+        offsets = _locate_moved_frame(block)
         frame = read_range(offsets.start, offsets.stop)
-    else:
-        frame = bytes(block[_HEADER.size : _HEADER.size + frame_size])
     return frame if xxh3_64_intdigest(frame, seed) == checksum else None
 
 
-def decode_block(frame: bytes, row_count: int) -> tuple[list[bytes | None], IntArray, IntArray]:
+def decode_block(frame: Buffer, row_count: int) -> tuple[list[bytes | None], IntArray, IntArray]:
     """Return the first three arguments of `encode_block`."""
     body = io.BytesIO(zstandard.decompress(frame))
     table = np.frombuffer(body.read(TABLE_BYTES_PER_ROW * row_count), "<u4").reshape(3, row_count)

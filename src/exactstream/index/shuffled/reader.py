@@ -1,10 +1,10 @@
-"""Reads, opens and decodes the blocks of a shuffled copy."""
+"""Reads and opens the blocks of a shuffled copy."""
 
 from bisect import bisect_right
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property, partial
 from itertools import chain, pairwise
-from typing import Any
+from typing import NoReturn
 
 import numpy as np
 import zstandard
@@ -12,9 +12,8 @@ import zstandard
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.formats.base import (
     Block,
-    BlockRows,
-    DecodeCopiedRow,
     Extent,
+    FetchedBlocks,
     FileRecord,
     IntArray,
     Payload,
@@ -23,12 +22,12 @@ from exactstream.formats.base import (
 from exactstream.formats.compressed import thread_state
 from exactstream.formats.registry import Decoders
 from exactstream.formats.row_table import (
-    DecodedRows,
-    FetchedBlocks,
+    CODEC,
+    ROW_ID,
+    ByteColumn,
+    ByteRowCodec,
+    OpenBlocks,
     RowTable,
-    StoreBuffer,
-    open_table_rows,
-    select_store,
 )
 from exactstream.index.layout import (
     CopyLayout,
@@ -47,8 +46,6 @@ from exactstream.index.shuffled.row_map import ShuffledRowMap
 from exactstream.order.shuffle import compute_offsets
 from exactstream.storage import ObjectChangedError, Store
 
-# A row's record has its start, its stop, its file's index (inverted for a tombstone) and its ID.
-ROW_ID_COLUMN = 3
 _READ_ATTEMPT_COUNT = 2
 
 
@@ -59,15 +56,26 @@ def create_tombstone_error(path: str) -> DataError:
     )
 
 
-class CopiedFiles(dict[int, DecodeCopiedRow]):
-    """The files of a copy. As a mapping, it gives the row decoder for a file's index."""
+def _raise_error(error: Exception, _data: bytes) -> NoReturn:
+    raise error
+
+
+class CopiedFiles(dict[int, ByteRowCodec]):
+    """The files of a copy. It maps a file's index, inverted for a tombstone, to its codec."""
 
     def __init__(self, layout: CopyLayout, options: ReadOptions) -> None:
         self._layout = layout
         self._column_names = options.columns or layout.columns
         self._decoders = Decoders(ReadOptions(self._column_names, options.lists_as_numpy))
 
-    def __missing__(self, file_index: int) -> DecodeCopiedRow:
+    def __missing__(self, file_index: int) -> ByteRowCodec:
+        try:
+            codec = self._create_codec(file_index)
+        except (ConfigurationError, DataError) as error:  # A job may exclude the file.
+            codec = ByteRowCodec(partial(_raise_error, error.with_traceback(None)))
+        return self.setdefault(file_index, codec)
+
+    def _create_codec(self, file_index: int) -> ByteRowCodec:
         if file_index < 0:
             raise create_tombstone_error(self.get_record(~file_index).path)
         copied_columns = self._layout.columns
@@ -77,8 +85,7 @@ class CopiedFiles(dict[int, DecodeCopiedRow]):
                 f"columns={list(copied_columns)}"
             )
         file = self.get_record(file_index)
-        decode_row = self._decoders[file.format_name].create_row_decoder(file)
-        return self.setdefault(file_index, decode_row)
+        return self._decoders[file.format_name].get_copy_codec(file)
 
     def get_record(self, file_index: int) -> FileRecord:
         text, offsets, format_ids = self._columns
@@ -94,7 +101,7 @@ class CopiedFiles(dict[int, DecodeCopiedRow]):
 
 
 class CopyReader:
-    """Fetches a copy's blocks, and is their `RowCodec`. Every method is thread-safe."""
+    """Fetches and opens a copy's blocks. Every method is thread-safe."""
 
     def __init__(self, layout: CopyLayout, store: Store, options: ReadOptions) -> None:
         self.row_map = row_map = ShuffledRowMap(layout)
@@ -147,47 +154,34 @@ class CopyReader:
             except (FileNotFoundError, ObjectChangedError) as error:
                 raise create_damage_error(self._store, name) from error
             if None not in frames:
-                return [[frame] for frame in frames]
+                # Copies let each block release its memory alone.
+                return [[bytes(f or b"")] for f in frames] if len(frames) > 1 else [frames]
         raise create_damage_error(self._store, name, starts[frames.index(None)])
 
-    def open_block(self, block: Block, payload: Payload, row_order: IntArray) -> BlockRows:
-        return open_table_rows(self.open_tables, block, payload, row_order)
-
-    def open_tables(self, blocks: FetchedBlocks, store_buffer: StoreBuffer) -> list[RowTable]:
-        decompress, opened = thread_state.zstd_decompressor.decompress, []
-        for key, block, payload in blocks:
+    def open_blocks(self, blocks: FetchedBlocks) -> Iterator[OpenBlocks]:
+        """Like `BlockDecoder.open_blocks`. The rows also have their `ROW_ID`."""
+        decompress, opened, column = (
+            thread_state.zstd_decompressor.decompress,
+            [],
+            ByteColumn(separates_long_rows=False),
+        )
+        for block, payload in blocks:  # With one lane, few are open, so each stays whole.
             body, row_count = decompress(payload[0]), block.row_count
             table_size = TABLE_BYTES_PER_ROW * row_count
-            table = np.frombuffer(body[:table_size], "<u4").reshape(3, row_count)
-            content, offset = select_store(block, store_buffer)(key, memoryview(body)[table_size:])
-            group = self._find_group(block.stored_position)
-            opened.append((key, content, row_count, len(body), table, offset, group))
-        keys, contents, row_counts, byte_counts, tables, offsets, groups = zip(*opened, strict=True)
-        counts = np.array(row_counts)
-        file_numbers, row_indices, sizes = np.concatenate(tables, axis=1, dtype=np.int64)
-        sizes[is_tombstone := sizes == TOMBSTONE_SIZE] = 0
-        starts = compute_offsets(sizes)[:-1]
-        starts += (offsets - starts[counts.cumsum() - counts]).repeat(counts)
-        file_offsets = self._group_file_offsets[list(groups)].repeat(counts)
+            table = np.ndarray((3, row_count), "<u4", body[:table_size])
+            offsets = np.empty(row_count + 1, np.int64)
+            offsets[0], offsets[1:] = table_size, table[2] % TOMBSTONE_SIZE
+            column.add_block(body, offsets.cumsum().data)
+            opened.append((row_count, table, self._find_group(block.stored_position)))
+        row_counts, tables, groups = zip(*opened, strict=True)
+        file_numbers, row_indices, sizes = np.concatenate(tables, axis=1).astype(np.int64)
+        file_offsets = self._group_file_offsets[list(groups)].repeat(row_counts)
         files = self._grouped_files[file_offsets + file_numbers]
         row_ids = self.row_map.file_row_offsets[files] + row_indices
-        np.invert(files, out=files, where=is_tombstone)
-        records = np.stack([starts, starts + sizes, files, row_ids], axis=1)
-        return [RowTable(self, keys, contents, row_counts, byte_counts, records)]
-
-    def decode_rows(self, contents: Sequence[Any], records: IntArray) -> DecodedRows:
-        decoders, rows = self.files, []
-        errors: dict[int, Exception] = {}
-        for content, start, stop, file in zip(contents, *records.T[:3].tolist(), strict=True):
-            try:
-                rows.append(decoders[file](content[start:stop]))
-            except ConfigurationError:
-                raise
-            except (ValueError, ArithmeticError) as error:
-                error.__context__ = None  # Frames would keep the block alive in a cycle.
-                errors[len(rows)] = error.with_traceback(None)
-                rows.append(None)
-        return rows, errors
+        np.invert(files, out=files, where=sizes == TOMBSTONE_SIZE)
+        codecs = np.fromiter(map(self.files.__getitem__, files.tolist()), object, len(files))
+        rows = RowTable({CODEC: codecs, ROW_ID: row_ids} | column.create_arrays())
+        yield OpenBlocks(rows, np.array(column.byte_counts))
 
     def _find_group(self, stored_position: int) -> int:
         return bisect_right(self._group_positions, stored_position) - 1
