@@ -162,3 +162,15 @@ def test_only_the_unpicklable_result_is_computed_again(arguments, tmp_path):
     assert [row_id for row_id, row in read_rows(arguments, log).items() if row] == [213]
     assert 213 in log.read_row_ids()[os.getpid()]
     assert os.getpid() not in log.list_process_ids()
+
+
+def test_a_callable_with_an_optional_annotation_runs_in_the_child_process(index_location):
+    def get_row_id(row) -> int | None:
+        return row["id"]
+
+    options = LoaderOptions(transform=TransformOptions(process_count=1))
+    with Loader(
+        index_location, global_batch_size=8, transform=get_row_id, options=options
+    ) as loader:
+        batch = next(loader)
+    assert batch.rows == batch.row_ids

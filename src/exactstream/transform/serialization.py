@@ -105,6 +105,8 @@ class _LimitedStream(io.BytesIO):
 def _remove_class_id(reduction: tuple[Any, ...]) -> tuple[Any, ...]:
     """Omit the random ID that cloudpickle gives a class, so that replicas have equal pickles."""
     create_class, arguments, *state = reduction
+    if create_class is type:  # `NoneType` is reduced to `type(None)`, which has no ID.
+        return reduction
     bound = inspect.signature(create_class).bind(*arguments)
     if "class_tracker_id" in bound.arguments:
         bound.arguments["class_tracker_id"] = None
