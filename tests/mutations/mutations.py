@@ -94,8 +94,8 @@ MUTATIONS = [
     Mutation(
         "store_later_split_table",
         "order/planner.py",
-        "phase_index}\n        return self._phases[phase_index]",
-        "phase_index}\n        "
+        "PhaseTables:\n        return self._phases[phase_index]",
+        "PhaseTables:\n        "
         "return PhaseTables(self._phases[phase_index][0], *self._phases[self.phase_index][1:])",
         _SIMULATION_TEST,
         "promises 2 and 4: a manifest's|no fault explains .* do not partition its positions",
