@@ -85,6 +85,10 @@ class CheckpointLocationLostError(DamagedCheckpointError):
     """The checkpoint location was unmounted, deleted or replaced during the run."""
 
 
+def describe_error(error: BaseException) -> str:
+    return f"{type(error).__name__}: {format_message(error)}"
+
+
 def format_message(error: BaseException) -> str:
     """Return the message of any exception as redacted text that UTF-8 can encode."""
     try:

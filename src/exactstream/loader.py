@@ -5,7 +5,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from types import TracebackType
 from typing import Any, NoReturn, Self
@@ -20,25 +20,27 @@ from exactstream.checkpoint.records import (
     is_state_dict_metadata,
 )
 from exactstream.checkpoint.run_log import NO_CHECKPOINT
-from exactstream.coordination.transport.network import RestartRequest
+from exactstream.coordination.transport.network import RestartRequest, start_coordinator_process
 from exactstream.errors import ConfigurationError
+from exactstream.ipc.child_process import ChildProcess
 from exactstream.metrics import LoaderMetrics
 from exactstream.options import LoaderOptions, PackingOptions, Source
 from exactstream.order.defaults import choose_split_count
 from exactstream.order.state import JobSettings
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.launcher import PipelineLauncher
-from exactstream.pipeline.prefetcher import PipelineSettings
+from exactstream.pipeline.settings import PipelineSettings
 from exactstream.runtime import configuration, exclusions, misuse
-from exactstream.runtime.launch import LoaderResources, prepare_coordinator
 from exactstream.runtime.launch_failure import broadcast_errors
+from exactstream.runtime.lifecycle import OTHER_PROCESS_MESSAGE, is_failure
 from exactstream.runtime.metrics import collect_metrics
-from exactstream.runtime.run import OTHER_PROCESS_MESSAGE, Run, is_failure
+from exactstream.runtime.resources import LoaderResources
+from exactstream.runtime.run import Run
+from exactstream.runtime.state_dict import create_state_dict, get_checkpoint_id
 from exactstream.storage import Location, open_store
 from exactstream.transform.isolation import copy_tokenizers
 from exactstream.validation import check_integer, check_number, check_optional_count, check_type
 
-_STATE_VERSION = 1
 _DEFAULT_OPTIONS = LoaderOptions()
 
 
@@ -126,13 +128,17 @@ class Loader:
         misuse.check_data_loader_worker(saves_checkpoints=saves_checkpoints)
         self._needs_world_size_check = world_size is None
         topology = configuration.resolve_topology(rank, world_size, replica_index, replica_count)
-        prepare_coordinator(topology)
         self.rank, self.world_size = topology.rank, topology.world_size
         self.replica_index, self.replica_count = topology.replica_index, topology.replica_count
         self._is_state_loaded = False
         self._state_metadata: dict[str, Any] = dict(STATE_DICT_METADATA)
         self._pass_tracker = misuse.PassTracker(epoch_count)
-        with broadcast_errors(topology, options, checkpoint_location, saves_checkpoints):
+        with (
+            broadcast_errors(topology, options, checkpoint_location, saves_checkpoints),
+            ExitStack() as cleanup,
+        ):
+            if coordinator := start_coordinator_process(topology.worker, topology.worker_count):
+                cleanup.callback(coordinator.close)
             max_count = configuration.MAX_SPLIT_COUNT
             batch_size, batch_size_changes = configuration.describe_batch_sizes(global_batch_size)
             sources = configuration.resolve_sources(index_location, epoch_count, columns, options)
@@ -141,7 +147,7 @@ class Loader:
                 transform, packing, options.transform, sources
             )
             launcher = PipelineLauncher(caller, options, self.replica_index, self.replica_count)
-            self._finalizer = weakref.finalize(self, launcher.close)  # If this constructor raises.
+            cleanup.callback(launcher.close)
             indexes = configuration.open_sources(sources, options, topology)
             if packing and transform is None:
                 configuration.check_token_sources(
@@ -185,8 +191,7 @@ class Loader:
                 indexes,
                 None if prefetch_rows is None else check_integer("prefetch_rows", prefetch_rows, 0),
                 options.prefetch,
-                launcher.pool,
-                partial(collate_step, copy_tokenizers(collate)) if collate else None,
+                caller is not None,
                 options.lists_as_numpy,
             )
             store = None
@@ -195,6 +200,7 @@ class Loader:
             self._resources = LoaderResources(
                 pipeline,
                 launcher,
+                partial(collate_step, copy_tokenizers(collate)) if collate else None,
                 topology,
                 options,
                 store,
@@ -202,13 +208,16 @@ class Loader:
                 bool(supersede),
                 requests,
             )
-        self._start_run(None)
+            cleanup = cleanup.pop_all()
+        with cleanup:
+            self._start_run(None, coordinator)
+            cleanup.pop_all()
 
     @property
     def resumed_checkpoint(self) -> Checkpoint | None:
         """The checkpoint from which this run started."""
         try:
-            self._run.wait_until_started()
+            self._run.lifecycle.wait_until_started()
         except ConfigurationError:
             # The arguments may be valid for the state that `load_state_dict` has yet to select.
             if latest := self._find_unloaded_state():
@@ -222,25 +231,25 @@ class Loader:
         job = self._resources.pipeline.job
         if not job.batch_size_changes:
             return job.global_batch_size
-        self._run.wait_until_started()
-        return job.get_batch_size(self._run.next_step)
+        self._run.lifecycle.wait_until_started()
+        return job.get_batch_size(self._run.delivery.next_step)
 
     @property
     def split_count(self) -> int:
         """The number of row streams that the ranks share. Waits until the run has started."""
-        self._run.wait_until_started()
+        self._run.lifecycle.wait_until_started()
         return self._run.split_count
 
     @property
     def run_number(self) -> int:
         """Increases with each run on a checkpoint location. 0 if the run saves no checkpoints."""
-        self._run.wait_until_started()
+        self._run.lifecycle.wait_until_started()
         return self._run.run_number
 
     @property
     def dropped_row_ids(self) -> dict[int, list[int]]:
         """By epoch, this rank's rows that `drop_last` has dropped in this run."""
-        return self._run.dropped_row_ids
+        return self._run.delivery.dropped_row_ids
 
     def __enter__(self) -> Self:
         try:
@@ -280,12 +289,12 @@ class Loader:
     def __next__(self) -> Batch:
         if self._needs_world_size_check:
             self._needs_world_size_check = not misuse.check_detected_world_size(self.world_size)
-        if not self._run.has_iterated:
+        if not self._run.delivery.has_iterated:
             misuse.check_caller()
-            self._run.wait_until_started()
+            self._run.lifecycle.wait_until_started()
             if self._resources.saves_checkpoints and not self._is_state_loaded:
                 misuse.check_implicit_resume(self.resumed_checkpoint)
-        if (entry := self._run.take_step()) is None:
+        if (entry := self._run.delivery.take_step()) is None:
             raise StopIteration
         return Batch(entry.step, entry.collated, self._batch_owner)
 
@@ -344,11 +353,11 @@ class Loader:
         """
         self._get_boundary(after_batch)
         checkpoint = self.resumed_checkpoint
-        if self._run.has_iterated:
+        if self._run.delivery.has_iterated:
             checkpoint = self.save_checkpoint(
                 self._state_metadata, after_batch=after_batch
             ).result()
-        return _describe_state(checkpoint)
+        return create_state_dict(checkpoint)
 
     def mark_state_saved(self, state: Mapping[str, Any]) -> None:
         """Declare that a model checkpoint with `state` is completely written.
@@ -360,7 +369,7 @@ class Loader:
         Raises:
             ConfigurationError: `state` is not a result of `state_dict`.
         """
-        _get_checkpoint_id(state)
+        get_checkpoint_id(state)
         self._state_metadata[SAVED_MODEL_STEP_KEY] = int(state["step"])
 
     def load_state_dict(self, state: Mapping[str, Any] | None) -> None:
@@ -375,21 +384,23 @@ class Loader:
             CheckpointError: The location lacks that checkpoint, or it has expired.
             RolledBackError: Loading `state` would undo a rollback.
         """
-        if self._run.has_iterated:
+        if self._run.delivery.has_iterated:
             raise ConfigurationError("load_state_dict must be called before the first batch")
         if self._resources.checkpoint_store is None:
             raise ConfigurationError("load_state_dict needs a checkpoint_location")
-        checkpoint_id = NO_CHECKPOINT if state is None else _get_checkpoint_id(state)
+        checkpoint_id = NO_CHECKPOINT if state is None else get_checkpoint_id(state)
         with suppress(ConfigurationError):  # The arguments contradict the latest checkpoint.
-            self._run.wait_until_started()
-        is_refused = not self._run.is_started
-        resumed_id = _describe_state(self._run.resumed_checkpoint)["checkpoint_id"]
+            self._run.lifecycle.wait_until_started()
+        is_refused = not self._run.lifecycle.is_started
+        resumed_id = create_state_dict(self._run.resumed_checkpoint)["checkpoint_id"]
         if is_refused or checkpoint_id != resumed_id:
             if not self._finalizer.detach():
                 raise ConfigurationError("the loader is closed")
             self._run.close(RestartRequest() if is_refused else None)
-            self._start_run(checkpoint_id)
-            self._run.wait_until_started()
+            topology = self._resources.topology
+            coordinator = start_coordinator_process(topology.worker, topology.worker_count)
+            self._start_run(checkpoint_id, coordinator)
+            self._run.lifecycle.wait_until_started()
         self._is_state_loaded = True
 
     def request_stop(self) -> None:
@@ -432,22 +443,21 @@ class Loader:
         if self._finalizer.detach():
             _close_resources(self._run, self._resources, error)
 
-    def _start_run(self, checkpoint_id: str | None) -> None:
-        self._run = Run(self._resources, checkpoint_id)
+    def _start_run(self, checkpoint_id: str | None, coordinator: ChildProcess | None) -> None:
+        self._run = Run(self._resources, checkpoint_id, coordinator)
         self._batch_owner = object()
         # Closing can wait for other ranks, which the garbage collector's caller must not.
         arguments = (self._run, self._resources, None)
         closer = threading.Thread(target=_close_resources, args=arguments, daemon=True)
-        self._finalizer.detach()
         self._finalizer = weakref.finalize(self, closer.start)
         self._finalizer.atexit = False
 
     def _get_boundary(self, after_batch: Batch | None) -> StepBoundary:
         if not self._resources.saves_checkpoints:
             raise ConfigurationError("checkpoints need a checkpoint_location and read_only=False")
-        self._run.check_usable()
+        self._run.delivery.check_usable()
         if after_batch is None:
-            return self._run.boundary
+            return self._run.delivery.boundary
         if (boundary := find_boundary(after_batch, self._batch_owner)) is None:
             raise ConfigurationError(f"after_batch is not a batch of this loader: {after_batch!r}")
         return boundary
@@ -456,34 +466,10 @@ class Loader:
 _PARAMETER_NAMES = frozenset(inspect.signature(Loader).parameters)
 
 
-def _describe_state(checkpoint: Checkpoint | None) -> dict[str, Any]:
-    return {
-        "version": _STATE_VERSION,
-        "checkpoint_id": checkpoint.checkpoint_id if checkpoint else NO_CHECKPOINT,
-        "step": checkpoint.step if checkpoint else 0,
-    }
-
-
-def _get_checkpoint_id(state: Mapping[str, Any]) -> str:
-    checkpoint_id = state.get("checkpoint_id") if isinstance(state, Mapping) else None
-    if not isinstance(checkpoint_id, str) or state.get("version") != _STATE_VERSION:
-        raise ConfigurationError(f"state must be a result of Loader.state_dict, got {state!r}")
-    step_text = checkpoint_id.partition("-")[0].lstrip("0") or "0"  # An ID starts with its step.
-    if step_text != str(state.get("step")):
-        raise ConfigurationError(
-            f"state mismatch: checkpoint has step {step_text}, state has {state.get('step')!r}"
-        )
-    return checkpoint_id
-
-
 def _close_resources(run: Run, resources: LoaderResources, error: BaseException | None) -> None:
-    if not run.is_in_own_process:
+    if not run.lifecycle.is_in_own_process:
         return
     try:
         run.close(error)
     finally:
-        resources.launcher.close()
-        for index in resources.pipeline.indexes.values():
-            index.close()
-        if resources.checkpoint_store:
-            resources.checkpoint_store.close()
+        resources.close()

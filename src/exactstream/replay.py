@@ -41,7 +41,8 @@ from exactstream.order.state import BadRow, JobSettings, JobState
 from exactstream.order.steps import Step, StepBoundary
 from exactstream.order.transitions import PhaseTables
 from exactstream.pipeline.row_processor import RowProcessor
-from exactstream.pipeline.scheduler import Scheduler, SchedulerSettings
+from exactstream.pipeline.scheduler import Scheduler
+from exactstream.pipeline.settings import PipelineSettings
 from exactstream.reading.row_batch import ObjectRows
 from exactstream.storage import Store
 from exactstream.threads import map_requests
@@ -315,7 +316,7 @@ class _DecodedJob(_SingleRankJob):
     ) -> None:
         super().__init__(interval, indexes)
         job, start, indexes = self._settings, self._start, self._indexes
-        settings = SchedulerSettings(job, 0, 1, indexes, 0, PrefetchOptions(), pool is not None)
+        settings = PipelineSettings(job, 0, 1, indexes, 0, PrefetchOptions(), pool is not None)
         self._scheduler = Scheduler(settings, start, self._send_event)
         recorder = BadRowRecorder(job, lambda _: None, False)
         self._processor = RowProcessor(self._scheduler, pool, job, start, indexes, recorder)

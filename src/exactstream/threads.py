@@ -93,14 +93,17 @@ class DaemonThreadPool:
     """Starts tasks in submission order, in the most recently idle thread or else in a new one.
 
     Args:
-        thread_count: The most threads. They stay until `close`. With None, every task starts at
-            once, and a thread ends after `IDLE_TIMEOUT_SECONDS` without a task.
+        thread_count: The most threads. With None, every task starts at once.
         name: The suffix of the threads' name.
+        shrinks: Whether a thread ends after `IDLE_TIMEOUT_SECONDS` without a task, instead of at
+            `close`. Without a `thread_count`, it always does.
     """
 
-    def __init__(self, thread_count: int | None, name: str) -> None:
+    def __init__(self, thread_count: int | None, name: str, *, shrinks: bool = False) -> None:
         self._unstarted_count = math.inf if thread_count is None else thread_count
-        self._idle_timeout_seconds = IDLE_TIMEOUT_SECONDS if thread_count is None else None
+        self._idle_timeout_seconds = (
+            IDLE_TIMEOUT_SECONDS if shrinks or thread_count is None else None
+        )
         self._name = f"exactstream-{name}"
         self._is_closed = False
         self._lock = threading.RLock()  # A finalizer or signal handler may call `close`.

@@ -9,8 +9,9 @@ import psutil
 import pytest
 
 from exactstream import Loader, LoaderOptions, RunSupersededError, TimeoutOptions, list_checkpoints
-from exactstream.coordination.transport import connector, coordinator_process, early_start, host
+from exactstream.coordination.transport import connector, coordinator_process, host, network
 from exactstream.errors import ConfigurationError, CoordinationError
+from exactstream.ipc.child_process import ChildProcess
 from exactstream.storage import open_store
 from tests.coordination.test_live_runs import NO_WAIT
 from tests.coordination.worker_process import IDLE_PROGRAM
@@ -27,7 +28,7 @@ def list_coordinators(parent_id=None):
 
 @pytest.fixture(autouse=True)
 def use_coordinator_process(monkeypatch):
-    monkeypatch.setattr(early_start, "MAX_IN_PROCESS_WORKER_COUNT", 1)
+    monkeypatch.setattr(network, "MAX_IN_PROCESS_WORKER_COUNT", 1)
     yield
     assert list_coordinators() == []
 
@@ -108,7 +109,7 @@ def test_rank_0_coordinates_if_no_process_can_start(arguments, monkeypatch, capl
     def fail_to_start(*_, **__):
         raise OSError(errno.ENOMEM, "Cannot allocate memory")
 
-    monkeypatch.setattr(early_start, "start_process", fail_to_start)
+    monkeypatch.setattr(network, "ChildProcess", fail_to_start)
     checkpoints = run_ranks(2, lambda loader: loader.save_checkpoint().result(), **arguments)
     assert checkpoints == 2 * list_checkpoints(arguments["checkpoint_location"])
     assert "No coordinator process started" in caplog.text
@@ -116,25 +117,24 @@ def test_rank_0_coordinates_if_no_process_can_start(arguments, monkeypatch, capl
 
 @pytest.mark.parametrize("has_rendezvous", [False, True])
 def test_process_of_a_loader_that_raised_is_killed(arguments, monkeypatch, has_rendezvous):
-    monkeypatch.setattr(early_start, "_UNUSED_SECONDS", 1)
-    children, start_child = [], early_start._start_child
+    children = []
 
-    def record_child():
-        children.append(start_child())
+    def record_child(target):
+        children.append(ChildProcess(target))
         return children[-1]
 
-    monkeypatch.setattr(early_start, "_start_child", record_child)
+    monkeypatch.setattr(network, "ChildProcess", record_child)
     if not has_rendezvous:
         del arguments["checkpoint_location"]
     arguments["options"] = LoaderOptions(timeouts=TimeoutOptions(launch_error_seconds=1))
     with pytest.raises(ConfigurationError, match="seed"):
         Loader(**arguments, rank=0, world_size=2, seed="7")
     (child,) = children
-    assert child.result()[0].wait() == -signal.SIGKILL
+    assert child.describe_exit().startswith("signal 9")
 
 
 def test_paused_process_ends_with_rank_0(start_worker):
-    setup = f"    import {early_start.__name__} as module; module.MAX_IN_PROCESS_WORKER_COUNT = 1"
+    setup = f"    import {network.__name__} as module; module.MAX_IN_PROCESS_WORKER_COUNT = 1"
     workers = [start_worker(setup + IDLE_PROGRAM, rank=rank, world_size=2) for rank in range(2)]
     workers[0].wait_until_blocked()
     (process,) = list_coordinators(workers[0].pid)

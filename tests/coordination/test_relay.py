@@ -12,7 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactstream.coordination.transport import host, relay, relay_process
-from exactstream.ipc.child_process import start_process
+from exactstream.ipc.child_process import ChildProcess
 from exactstream.options import TimeoutOptions
 from tests.coordination.loopback_run import SETTINGS, LoopbackRun
 from tests.coordination.test_live_coordinator import (
@@ -86,14 +86,14 @@ def test_run_commits_after_its_relays_are_killed(run, store, caplog):
     for process in list_relays():
         process.kill()
     check_run_commits(run, store)
-    assert "exited with code -9" in caplog.text
+    assert "exited with signal 9" in caplog.text
 
 
 def test_run_commits_if_no_relay_can_start(run, store, caplog, monkeypatch):
     def fail_to_start(*_, **__):
         raise OSError(errno.ENOMEM, "Cannot allocate memory")
 
-    monkeypatch.setattr(relay_process, "start_process", fail_to_start)
+    monkeypatch.setattr(relay_process, "ChildProcess", fail_to_start)
     check_run_commits(run, store)
     assert "did not start" in caplog.text
 
@@ -111,24 +111,25 @@ def test_hung_relays_are_replaced(run, store, caplog, monkeypatch):
 
 def test_relay_exits_when_its_link_closes():
     with socket.create_server(("127.0.0.1", 0)) as listening_socket:
-        process, link = start_process(relay.run_relay, {}, listening_socket.fileno())
-    with link:
-        link.send(1)
-    assert process.wait(60) == 0
+        process = ChildProcess(f"{relay.__name__}:run_relay")
+        process.link.send_message("start_relay", 1, files=[listening_socket])
+    with closing(process):
+        process.link.close()
+        assert process.describe_exit() == "code 0"
 
 
 def test_relay_ends_with_its_parent_although_a_fork_keeps_its_link_open():
     program = f"""
-import os, socket, sys
-from exactstream.ipc.child_process import start_process
-from {relay.__name__} import run_relay
+import os, psutil, socket, sys
+from exactstream.ipc.child_process import ChildProcess
 listening_socket = socket.create_server(("127.0.0.1", 0))
-process, link = start_process(run_relay, {{}}, listening_socket.fileno())
-link.send(1)
+process = ChildProcess("{relay.__name__}:run_relay")
+process.link.send_message("start_relay", 1, files=[listening_socket])
 connection = socket.create_connection(listening_socket.getsockname())
-link.recv_bytes()  # The running relay reports the connection.
+process.link.socket.recv(1)  # The running relay reports the connection.
+[child] = psutil.Process().children()
 if os.fork():
-    print(process.pid, flush=True)
+    print(child.pid, flush=True)
 sys.stdin.read()
 """
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}

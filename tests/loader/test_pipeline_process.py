@@ -369,10 +369,10 @@ def test_signals_end_the_children_of_a_transform(arguments, signal_child, proces
 @pytest.mark.parametrize("is_first_step", [True, False])
 def test_a_step_buffer_that_cannot_grow_raises(arguments, is_first_step):
     def create_transform():
-        from exactstream.ipc import shared_queue
+        from exactstream.ipc import shared_memory
 
         if not is_first_step:
-            shared_queue._MIN_FILE_BYTES = 1 << 20
+            shared_memory._MIN_FILE_BYTES = 1 << 20
         resource.setrlimit(resource.RLIMIT_FSIZE, (2 << 20, 2 << 20))
         return call_at_row_213(lambda: bytes(4 << 20))
 

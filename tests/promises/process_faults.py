@@ -43,7 +43,7 @@ class ProcessFaults:
         records.Recorder(self.record_directory, "survival").write_record(record)
 
     def choose_pipeline_process(self, launch):
-        return self.generator.choice(launch.find_children("exactstream.pipeline.child"))
+        return self.generator.choice(launch.find_children("exactstream.pipeline.server"))
 
     def kill_pipeline_process(self, launch):
         self.choose_pipeline_process(launch).kill()

@@ -16,7 +16,8 @@ from exactstream.index.row_selection import ExcludedRows, RowSelection
 from exactstream.options import PrefetchOptions
 from exactstream.order.events import PhaseChange
 from exactstream.order.steps import compute_release_round
-from exactstream.pipeline.scheduler import Scheduler, SchedulerSettings, TaskResult
+from exactstream.pipeline.scheduler import Scheduler, TaskResult
+from exactstream.pipeline.settings import PipelineSettings
 from tests.simulation.monitor import check_condition, check_equal
 from tests.simulation.workload import get_exclusion_level, set_exclusion_levels
 from tests.support.memory_job import create_probe_report, create_results
@@ -78,7 +79,7 @@ class SimulatedSource:
 
 
 class SimulatedPipeline:
-    """Takes the role of `Prefetcher` and `RowProcessor`."""
+    """Takes the role of `Pipeline` and `RowProcessor`."""
 
     def __init__(self, process, state, generation, job):
         run, random = process.launch.settings, process.simulation.random
@@ -91,7 +92,7 @@ class SimulatedPipeline:
         for name in self._sources.keys() & state.exclusions:
             exclusions = replace(state.exclusions[name], compiled_lists=())
             self._sources[name].selection.excluded = ExcludedRows(exclusions, None)
-        settings = SchedulerSettings(
+        settings = PipelineSettings(
             replace(run.job, shuffle=False),
             process.worker % run.world_size,
             run.world_size,

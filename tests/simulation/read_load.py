@@ -21,7 +21,8 @@ from exactstream.options import PrefetchOptions
 from exactstream.order.layout import create_layout
 from exactstream.order.resume import create_initial_state
 from exactstream.order.state import JobSettings, SourceSettings
-from exactstream.pipeline.scheduler import Scheduler, SchedulerSettings, TaskResult
+from exactstream.pipeline.scheduler import Scheduler, TaskResult
+from exactstream.pipeline.settings import PipelineSettings
 from exactstream.reading.read_policy import FIRST_STEP_COUNT
 from exactstream.reading.row_batch import ObjectRows
 from exactstream.storage import ReadPriority
@@ -115,10 +116,10 @@ class LimitedStore:
 
 
 class SimulatedRank:
-    """Takes the role of `Prefetcher`, and of the store's client with its hedging."""
+    """Takes the role of `Pipeline`, and of the store's client with its hedging."""
 
     def __init__(self, job, rank, state):
-        settings = SchedulerSettings(
+        settings = PipelineSettings(
             job.settings, rank, job.world_size, {"web": job.source}, None, job.options, False
         )
         self.scheduler = Scheduler(settings, state, lambda event: None)

@@ -18,7 +18,7 @@ from benchmarks.scale.coordinator.trainer import STEP_SECONDS, Trainer, run_step
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.coordination.messages import CursorReport, Heartbeat, Leave, RunSettings
-from exactstream.coordination.transport import early_start, host
+from exactstream.coordination.transport import host, network
 from exactstream.coordination.transport.address import Address
 from exactstream.coordination.transport.framing import MAX_FRAME_BYTES, SocketConnection
 from exactstream.coordination.transport.network import NetworkThread
@@ -62,7 +62,7 @@ class RankZeroHost:
         if relay_count is not None:
             host.choose_relay_count = lambda _: relay_count
         if is_in_process:
-            early_start.MAX_IN_PROCESS_WORKER_COUNT = settings.worker_count
+            network.MAX_IN_PROCESS_WORKER_COUNT = settings.worker_count
         self._settings = settings
         self._trainer = Trainer() if has_trainer else None
         self._initial_memory_bytes = psutil.Process().memory_info().rss
@@ -92,8 +92,15 @@ class RankZeroHost:
         settings, in_store = self._settings, open_rendezvous(location)
         run = RunLogSettings(settings.job, settings.world_size, secrets.token_hex(16), time.time())
         rendezvous = Rendezvous(in_store=in_store, in_checkpoints=in_store)
+        process = network.start_coordinator_process(0, settings.worker_count)
         self._network = NetworkThread(
-            settings, 0, LoaderOptions(), self._client, rendezvous, RunLog(in_store.store, run)
+            settings,
+            0,
+            LoaderOptions(),
+            self._client,
+            rendezvous,
+            RunLog(in_store.store, run),
+            process,
         )
         self._client.session = self._network.session
         self._network.start()
@@ -181,7 +188,7 @@ class Client:
     def leave_run(self, round_index: int) -> None:
         self.session.leave_run(Leave(round_index), time.monotonic())
 
-    def start_prefetch(self, state, generation) -> None:
+    def start_prefetch(self, state, generation, job) -> None:
         self._split_table, self._generation = state.split_tables[0], generation
 
     def start_run(self, checkpoint, run_number) -> None:

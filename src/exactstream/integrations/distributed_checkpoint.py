@@ -22,7 +22,7 @@ from exactstream.integrations.model_location import METADATA_KEY, ModelLocation,
 from exactstream.integrations.model_state import ModelState, ModelStateLoadPlanner
 from exactstream.integrations.replica_keys import ReplicaSavePlanner
 from exactstream.integrations.scheduler_tracker import SchedulerTracker
-from exactstream.ipc.child_process import raise_descriptor_limit
+from exactstream.ipc.descriptors import raise_descriptor_limit
 from exactstream.loader import Loader
 from exactstream.storage import Location, Store, open_store
 

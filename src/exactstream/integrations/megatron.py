@@ -18,7 +18,7 @@ from exactstream.integrations.megatron_samples import SampleOptions, collate_sam
 from exactstream.integrations.pytorch import pin_results
 from exactstream.integrations.step_broadcast import StepBroadcast
 from exactstream.loader import Loader
-from exactstream.runtime.run import is_failure
+from exactstream.runtime.lifecycle import is_failure
 from exactstream.validation import check_integer
 
 __all__ = ["MegatronLoader", "MicrobatchIterator", "SampleOptions"]

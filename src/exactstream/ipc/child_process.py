@@ -1,87 +1,139 @@
-"""Starts a function of this package in a new interpreter.
+"""Runs a function of this package in a new interpreter. Every child process starts here.
 
 `multiprocessing` does not fit: `fork` hangs obstore, `spawn` runs the caller's script again, and
 its pools leave named semaphores behind after SIGKILL.
 """
 
-import logging
-import mmap
+import fcntl
+import gc
 import os
-import resource
 import signal
 import socket
-import struct
 import subprocess
 import sys
-import tempfile
-import weakref
-from collections.abc import Callable, Mapping
-from contextlib import suppress
+import threading
+import traceback
+from collections.abc import Mapping
+from contextlib import ExitStack, suppress
+from importlib import import_module
 from io import FileIO
-from multiprocessing.connection import Connection, Pipe
-from typing import Protocol, Self
+from typing import NoReturn
 
-_PR_SET_PDEATHSIG = 1
+from exactstream.ipc.descriptors import close_in_forks
+from exactstream.ipc.rpc import Link, LinkClosedError
+
 # These cannot be caught, report a crash, or do not end a Python process.
 _UNHANDLED_SIGNAL_NAMES = {
     *("KILL", "STOP", "ABRT", "BUS", "FPE", "ILL", "SEGV", "SYS", "TRAP"),
     *("CHLD", "CONT", "PIPE", "TTIN", "TTOU", "URG", "WINCH", "XFSZ"),
 }
-_CREDENTIALS = struct.Struct("iII")
 # With -P, no file in the working directory can replace a module before the path is set.
 _PROGRAM = (
-    "import signal, sys; signal.signal(signal.SIGINT, signal.SIG_IGN); "
-    "from multiprocessing.connection import Connection; sys.path[:] = sys.argv[1:]; "
-    "from {module} import {name}; {name}(Connection({descriptor}), *{descriptors})"
+    "import sys; sys.path[:] = sys.argv[4:]; "
+    f"from {__name__} import run_child; run_child(*sys.argv[1:4])"
 )
+# A child ends by SIGKILL, which would discard what a transform has printed to a buffer.
+_DEFAULT_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "PYTHONUNBUFFERED": "1"}
 
 
-class HasDescriptor(Protocol):
-    def fileno(self) -> int:
-        """Return the descriptor. Once it is closed, return -1 or raise."""
+class ChildProcess:
+    """Starts a process that calls a function with a `Link`, and does not wait for it.
 
+    Only SIGKILL ends the process: a preemption signal reaches every process of a job, and the last
+    checkpoint follows that signal.
 
-_private_sockets: weakref.WeakSet[HasDescriptor] = weakref.WeakSet()
+    Args:
+        target: The function, as "module:function". This process does not import the module.
+        default_environment: Variables that apply unless this process has them.
 
+    Attributes:
+        link: The other end of the function's link.
+        exit_pipe: Linux kills the child, even if it hangs, once no process has this pipe open.
 
-def start_process(
-    function: Callable[..., None],
-    default_environment: Mapping[str, str],
-    *descriptors: int,
-    blocks_signals: bool = False,
-) -> tuple[subprocess.Popen[bytes], Connection]:
-    """Run `function(connection, *descriptors)`. Return the process and the connection's peer.
-
-    With `blocks_signals`, only SIGKILL ends the process. A preemption signal reaches every process
-    of a job, and the last checkpoint follows that signal.
+    Raises:
+        OSError: The process could not be started.
     """
-    connection, child_connection = Pipe()
-    with child_connection:
-        program = _PROGRAM.format(
-            module=function.__module__,
-            name=function.__name__,
-            descriptor=child_connection.fileno(),
-            descriptors=descriptors,
-        )
-        signals = signal.valid_signals() if blocks_signals else ()
-        previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signals)  # The child inherits it.
-        try:
-            process = subprocess.Popen(
-                [sys.executable, "-P", "-c", program, *sys.path],
+
+    def __init__(self, target: str, default_environment: Mapping[str, str] | None = None) -> None:
+        with ExitStack() as parent_ends, ExitStack() as child_ends:
+            parent_socket, child_socket = socket.socketpair()
+            self.link = Link(parent_ends.enter_context(parent_socket))
+            child_ends.enter_context(child_socket)
+            read_descriptor, write_descriptor = os.pipe()
+            child_ends.callback(os.close, read_descriptor)
+            self.exit_pipe = parent_ends.enter_context(FileIO(write_descriptor, "w"))
+            close_in_forks(self.exit_pipe)
+            descriptors = (child_socket.fileno(), read_descriptor)
+            # The child inherits the mask, and keeps it until `_discard_signals`.
+            previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+            child_ends.callback(signal.pthread_sigmask, signal.SIG_SETMASK, previous_mask)
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-c", _PROGRAM, target, *map(str, descriptors), *sys.path],
                 stdin=subprocess.DEVNULL,
-                pass_fds=[child_connection.fileno(), *descriptors],
-                env={**default_environment, **os.environ},
+                pass_fds=descriptors,
+                env={**_DEFAULT_ENVIRONMENT, **(default_environment or {}), **os.environ},
             )
-        finally:
-            signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
-    return process, connection
+            parent_ends.pop_all()
+
+    def describe_exit(self) -> str:
+        """Wait for the process, whose link has closed, and return text such as "code 3"."""
+        if (return_code := self._process.wait()) < 0:
+            return f"signal {-return_code} ({signal.strsignal(-return_code)})"
+        return f"code {return_code}"
+
+    def detach(self) -> None:
+        """Leave the child to the other processes that have its `exit_pipe`."""
+        self.link.close()
+        self.exit_pipe.close()
+        with suppress(RuntimeError):  # The interpreter is exiting.
+            threading.Thread(
+                target=self._process.wait, name="exactstream-wait", daemon=True
+            ).start()
+
+    def close(self) -> None:
+        """Kill the process and wait for it."""
+        self._process.kill()
+        self._process.wait()
+        self.link.close()
+        self.exit_pipe.close()
 
 
-def discard_signals() -> None:
-    """Replace the mask of `blocks_signals` with empty handlers. Call it before starting a thread.
+def run_child(target: str, link_descriptor: str, pipe_descriptor: str) -> NoReturn:
+    """The main function of a `ChildProcess`. It exits without waiting for other threads."""
+    try:
+        for descriptor in (link_descriptor, pipe_descriptor):
+            os.set_inheritable(int(descriptor), False)
+        if sys.platform == "linux":
+            _exit_with_pipe(int(pipe_descriptor))
+        _discard_signals()
+        module_name, function_name = target.split(":")
+        gc.disable()
+        function = getattr(import_module(module_name), function_name)
+        gc.freeze()
+        gc.enable()
+        with suppress(LinkClosedError):
+            function(Link(socket.socket(fileno=int(link_descriptor))))
+    except BaseException:
+        traceback.print_exc()
+        os._exit(1)
+    os._exit(0)
 
-    A process that runs the user's code needs this: its subprocesses would inherit the mask, or
-    `SIG_IGN`, whereas `exec` resets a handler. A fork gets the default handlers too.
+
+def _exit_with_pipe(descriptor: int) -> None:
+    """Unlike `PR_SET_PDEATHSIG`, this ties the child neither to a thread nor to one process."""
+    fcntl.fcntl(descriptor, fcntl.F_SETOWN, os.getpid())
+    fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGKILL)
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC | os.O_NONBLOCK)
+    with suppress(BlockingIOError):
+        os.read(descriptor, 1)
+        os._exit(0)  # The pipe is closed already.
+
+
+def _discard_signals() -> None:
+    """Replace the inherited signal mask with empty handlers. Call it before starting a thread.
+
+    A transform's subprocesses would inherit the mask, or `SIG_IGN`, whereas `exec` resets a
+    handler. A fork gets the default handlers too.
     """
     numbers = {
         number
@@ -107,103 +159,3 @@ def discard_signals() -> None:
         after_in_parent=unblock_signals,
         after_in_child=reset_handlers,
     )
-
-
-def describe_exit(return_code: int) -> str:
-    if return_code < 0:
-        return f"signal {-return_code} ({signal.strsignal(-return_code)})"
-    return f"code {return_code}"
-
-
-def handle_log_record(record: logging.LogRecord) -> None:
-    """Pass a child's log record to this process's handlers."""
-    if (logger := logging.getLogger(record.name)).isEnabledFor(record.levelno):
-        logger.handle(record)
-
-
-class SharedMemory:
-    """A memory file that processes share through `descriptor`, which this object then owns.
-
-    It has no name, so the kernel frees it with its last user, even after SIGKILL. It does not count
-    towards the size limit of `/dev/shm`.
-    """
-
-    def __init__(self, descriptor: int) -> None:
-        self._file = FileIO(descriptor, "r+")
-        self._map_file()
-
-    @classmethod
-    def create(cls, byte_count: int) -> Self:
-        if hasattr(os, "memfd_create"):
-            descriptor = os.memfd_create("exactstream")
-        else:
-            with tempfile.TemporaryFile() as file:
-                descriptor = os.dup(file.fileno())
-        os.ftruncate(descriptor, byte_count)
-        return cls(descriptor)
-
-    @property
-    def byte_count(self) -> int:
-        return len(self._view)
-
-    def fileno(self) -> int:
-        return self._file.fileno()
-
-    def get_view(self, offset: int, byte_count: int) -> memoryview:
-        """Return a writable view, which stays valid when any process enlarges the file."""
-        if offset + byte_count > len(self._view):
-            self._map_file()
-        return self._view[offset : offset + byte_count]
-
-    def resize(self, byte_count: int) -> None:
-        self._file.truncate(byte_count)
-        self._map_file()
-
-    def close(self) -> None:
-        """Release the file. It is unmapped once the views of `get_view` are gone."""
-        self._file.close()
-        self._view = memoryview(b"")
-
-    def _map_file(self) -> None:
-        self._view = memoryview(mmap.mmap(self.fileno(), 0))
-
-
-def raise_descriptor_limit(descriptor_count: int) -> None:
-    """Raise the soft limit of open files to `descriptor_count`, or to the hard limit if lower."""
-    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if hard_limit != resource.RLIM_INFINITY:
-        descriptor_count = min(descriptor_count, hard_limit)
-    if soft_limit != resource.RLIM_INFINITY and soft_limit < descriptor_count:
-        resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_count, hard_limit))
-
-
-def check_peer_user(peer: socket.socket) -> None:
-    """Raise `PermissionError` for another user's process: abstract sockets have no permissions."""
-    credentials = peer.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
-    if (user_id := _CREDENTIALS.unpack(credentials)[1]) != os.geteuid():
-        raise PermissionError(f"the peer belongs to user {user_id}")
-
-
-def close_in_forks(private_socket: HasDescriptor) -> None:
-    """Keep forks, such as `DataLoader` workers, from holding the socket open after we exit."""
-    _private_sockets.add(private_socket)
-
-
-def _close_private_sockets() -> None:
-    # The numbers stay in use, because the fork's socket objects will close them again.
-    null_descriptor = os.open(os.devnull, os.O_RDONLY)
-    while _private_sockets:
-        with suppress(OSError, ValueError):  # It is closed already.
-            os.dup2(null_descriptor, _private_sockets.pop().fileno(), inheritable=False)
-    os.close(null_descriptor)
-
-
-os.register_at_fork(after_in_child=_close_private_sockets)
-
-
-def exit_with_parent() -> None:
-    """Have Linux kill this process, even if it hangs, when the thread that started it ends."""
-    if sys.platform == "linux":
-        import ctypes
-
-        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)

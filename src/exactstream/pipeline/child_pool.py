@@ -8,9 +8,8 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
 
-from exactstream.errors import TransformError
+from exactstream.errors import TransformError, describe_error
 from exactstream.options import TransformOptions
-from exactstream.pipeline.records import describe_error
 from exactstream.threads import DaemonThreadPool
 from exactstream.transform.call_monitor import CallTable
 from exactstream.transform.caller import TransformCaller, TransformResult

@@ -1,46 +1,39 @@
-"""The trainer's side of a `Prefetcher` that runs in a pipeline process."""
+"""The trainer's end of a pipeline that runs in a pipeline process."""
 
+import math
+import threading
+import time
+from collections import deque
 from collections.abc import Callable
-from dataclasses import replace
 from functools import partial
+from queue import SimpleQueue
 from typing import Any
 
-from exactstream.errors import TransformError
-from exactstream.ipc.child_process import handle_log_record
-from exactstream.ipc.shared_queue import PipelineStatus
-from exactstream.order.events import PlannerEvent, ProbeFailure, ProbeRequest, SequencerEvent
+from exactstream.errors import TransformError, describe_error
+from exactstream.ipc.rpc import LinkClosedError
+from exactstream.order.events import PlannerEvent, ProbeFailure, SequencerEvent
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.state import JobState
 from exactstream.order.steps import Step
 from exactstream.pipeline.handle import PipelineHandle
-from exactstream.pipeline.prefetcher import PipelineSettings, PrefetchedStep
-from exactstream.pipeline.records import decode_record, describe_error
-from exactstream.pipeline.step_queue import ReceivedStep, StepQueue
-from exactstream.pipeline.trainer_pool import TrainerPool
-from exactstream.reading.source_rows import SourceRow
-from exactstream.storage import StorageOptions
-from exactstream.threads import map_requests
+from exactstream.pipeline.records import decode_record
+from exactstream.pipeline.settings import PipelineSettings
+from exactstream.pipeline.step_queue import REQUIRED_STEP_COUNT, PipelineStatus, StepQueue
+from exactstream.pipeline.trainer_pool import TrainerPool, replace_missing_results
 from exactstream.transform.call_monitor import CallMonitor
 from exactstream.transform.executor import TransformTask
-from exactstream.transform.failure_classifier import VerdictResolver
-from exactstream.transform.results import Definitions, MissingResult, thread_definitions
+from exactstream.transform.results import Definitions, thread_definitions
+
+# A refill costs about 0.4 ms in cache misses, however few its steps. It unpickles the steps of this
+# duration, and the next follows once half of them are consumed.
+_DEPTH_SECONDS = 4.0
+_MIN_DEPTH = 10
+_MAX_DEPTH = 256
+_MAX_BYTES = 4 << 20  # Pickled. A list of token IDs takes about 13 times as much in memory.
 
 
-def send_start_message(
-    handle: PipelineHandle,
-    settings: PipelineSettings,
-    storage_options: StorageOptions | None,
-    state: JobState,
-) -> None:
-    snapshots = {name: index.create_snapshot() for name, index in settings.indexes.items()}
-    sent_settings = replace(settings, indexes={}, transform_pool=None, collate_step=None)
-    handle.link.send_message("start_prefetch", sent_settings, snapshots, storage_options, state)
-
-
-class PipelineClient:
-    """The trainer's proxy for a `Prefetcher` that runs in the pipeline process.
-
-    Has the public methods of `Prefetcher`. The link's thread calls the second group.
+class PipelineClient(StepQueue):
+    """Keeps the next few of the steps in shared memory unpickled and collated, in a thread.
 
     Args:
         pool: Has the original of the transform.
@@ -54,80 +47,48 @@ class PipelineClient:
         handle: PipelineHandle,
         settings: PipelineSettings,
         state: JobState,
+        collate_step: Callable[[Step], Any] | None,
         pool: TrainerPool | None,
         definitions: Definitions,
         monitor: CallMonitor,
         send_event: Callable[[SequencerEvent], None],
         fail_run: Callable[[Exception], None],
     ) -> None:
-        job, rank, world_size = settings.job, settings.rank, settings.world_size
-        self.boundary = Sequencer(job, state, rank, world_size, lambda _: None).start
+        sequencer = Sequencer(
+            settings.job, state, settings.rank, settings.world_size, lambda _: None
+        )
+        super().__init__(settings.job, state.split_count, sequencer.start, collate_step)
         self.send_event = send_event
         self.fail_run = fail_run
-        self.handle_log_record = handle_log_record
         self._handle = handle
         self._settings = settings
         self._definitions = definitions
         self._monitor = monitor
         self._pool = pool
         self._main_cause: str | None = None
-        self._required_round = self._event_count = 0
+        self._wakeups: SimpleQueue[None] = SimpleQueue()
+        self._record_sizes: deque[int] = deque()  # Of the unpickled steps.
         self._is_closed = False
-        self._queue = StepQueue(handle, self._decode_record)
-        self._queue.start_thread()
+        threading.Thread(target=self._run, name="exactstream-prefetch", daemon=True).start()
         handle.link.start_receiving(self, self._handle_link_error)
 
-    @property
-    def is_waiting_for_peers(self) -> bool:
-        status = self.read_status()
-        return status.waiting_event_count > self._event_count or bool(status.is_waiting_for_replica)
-
-    @property
-    def step_count(self) -> int:
-        queue = self._queue
-        return max(self.read_status().step_count, queue.queued_step_count) - queue.taken_step_count
-
-    @property
-    def item_count(self) -> int:
-        return max(0, self.read_status().item_count - self._queue.taken_item_count)
-
-    @property
-    def byte_count(self) -> int:
-        return self.read_status().byte_count
-
-    @property
-    def reread_byte_count(self) -> int:
-        return self.read_status().reread_byte_count
-
-    def read_status(self) -> PipelineStatus:
-        return self._handle.buffer.read_status()
-
-    def take_step(self, timeout_seconds: float) -> PrefetchedStep | None:
-        if (received := self._queue.take_step(timeout_seconds)) is None:
-            return None
-        entry, self._required_round = received
-        self.boundary = entry.step.boundary
-        return entry
-
-    def get_required_round(self) -> int:
-        return self._required_round
+    def get_status(self) -> PipelineStatus:
+        return self._handle.read_status()
 
     def describe_main_cause(self) -> str | None:
         return self._main_cause
 
-    def handle_event(self, event: PlannerEvent) -> None:
-        self._event_count += not isinstance(event, ProbeRequest)
-        self._handle.link.send_message("handle_event", event)
-
     def close(self) -> None:
         self._is_closed = True
-        self._queue.close()
+        super().close()
+        self.wake_reader()
         self._handle.close()
 
-    # The messages of the process, besides the callables that the constructor assigns.
+    # The messages of the process, besides `send_event` and `fail_run`.
 
     def wake_reader(self) -> None:
-        self._queue.wake_reader()
+        if self._wakeups.empty():
+            self._wakeups.put(None)
 
     def set_main_cause(self, cause: str | None) -> None:
         self._main_cause = cause
@@ -140,7 +101,7 @@ class PipelineClient:
     def _handle_link_error(self, error: Exception) -> None:
         if self._is_closed:
             return
-        if isinstance(error, EOFError | OSError):
+        if isinstance(error, LinkClosedError):
             message = self._handle.describe_exit()
             if rows := self._monitor.describe_calls():
                 message += f" in the transform, at {rows}"
@@ -150,31 +111,55 @@ class PipelineClient:
         # Otherwise, checkpoints would wait for this rank's probes and progress until their timeout.
         self.send_event(ProbeFailure(TransformError.__name__, message))
 
-    def _decode_record(self, record: memoryview) -> ReceivedStep | None:
-        thread_definitions.set(self._definitions)
-        if (decoded := decode_record(record)) is None:
-            return None
-        step, required_round = decoded
-        if isinstance(step.rows, list) and MissingResult in map(type, step.rows):
-            self._recompute_rows(step, step.rows)
-        item_count, collate_step = len(step.items), self._settings.collate_step
-        collated = collate_step(step) if collate_step else None
-        return ReceivedStep(PrefetchedStep(step, collated, len(record), item_count), required_round)
+    def _forward_event(self, event: PlannerEvent) -> None:
+        self._handle.link.send_message("handle_event", event)
 
-    def _recompute_rows(self, step: Step, results: list[Any]) -> None:
-        """Replace each `MissingResult` by reading and transforming its row again."""
-        offsets = [i for i, result in enumerate(results) if type(result) is MissingResult]
-        names, epochs, row_ids = step.source_names, step.source_epochs, step.row_ids
-        indexes = self._settings.indexes
-        rows = map_requests(
-            lambda offset: indexes[names[offset]].read_row(row_ids[offset]),
-            offsets,
-            is_concurrent=any(index.has_high_latency for index in indexes.values()),
-        )
-        for offset, row in zip(offsets, rows, strict=True):
-            problem, results[offset] = results[offset].problem, row
-            if self._pool:
-                index = indexes[names[offset]]
-                resolver = VerdictResolver(self._pool, self._settings.job, names[offset], index, ())
-                source_row = SourceRow(index, row_ids[offset], epochs[offset], row)
-                results[offset] = self._pool.recompute_result(resolver, source_row, problem)
+    def _request_refill(self) -> None:
+        self._refill_step_count = math.inf
+        self.wake_reader()
+
+    def _run(self) -> None:
+        thread_definitions.set(self._definitions)
+        has_more_steps, depth = True, float(_MIN_DEPTH)
+        previous_count, previous_time = 0, time.monotonic()
+        while not self._is_closed:
+            if (taken_count := self._taken_step_count) > previous_count:
+                now = time.monotonic()
+                steps_per_second = (taken_count - previous_count) / max(now - previous_time, 1e-6)
+                depth = min(_MIN_DEPTH + _DEPTH_SECONDS * steps_per_second, _MAX_DEPTH)
+                previous_count, previous_time = taken_count, now
+            try:
+                has_more_steps = has_more_steps and self._unpickle_steps(taken_count, depth)
+            except BaseException as error:
+                has_more_steps = False
+                self.end_steps(error)
+            if self._release_steps(taken_count, has_more_steps):
+                self._wakeups.get()
+
+    def _unpickle_steps(self, taken_count: int, depth: float) -> bool:
+        """Add the written steps until `depth` are queued. Return False after the last step."""
+        while len(self._record_sizes) > self._added_step_count - taken_count:
+            self._record_sizes.popleft()
+        byte_count = sum(self._record_sizes)
+        while not self._is_closed and (step_count := len(self._record_sizes)) < depth:
+            is_full = byte_count > _MAX_BYTES and step_count >= REQUIRED_STEP_COUNT
+            if is_full or (record := self._handle.records.read_record()) is None:
+                break
+            if (entry := decode_record(record)) is None:
+                self.end_steps(None)
+                return False
+            replace_missing_results(entry.step, self._settings, self._pool)
+            self._record_sizes.append(len(record))
+            byte_count += len(record)
+            self.add_step(entry)
+        return True
+
+    def _release_steps(self, taken_count: int, has_more_steps: bool) -> bool:
+        """Report the consumed steps and schedule the next refill. Return False if it is due."""
+        step_count = self._added_step_count - taken_count
+        needs_step = has_more_steps and step_count < REQUIRED_STEP_COUNT
+        awaited_record = self._added_step_count if needs_step else None
+        self._handle.link.send_message("release_steps", taken_count, awaited_record)
+        interval = max(1, min(step_count // 2, self._choose_refill_interval()))
+        self._refill_step_count = taken_count + interval
+        return self._taken_step_count < taken_count + interval

@@ -2,20 +2,24 @@
 
 import sys
 from collections.abc import Callable
-from typing import NamedTuple
+from dataclasses import replace
+from functools import partial
+from typing import Any, NamedTuple
 
 import msgspec
 import xxhash
 
-from exactstream.errors import ConfigurationError
+from exactstream.errors import ConfigurationError, describe_error
 from exactstream.options import LoaderOptions
 from exactstream.order.events import SequencerEvent
 from exactstream.order.state import JobState, ResumeBlocks
+from exactstream.order.steps import Step
 from exactstream.pipeline.child_pool import log_fallback
-from exactstream.pipeline.client import PipelineClient, send_start_message
+from exactstream.pipeline.client import PipelineClient
 from exactstream.pipeline.handle import PipelineHandle, start_pipeline_process
-from exactstream.pipeline.prefetcher import PipelineSettings, Prefetcher
-from exactstream.pipeline.records import describe_error
+from exactstream.pipeline.replicas import share_pipeline_process
+from exactstream.pipeline.settings import PipelineSettings
+from exactstream.pipeline.step_queue import StepQueue
 from exactstream.pipeline.trainer_pool import TrainerPool
 from exactstream.transform.call_monitor import CallMonitor
 from exactstream.transform.caller import TransformCaller, is_plain_callable
@@ -29,7 +33,7 @@ _USUAL_LOCAL_REPLICA_COUNT = 8
 
 
 class StartedPipeline(NamedTuple):
-    prefetcher: Prefetcher | PipelineClient
+    step_queue: StepQueue
     monitors: list[CallMonitor]
 
 
@@ -84,6 +88,7 @@ class PipelineLauncher:
         self,
         settings: PipelineSettings,
         state: JobState,
+        collate_step: Callable[[Step], Any] | None,
         run_token: str,
         send_event: Callable[[SequencerEvent | ResumeBlocks], None],
         fail_run: Callable[[Exception], None],
@@ -97,29 +102,42 @@ class PipelineLauncher:
         if self._uses_process and self._caller and not self._pickled_caller:
             self._pickle_transform(self._caller)
         if not self._uses_process:
-            return StartedPipeline(Prefetcher(settings, state, send_event), monitors)
-        if self._replica_count > 1:
-            from exactstream.pipeline.replicas import share_pipeline_process
+            # A trainer with a pipeline process starts sooner without these modules.
+            from exactstream.pipeline.local_queue import LocalStepQueue
+            from exactstream.pipeline.pipeline import Pipeline
 
+            pipeline = Pipeline(settings, state, self.pool, send_event)
+            return StartedPipeline(
+                LocalStepQueue(pipeline, state.split_count, collate_step), monitors
+            )
+        start_process = partial(self._start_in_child, settings, state)
+        if self._replica_count > 1:
             row_form = (xxhash.xxh3_128_digest(self._pickled_caller), settings.lists_as_numpy)
             key = msgspec.msgpack.encode((run_token, settings.rank, row_form, state))
             handle = share_pipeline_process(
                 key,
                 self._replica_count,
                 options,
-                self._start_process,
+                start_process,
                 has_process=bool(self._unused_handle),
             )
             self._close_unused_process()
         else:
-            handle = self._start_process(False)
+            handle = start_process()
+            handle.link.send_message("stop_accepting_replicas")
         self._pickled_caller = b""
-        if handle.process:
-            send_start_message(handle, settings, self._options.storage, state)
         monitor = CallMonitor(handle.calls, options, indexes, fail_run)
         assert isinstance(self.pool, TrainerPool | None)
         client = PipelineClient(
-            handle, settings, state, self.pool, self._definitions, monitor, send_event, fail_run
+            handle,
+            settings,
+            state,
+            collate_step,
+            self.pool,
+            self._definitions,
+            monitor,
+            send_event,
+            fail_run,
         )
         return StartedPipeline(client, [*monitors, monitor])
 
@@ -149,17 +167,18 @@ class PipelineLauncher:
             message = f"process_count needs a picklable transform: {error}"
             raise ConfigurationError(message) from error
 
-    def _start_process(self, is_shared: bool) -> PipelineHandle:
+    def _start_in_child(self, settings: PipelineSettings, state: JobState) -> PipelineHandle:
         handle, self._unused_handle = self._unused_handle, None
         if handle is None:
             self._send_transform(handle := start_pipeline_process(self._options.transform))
-        handle.set_sharing(is_shared)
+        snapshots = {name: index.create_snapshot() for name, index in settings.indexes.items()}
+        arguments = (replace(settings, indexes={}), snapshots, self._options.storage, state)
+        handle.link.send_message("start_pipeline", *arguments)
         return handle
 
     def _close_unused_process(self) -> None:
         if handle := self._unused_handle:
             self._unused_handle = None
-            handle.set_sharing(False)
             handle.close()
 
     def _send_transform(self, handle: PipelineHandle) -> None:

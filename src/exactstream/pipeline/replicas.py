@@ -1,110 +1,82 @@
 """Lets the replicas of a rank that run on one machine share a pipeline process.
 
-The first to bind an abstract Unix socket starts the process. It passes the descriptors to each
-replica that connects, and that connection to the process. A replica that comes too late, or gets no
-answer, starts a process of its own.
+Their local leader starts the process. It passes the descriptors to each follower, and the
+follower's connection to the process. A replica that comes too late, or gets no answer, starts a
+process of its own.
 """
 
-import hashlib
 import os
 import socket
 import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from multiprocessing.connection import Connection
+from io import FileIO
 
-from exactstream.ipc.child_process import SharedMemory, check_peer_user, close_in_forks
-from exactstream.ipc.shared_queue import MAX_READER_COUNT, StepBuffer
+from exactstream.ipc.descriptors import close_in_forks
+from exactstream.ipc.local_leader import accept_follower, elect_leader
+from exactstream.ipc.rpc import Link
+from exactstream.ipc.shared_memory import RecordReader, SharedMemory
 from exactstream.options import TransformOptions
 from exactstream.pipeline.handle import PipelineHandle
 from exactstream.transform.call_monitor import CallTable
 
 _ACCEPT_SECONDS = 5.0  # After the first step. Until then, the process keeps every step.
-_ANSWER_TIMEOUT_SECONDS = 3.0
 _POLL_SECONDS = 0.5
-_ATTEMPT_COUNT = 50
-_JOIN_ONLY_COUNT = 10
-_RETRY_SECONDS = 0.01
+_ELECTION_DELAY_SECONDS = 0.1
 
 
 def share_pipeline_process(
     key: bytes,
     replica_count: int,
     options: TransformOptions,
-    start_process: Callable[[bool], PipelineHandle],
+    start_process: Callable[[], PipelineHandle],
     *,
     has_process: bool,
 ) -> PipelineHandle:
     """Return a handle of the process that all callers on this machine with the same `key` share.
 
-    `start_process(is_shared)` returns a new process. A caller that `has_process` running already is
+    `start_process` returns a process of this caller. One that `has_process` running already is
     preferred for a moment.
     """
-    address = f"\0exactstream-pipeline-{hashlib.sha256(key).hexdigest()}"
-    for attempt in range(_ATTEMPT_COUNT):
-        if (has_process or attempt >= _JOIN_ONLY_COUNT) and (listener := _try_listen(address)):
-            handle = start_process(True)
-            threading.Thread(
-                target=_accept_replicas,
-                args=(listener, handle, min(replica_count, MAX_READER_COUNT)),
-                name="exactstream-replicas",
-                daemon=True,
-            ).start()
-            return handle
-        try:
-            return _join_process(address, options)
-        except ConnectionError:  # No replica listens yet, or any more.
-            time.sleep(_RETRY_SECONDS)
-        except OSError:
-            break
-    return start_process(False)
+    listener = None
+    with suppress(OSError):
+        election = elect_leader(key, delay_seconds=0 if has_process else _ELECTION_DELAY_SECONDS)
+        if not election.is_leader:
+            return _join_process(election.socket, options)
+        listener = election.socket
+    handle = start_process()
+    if listener:
+        handle.is_shared = True
+        arguments, name = (listener, handle, replica_count - 1), "exactstream-replicas"
+        threading.Thread(target=_accept_replicas, args=arguments, name=name, daemon=True).start()
+    return handle
 
 
-def _try_listen(address: str) -> socket.socket | None:
-    listener = socket.socket(socket.AF_UNIX)
-    try:
-        listener.bind(address)
-    except OSError:
-        listener.close()
-        return None
-    close_in_forks(listener)
-    listener.listen(MAX_READER_COUNT)
-    return listener
-
-
-def _join_process(address: str, options: TransformOptions) -> PipelineHandle:
-    with socket.socket(socket.AF_UNIX) as peer:
-        peer.settimeout(_ANSWER_TIMEOUT_SECONDS)
-        peer.connect(address)
-        check_peer_user(peer)
-        data, descriptors, _, _ = socket.recv_fds(peer, 1, 3)
-        if len(descriptors) < 3:
+def _join_process(leader: socket.socket, options: TransformOptions) -> PipelineHandle:
+    with leader:
+        if len(descriptors := socket.recv_fds(leader, 1, 3)[1]) < 3:
             raise ConnectionResetError("the replica sent no descriptors")
         for descriptor in descriptors:
             os.set_inheritable(descriptor, False)
-        peer.setblocking(True)
-        buffer = StepBuffer(SharedMemory(descriptors[1]))
+        close_in_forks(exit_pipe := FileIO(descriptors[0], "w"))
+        records = RecordReader(SharedMemory(descriptors[1]))
         calls = CallTable(options, SharedMemory(descriptors[2]))
-        return PipelineHandle(Connection(peer.detach()), descriptors[0], buffer, calls, data[0])
+        return PipelineHandle(Link(leader.dup()), exit_pipe, records, calls)
 
 
-def _accept_replicas(listener: socket.socket, handle: PipelineHandle, max_count: int) -> None:
-    assert handle.replica_socket
-    reader_count, start_time = 1, time.monotonic()
-    files = (handle.exit_pipe, handle.buffer.memory, handle.calls.memory)
-    listener.settimeout(_POLL_SECONDS)
-    with listener, handle.replica_socket:
-        while reader_count < max_count and not handle.exit_pipe.closed:
-            if not any(handle.buffer.taken_counts):
+def _accept_replicas(listener: socket.socket, handle: PipelineHandle, absent_count: int) -> None:
+    files = (handle.exit_pipe, handle.records.memory, handle.calls.memory)
+    start_time = time.monotonic()
+    with listener:
+        while absent_count and not handle.exit_pipe.closed:
+            if not handle.read_status().released_step_count:
                 start_time = time.monotonic()
             elif time.monotonic() > start_time + _ACCEPT_SECONDS:
-                return
+                break
             # ValueError: the handle was closed meanwhile.
-            with suppress(OSError, ValueError), listener.accept()[0] as peer:
-                check_peer_user(peer)
-                peer.setblocking(True)
-                data = [bytes([reader_count])]
-                socket.send_fds(peer, data, [file.fileno() for file in files])
-                socket.send_fds(handle.replica_socket, data, [peer.fileno()])
-                reader_count += 1
+            with suppress(OSError, ValueError), accept_follower(listener, _POLL_SECONDS) as peer:
+                socket.send_fds(peer, [b"\0"], [file.fileno() for file in files])
+                handle.link.send_message("add_replica", files=[peer])
+                absent_count -= 1
+    handle.link.send_message("stop_accepting_replicas")

@@ -4,22 +4,21 @@ Distances are numbers of the job's items, counted from the start of the run.
 """
 
 from collections.abc import Callable, Iterator, Mapping
-from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from exactstream.options import PrefetchOptions
 from exactstream.order.buffers import NO_SKIPPED_ROWS, RowBatch, RowResults, SkippedRows
 from exactstream.order.events import PhaseChange, PlannerEvent, SequencerEvent
 from exactstream.order.queues import CURSOR
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.shuffle import IntArray
-from exactstream.order.state import BadRow, JobSettings, JobState, ResumeBlocks
+from exactstream.order.state import BadRow, JobState, ResumeBlocks
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.progress import ProgressFilter
+from exactstream.pipeline.settings import PipelineSettings
+from exactstream.pipeline.step_queue import REQUIRED_STEP_COUNT
 from exactstream.reading.block_cache import EXTRACTED, OPEN
-from exactstream.reading.block_table import BlockSource
 from exactstream.reading.limits import PrefetchLimits
 from exactstream.reading.planner import RowPlan
 from exactstream.reading.read_policy import (
@@ -30,22 +29,10 @@ from exactstream.reading.read_policy import (
 from exactstream.reading.read_queue import ReadRequest
 from exactstream.reading.tasks import RowTask, take_task
 
-REQUIRED_STEP_COUNT = 2  # Built whatever the limits, so that no rank can block another.
 _PLANNED_ROW_COUNT = 16_384  # Beyond the demands, to spread the fixed cost of planning.
 _MIN_PLANNED_QUEUE_ROWS = 16
 _RESUME_BLOCK_SECONDS = 5.0  # The least that the blocks in a checkpoint last.
 _RESUME_BLOCK_UPDATE_COUNT = 5  # In the steps that they last.
-
-
-@dataclass(frozen=True)
-class SchedulerSettings:
-    job: JobSettings
-    rank: int
-    world_size: int
-    indexes: Mapping[str, BlockSource]
-    prefetch_rows: int | None
-    prefetch: PrefetchOptions
-    has_transform: bool
 
 
 class TaskResult(NamedTuple):
@@ -65,7 +52,7 @@ class Scheduler:
 
     def __init__(
         self,
-        settings: SchedulerSettings,
+        settings: PipelineSettings,
         state: JobState,
         send_event: Callable[[SequencerEvent], None],
     ) -> None:
@@ -92,7 +79,7 @@ class Scheduler:
         self.read_policy = ReadPolicy(
             self._plan.reads, settings.prefetch.request_count, settings.rank, settings.world_size
         )
-        self._next_resume_step_count = 0.0
+        self.next_resume_step_count = 0.0
         self._consumed_item_count = 0
         self._stop_slot = 0  # Of the demands.
         self._is_idle = False  # Whether `take_task` would find nothing again.
@@ -220,12 +207,12 @@ class Scheduler:
         depth, is_started = self._depth, self.sequencer.builder.step_count > 0
         if (
             not (self.has_high_latency and is_started)
-            or depth.step_count < self._next_resume_step_count
+            or depth.step_count < self.next_resume_step_count
         ):
             return None
         step_count = max(FIRST_STEP_COUNT, _RESUME_BLOCK_SECONDS * depth.steps_per_second)
         step_count = min(step_count, self._limits.count_read_ahead_steps())
-        self._next_resume_step_count = depth.step_count + step_count / _RESUME_BLOCK_UPDATE_COUNT
+        self.next_resume_step_count = depth.step_count + step_count / _RESUME_BLOCK_UPDATE_COUNT
         cursors = boundary.cursors.values[:, CURSOR]
         blocks = self._plan.describe_next_blocks(cursors, step_count * self._get_batch_size())
         return ResumeBlocks(blocks) if blocks else None

@@ -1,117 +1,161 @@
-"""Keeps the next few steps of a pipeline process unpickled and collated in the trainer."""
+"""The consumer's end of a pipeline."""
 
-import threading
-import time
+import math
+from abc import ABC, abstractmethod
 from collections.abc import Callable
-from contextlib import suppress
 from queue import Empty, SimpleQueue
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from exactstream.errors import ConfigurationError
-from exactstream.pipeline.handle import PipelineHandle
-from exactstream.pipeline.prefetcher import PrefetchedStep
+from exactstream.order.events import PlannerEvent, ProbeRequest
+from exactstream.order.state import JobSettings
+from exactstream.order.steps import Step, StepBoundary, compute_release_round
 
-_POLL_SECONDS = 2.0  # A refill costs about 0.4 ms in cache misses, however few its steps.
-_MIN_DEPTH = 10
-_MAX_DEPTH = 256
-_MAX_BYTES = 4 << 20  # Pickled. A list of token IDs takes about 13 times as much in memory.
-_REQUIRED_STEP_COUNT = 2  # Queued whatever their size.
+REQUIRED_STEP_COUNT = 2  # Built whatever the limits, so that no rank can block another.
+_REFILL_SHARE = 1 / 5  # Of the queued steps. Their consumption wakes the pipeline.
 
 
-class ReceivedStep(NamedTuple):
-    prefetched: PrefetchedStep
-    required_round: int
+class PrefetchedStep(NamedTuple):
+    step: Step
+    collated: Any
+    byte_count: int
+    item_count: int = 0
+    assembled_round: int = 0  # Of the sequencer, when it built the step.
 
 
-class StepQueue:
-    """A thread refills the queue once per `_POLL_SECONDS`, with twice the steps of that interval.
+class PipelineStatus(NamedTuple):
+    """The counters of a `Pipeline`. All are integers, so that they fit in shared memory.
 
-    `take_step` wakes it earlier only if half of the queue is consumed, because a wake-up costs the
-    trainer more than the rest of `next()`.
+    Attributes:
+        step_count: The steps built so far.
+        released_step_count: The last argument of `Pipeline.release_steps`.
+        item_count, byte_count: Those of all built steps, plus those in memory but in no step.
+        waiting_event_count: While it waits for other ranks, 1 plus the planner's events so far.
+        max_release_interval: The most steps between two calls of `release_steps`. 0 is unlimited.
+        is_waiting_for_replica: Whether the slowest replica keeps it from reading on. Only a
+            pipeline process sets this field and the following ones.
+    """
 
-    Args:
-        decode_record: Returns a record's step or None after the last step, or raises.
+    step_count: int = 0
+    released_step_count: int = 0
+    item_count: int = 0
+    byte_count: int = 0
+    reread_byte_count: int = 0
+    waiting_event_count: int = 0
+    max_release_interval: int = 0
+    is_waiting_for_replica: int = 0
+    cpu_nanoseconds: int = 0
+    bytes_read: int = 0
+    request_count: int = 0
+    retry_count: int = 0
+    hedge_count: int = 0
+
+
+class StepQueue(ABC):
+    """Holds finished steps for `next()`, and tells their pipeline when to build more.
+
+    One thread adds steps, one takes them, and one sends planner events.
+
+    Attributes:
+        boundary: The cursors after the last step that was taken.
     """
 
     def __init__(
-        self, handle: PipelineHandle, decode_record: Callable[[memoryview], ReceivedStep | None]
+        self,
+        job: JobSettings,
+        split_count: int,
+        boundary: StepBoundary,
+        collate_step: Callable[[Step], Any] | None,
     ) -> None:
-        self.taken_step_count = self.taken_item_count = self.queued_step_count = 0
-        self._handle = handle
-        self._decode_record = decode_record
-        self._entries: SimpleQueue[ReceivedStep | BaseException | None] = SimpleQueue()
-        self._wakeups: SimpleQueue[None] = SimpleQueue()
-        self._queued_byte_count = self._taken_byte_count = self._wakeup_step_count = 0
-        self._is_closed = self._is_waiting = False
+        self.boundary = boundary
+        self._job = job
+        self._collate_step = collate_step
+        self._split_count = split_count
+        self._entries: SimpleQueue[PrefetchedStep | BaseException | None] = SimpleQueue()
+        self._added_step_count = self._taken_step_count = 0
+        self._taken_item_count = self._taken_byte_count = 0
+        self._assembled_round = self._event_count = 0
+        self._refill_step_count = 1.0  # The value of `_taken_step_count` that requests a refill.
 
-    def start_thread(self) -> None:
-        threading.Thread(target=self._run, name="exactstream-prefetch", daemon=True).start()
+    @property
+    def is_waiting_for_peers(self) -> bool:
+        status = self.get_status()
+        return status.waiting_event_count > self._event_count or bool(status.is_waiting_for_replica)
 
-    def take_step(self, timeout_seconds: float) -> ReceivedStep | None:
+    @property
+    def step_count(self) -> int:
+        return max(self.get_status().step_count, self._added_step_count) - self._taken_step_count
+
+    @property
+    def item_count(self) -> int:
+        return max(0, self.get_status().item_count - self._taken_item_count)
+
+    @property
+    def byte_count(self) -> int:
+        return max(0, self.get_status().byte_count - self._taken_byte_count)
+
+    def add_step(self, entry: PrefetchedStep) -> None:
+        if self._collate_step:
+            entry = entry._replace(collated=self._collate_step(entry.step))
+        self._added_step_count += 1
+        self._entries.put(entry)
+
+    def end_steps(self, error: BaseException | None) -> None:
+        if isinstance(error, StopIteration | Empty):  # They would pass for the end or a timeout.
+            error = RuntimeError(f"prefetch raised {error!r}")
+        self._entries.put(error)
+
+    def take_step(self, timeout_seconds: float) -> PrefetchedStep | None:
         """Return the next step, or None after the last. Raise `queue.Empty` on a timeout."""
-        entry = self._entries.get(timeout=timeout_seconds)
-        if isinstance(entry, ReceivedStep):
-            self.taken_step_count += 1
-            self._handle.buffer.taken_counts[self._handle.reader_index] = self.taken_step_count
-            self.taken_item_count += entry.prefetched.item_count
-            self._taken_byte_count += entry.prefetched.byte_count
-            if self.taken_step_count >= self._wakeup_step_count and self._wakeups.empty():
-                self._wakeups.put(None)
-            return entry
-        self._entries.put(entry)  # For all later calls.
-        if entry:
+        try:
+            entry = self._entries.get(timeout=timeout_seconds)
+        except Empty:
+            self._request_refill()  # This keeps the status current during a stall.
+            raise
+        if not isinstance(entry, PrefetchedStep):
+            self._entries.put(entry)  # Every later call ends in the same way.
+            if entry is None:
+                return None
             raise entry
-        return None
+        self.boundary = entry.step.boundary
+        self._assembled_round = entry.assembled_round
+        self._taken_step_count += 1
+        self._taken_item_count += entry.item_count
+        self._taken_byte_count += entry.byte_count
+        if self._taken_step_count >= self._refill_step_count:
+            self._request_refill()
+        return entry
 
-    def wake_reader(self) -> None:
-        """The process answers `wait_for_record` with this call."""
-        self._is_waiting = False
-        self._wakeups.put(None)
+    def get_required_round(self) -> int:
+        """Return the rounds that other ranks need confirmed to take the same steps."""
+        stop_round = compute_release_round(self._job, self._split_count, self.boundary)
+        return min(stop_round, self._assembled_round)
+
+    def handle_event(self, event: PlannerEvent) -> None:
+        self._event_count += not isinstance(event, ProbeRequest)
+        self._forward_event(event)
 
     def close(self) -> None:
-        self._is_closed = True
-        self._entries = SimpleQueue()  # Frees the queued steps.
-        self._wakeups.put(None)
+        """Stop the pipeline and free the queued steps."""
+        self._entries = SimpleQueue()
 
-    def _run(self) -> None:
-        try:
-            self._receive_steps()
-            self._entries.put(None)
-        except BaseException as error:
-            self._entries.put(error)
-        while not self._is_closed:  # `ThreadTimer` can read only a live thread's CPU time.
-            self._wakeups.get()
+    @abstractmethod
+    def get_status(self) -> PipelineStatus: ...
 
-    def _receive_steps(self) -> None:
-        interval_time, interval_start_count, previous_count = time.monotonic(), 0, 0
-        while not self._is_closed:
-            count = self.taken_step_count - interval_start_count
-            if (now := time.monotonic()) >= interval_time + _POLL_SECONDS:
-                interval_time, previous_count = now, count
-                interval_start_count += count
-            if not self._fill_queue(min(_MIN_DEPTH + 2 * max(count, previous_count), _MAX_DEPTH)):
-                return
-            if self._is_waiting or self.taken_step_count < self._wakeup_step_count:
-                with suppress(Empty):
-                    self._wakeups.get(timeout=_POLL_SECONDS)
-        raise ConfigurationError("the loader is closed")
+    @abstractmethod
+    def describe_main_cause(self) -> str | None:
+        """Return an example of this rank's most frequent kind of bad row, if it has seen one."""
 
-    def _fill_queue(self, depth: int) -> bool:
-        """Return False after the last step."""
-        buffer = self._handle.buffer
-        while (step_count := self.queued_step_count - self.taken_step_count) < depth:
-            is_full = self._queued_byte_count - self._taken_byte_count > _MAX_BYTES
-            if self._is_closed or (is_full and step_count >= _REQUIRED_STEP_COUNT):
-                break
-            if (record := buffer.read_record()) is None:
-                if step_count < _REQUIRED_STEP_COUNT and not self._is_waiting:
-                    self._is_waiting = True
-                    self._handle.link.send_message("wait_for_record", buffer.read_count)
-                break
-            if (entry := self._decode_record(record)) is None:
-                return False
-            self._queued_byte_count += entry.prefetched.byte_count
-            self.queued_step_count += 1
-            self._entries.put(entry)
-        self._wakeup_step_count = self.queued_step_count - step_count // 2
-        return True
+    @abstractmethod
+    def _forward_event(self, event: PlannerEvent) -> None: ...
+
+    @abstractmethod
+    def _request_refill(self) -> None:
+        """Have `Pipeline.release_steps` called, and `_refill_step_count` advanced."""
+
+    def _choose_refill_interval(self) -> float:
+        """Return the steps until the next refill, whose wake-up is the largest cost of `next()`.
+
+        Early intervals are short, because the pipeline's depth grows with the consumed steps.
+        """
+        step_count = min(self.step_count - REQUIRED_STEP_COUNT, self._taken_step_count)
+        return min(_REFILL_SHARE * step_count, self.get_status().max_release_interval or math.inf)

@@ -8,18 +8,20 @@ from dataclasses import replace
 from functools import partial
 from typing import Any
 
-from exactstream.errors import TransformError
+from exactstream.errors import TransformError, describe_error
 from exactstream.index import Index
 from exactstream.options import TransformOptions
-from exactstream.pipeline.records import describe_error
+from exactstream.order.steps import Step
+from exactstream.pipeline.settings import PipelineSettings
 from exactstream.reading.source_rows import SourceRow
+from exactstream.threads import map_requests
 from exactstream.transform.call_monitor import describe_task_row
 from exactstream.transform.caller import TransformCaller, TransformResult
 from exactstream.transform.digests import compute_value_digest
 from exactstream.transform.executor import TransformPool, TransformTask
 from exactstream.transform.failure_classifier import VerdictResolver
 from exactstream.transform.isolation import isolate_tokenizers
-from exactstream.transform.results import Definitions, PickledResult, pickle_result
+from exactstream.transform.results import Definitions, MissingResult, PickledResult, pickle_result
 
 logger = logging.getLogger(__name__)
 
@@ -87,3 +89,26 @@ class TrainerPool(TransformPool):
             if self.caller is self._original_caller:
                 self.caller = isolate_tokenizers(self._original_caller)
         return super()._run_in_this_thread(task)
+
+
+def replace_missing_results(
+    step: Step, settings: PipelineSettings, pool: TrainerPool | None
+) -> None:
+    """Replace each `MissingResult` in `step` by reading and transforming its row again."""
+    if not isinstance(results := step.rows, list) or MissingResult not in map(type, results):
+        return
+    offsets = [i for i, result in enumerate(results) if type(result) is MissingResult]
+    names, epochs, row_ids = step.source_names, step.source_epochs, step.row_ids
+    indexes = settings.indexes
+    rows = map_requests(
+        lambda offset: indexes[names[offset]].read_row(row_ids[offset]),
+        offsets,
+        is_concurrent=any(index.has_high_latency for index in indexes.values()),
+    )
+    for offset, row in zip(offsets, rows, strict=True):
+        problem, results[offset] = results[offset].problem, row
+        if pool:
+            index = indexes[names[offset]]
+            resolver = VerdictResolver(pool, settings.job, names[offset], index, ())
+            source_row = SourceRow(index, row_ids[offset], epochs[offset], row)
+            results[offset] = pool.recompute_result(resolver, source_row, problem)

@@ -53,6 +53,10 @@ class Topology:
     def worker(self) -> int:
         return self.replica_index * self.world_size + self.rank
 
+    @property
+    def worker_count(self) -> int:
+        return self.replica_count * self.world_size
+
 
 def resolve_topology(
     rank: int | None, world_size: int | None, replica_index: int, replica_count: int
@@ -145,15 +149,15 @@ def open_sources(
 ) -> dict[str, Index]:
     locations = [source.index_location for source in sources.values()]
     topology = topology or Topology(0, 1, 0, 1)
-    worker_count = topology.world_size * topology.replica_count
-    roots = read_shared_roots(locations, options.storage, topology.worker, worker_count)
+    worker, worker_count = topology.worker, topology.worker_count
+    roots = read_shared_roots(locations, options.storage, worker, worker_count)
     pairs = list(zip(sources.values(), roots, strict=True))
     indexes = map_requests(lambda pair: _open_source(options, *pair), pairs, is_concurrent=True)
     opened = dict(zip(sources, indexes, strict=True))
     limited = [(s, opened[name]) for name, s in sources.items() if tuple(s.subset) != WHOLE_SUBSET]
     locations = [source.index_location for source, _ in limited]
     names = [get_file_table_name(index.fingerprint) for _, index in limited]
-    tables = read_shared_roots(locations, options.storage, topology.worker, worker_count, names)
+    tables = read_shared_roots(locations, options.storage, worker, worker_count, names)
     map_requests(
         lambda i: _set_subset(*limited[i], tables[i]), range(len(tables)), is_concurrent=True
     )

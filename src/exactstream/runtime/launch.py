@@ -4,14 +4,11 @@ import os
 import secrets
 import time
 from collections import Counter
-from collections.abc import Mapping
-from dataclasses import dataclass, field
 
 import xxhash
 
 from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.coordination.messages import RunSettings
-from exactstream.coordination.transport import early_start
 from exactstream.coordination.transport.rendezvous import (
     SUBKEY_SEPARATOR,
     WRITER_KEY_PREFIX,
@@ -19,39 +16,15 @@ from exactstream.coordination.transport.rendezvous import (
     StoreRendezvous,
 )
 from exactstream.errors import ConfigurationError
-from exactstream.index.exclusions import ExclusionRequest
 from exactstream.options import LoaderOptions
-from exactstream.pipeline.launcher import PipelineLauncher
-from exactstream.pipeline.prefetcher import PipelineSettings
-from exactstream.runtime.configuration import Topology
 from exactstream.runtime.corpora import describe_corpora
 from exactstream.runtime.environment import detect_launch_id
 from exactstream.runtime.process_group import find_process_group_rendezvous
+from exactstream.runtime.resources import LoaderResources
 from exactstream.storage import Store, open_store
 
 # Tells apart the loaders without checkpoints that a worker opens for the same corpus.
 _reader_counts: Counter[tuple[str, int]] = Counter()
-
-
-@dataclass(frozen=True)
-class LoaderResources:
-    """What a `Loader` opens once and passes to each of its runs. The loader closes it."""
-
-    pipeline: PipelineSettings
-    launcher: PipelineLauncher
-    topology: Topology
-    options: LoaderOptions
-    checkpoint_store: Store | None
-    saves_checkpoints: bool
-    supersede: bool = False
-    exclusion_requests: Mapping[str, ExclusionRequest] = field(default_factory=dict)
-
-
-def prepare_coordinator(topology: Topology) -> None:
-    """Start the coordinator process, if this worker will need one. Call this before slow work."""
-    worker_count = topology.world_size * topology.replica_count
-    if topology.worker == 0 and early_start.needs_coordinator_process(worker_count):
-        early_start.prepare_coordinator_process()
 
 
 def create_rendezvous(resources: LoaderResources, settings: RunSettings) -> Rendezvous:
@@ -103,7 +76,7 @@ def choose_rendezvous(
 
 def _identify_reader(resources: LoaderResources) -> tuple[str, int]:
     topology = resources.topology
-    launch_id = detect_launch_id(topology.world_size * topology.replica_count)
+    launch_id = detect_launch_id(topology.worker_count)
     fingerprints = [source.fingerprint for source in resources.pipeline.job.sources]
     return f"{launch_id} {fingerprints} {topology.world_size}", topology.worker
 

@@ -12,7 +12,7 @@ from msgspec.structs import asdict, replace
 from exactstream.errors import DataError
 from exactstream.index import Index
 from exactstream.order.state import JobState, SourceSettings
-from exactstream.pipeline.prefetcher import PipelineSettings
+from exactstream.pipeline.settings import PipelineSettings
 
 
 def pin_source(

@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 
 from exactstream.order.state import OmittedSteps, get_next_step
 from exactstream.order.steps import StepBoundary
-from exactstream.pipeline.prefetcher import PrefetchedStep
+from exactstream.pipeline.step_queue import PrefetchedStep
 
 
 class SkipFilter:
@@ -14,7 +14,7 @@ class SkipFilter:
     that step gets `is_last_in_epoch`, on which training loops save their final checkpoint.
 
     Attributes:
-        held_boundary: What a checkpoint must record while the prefetcher's boundary is ahead of
+        held_boundary: What a checkpoint must record while the step queue's boundary is ahead of
             the consumer, and otherwise None.
     """
 

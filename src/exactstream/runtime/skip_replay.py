@@ -12,7 +12,8 @@ from exactstream.order.shuffle import IntArray
 from exactstream.order.state import JobSettings
 from exactstream.order.step_rows import describe_step, encode_fragments
 from exactstream.order.steps import StepBoundary
-from exactstream.pipeline.prefetcher import PipelineSettings, PrefetchedStep
+from exactstream.pipeline.settings import PipelineSettings
+from exactstream.pipeline.step_queue import PrefetchedStep
 from exactstream.storage import StorageOptions
 
 _MISSING_DATA_PREFIX = (
@@ -41,7 +42,7 @@ def create_replay_pipeline(
             indexes[source.name] = snapshot._replace(read_options=read_options).open_index(options)
             own_index.stores += indexes[source.name].stores  # The loader closes them.
     job = replace(job, sources=sources)
-    return dataclasses.replace(pipeline, job=job, indexes=indexes, collate_step=None)
+    return dataclasses.replace(pipeline, job=job, indexes=indexes)
 
 
 class SkipReplay:

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 from exactstream.errors import ExactStreamError, TransformError
 from exactstream.index import Index
-from exactstream.ipc.child_process import SharedMemory
+from exactstream.ipc.shared_memory import SharedMemory
 from exactstream.options import TransformOptions
 from exactstream.reading.source_rows import describe_row
 from exactstream.threads import DaemonThreadPool

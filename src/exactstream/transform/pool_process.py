@@ -1,39 +1,57 @@
-"""One process of a transform pool. `pool_child` is its main module."""
+"""Both sides of one process of a transform pool."""
 
-import os
+import pickle
+from typing import Any, cast
 
-from exactstream.errors import TransformError
-from exactstream.ipc.child_process import SharedMemory, describe_exit, start_process
-from exactstream.transform import pool_child
-from exactstream.transform.caller import TransformResult
+from exactstream.errors import TransformError, describe_error
+from exactstream.ipc.child_process import ChildProcess
+from exactstream.ipc.rpc import Link, LinkClosedError
+from exactstream.ipc.shared_memory import SharedMemory
+from exactstream.transform.caller import TransformCaller, TransformResult
+from exactstream.transform.results import load_transform, pickle_results
 
-_CHILD_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "TOKENIZERS_PARALLELISM": "false"}
 
-
-class TransformProcess:
-    """Create it in a thread that lives as long as the child should: Linux ends both together.
-
-    The child writes the index of its current row to `memory` at `progress_offset`.
-    """
+class TransformProcess(ChildProcess):
+    """The child writes the index of its current row to `memory` at `progress_offset`."""
 
     def __init__(self, pickled_caller: bytes, memory: SharedMemory, progress_offset: int) -> None:
-        self._process, self._connection = start_process(
-            pool_child.serve_parent, _CHILD_ENVIRONMENT, memory.fileno(), blocks_signals=True
-        )
-        self._connection.send((os.getpid(), pickled_caller, progress_offset))
+        super().__init__(f"{__name__}:serve_transform", {"TOKENIZERS_PARALLELISM": "false"})
+        self.link.send_message("set_transform", pickled_caller, progress_offset, files=[memory])
 
     def transform_rows(self, *arguments: object) -> TransformResult:
         """Takes the arguments of `TransformCaller.transform_rows`, except `progress`."""
+        call = self.link.start_call("transform_rows", *arguments)
         try:
-            self._connection.send(arguments)
-            reply: TransformResult | str = self._connection.recv()
-        except (EOFError, OSError):
-            cause = describe_exit(self._process.wait())
+            while not call.done():
+                self.link.handle_message(None)
+        except LinkClosedError:
+            cause = self.describe_exit()
             raise TransformError(f"the transform's process exited with {cause}") from None
-        if isinstance(reply, str):
-            raise TransformError(f"the transform's process failed with {reply}")
-        return reply
+        if error := call.exception():
+            raise TransformError(f"the transform's process failed with {describe_error(error)}")
+        return cast(TransformResult, pickle.loads(call.result()))
 
-    def close(self) -> None:
-        self._process.kill()
-        self._process.wait()
+
+def serve_transform(link: Link) -> None:
+    """The main function of the child."""
+    link.handle_messages(_TransformService())
+
+
+class _TransformService:
+    def set_transform(self, pickled_caller: bytes, progress_offset: int, descriptor: int) -> None:
+        self._caller: TransformCaller | bytes = pickled_caller
+        self._progress = SharedMemory(descriptor).get_view(progress_offset, 8).cast("q")
+
+    def transform_rows(self, *arguments: Any) -> bytes:
+        """Return the pickled result, or raise with `progress[0]` at the responsible row."""
+        if isinstance(self._caller, bytes):
+            self._caller = load_transform(self._caller)
+        arguments += (self._progress,)
+        result = self._caller.transform_rows(*arguments)
+        try:
+            return b"".join(pickle_results(result))
+        except Exception:
+            for index, value in enumerate(result[0]):
+                self._progress[0] = index
+                pickle_results(value)
+            raise

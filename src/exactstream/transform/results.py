@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from types import SimpleNamespace
 from typing import Any
 
-from exactstream.errors import format_message
+from exactstream.errors import describe_error
 from exactstream.transform.caller import TransformCaller
 from exactstream.transform.native_attributes import restore_native_attributes
 
@@ -105,5 +105,4 @@ def pickle_result(value: object, names: dict[int, str] = _loaded_names) -> bytes
 
 
 def describe_missing_result(operation: str, error: Exception) -> MissingResult:
-    cause = f"{type(error).__name__}: {format_message(error)}"
-    return MissingResult(f"a result cannot be {operation} ({cause})")
+    return MissingResult(f"a result cannot be {operation} ({describe_error(error)})")

@@ -16,7 +16,7 @@ from typing import Annotated
 import msgspec
 
 from exactstream.errors import ConfigurationError
-from exactstream.ipc.child_process import close_in_forks, raise_descriptor_limit
+from exactstream.ipc.descriptors import close_in_forks, raise_descriptor_limit
 
 _PORT_COUNT = 16  # From EXACTSTREAM_PORT on, since each open loader has a coordinator.
 _SPARE_CONNECTION_COUNT = 64

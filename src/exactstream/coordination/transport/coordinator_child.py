@@ -3,31 +3,21 @@
 import asyncio
 import gc
 import inspect
-import logging
+import io
 import os
+import pickle
 import socket
 from concurrent.futures import Future
 from functools import partial
-from logging.handlers import QueueHandler
-from multiprocessing.connection import Connection
-from multiprocessing.reduction import recv_handle
-from types import SimpleNamespace
-from typing import Any, NamedTuple, cast
+from typing import Any, cast
 
 from exactstream.checkpoint.run_log import ResumePoint, RunLog
 from exactstream.coordination.transport.event_loop import SupervisedLoop
-from exactstream.coordination.transport.remote_calls import RemoteCalls, unpickle_with_references
 from exactstream.coordination.transport.server import CoordinatorServer, ServerSettings
-from exactstream.ipc.child_process import exit_with_parent
+from exactstream.ipc.rpc import Link, forward_log_records
 from exactstream.storage import StorageOptions, open_store
 
 STORE_REFERENCE = "store"
-
-
-class ChildSettings(NamedTuple):
-    server: ServerSettings
-    checkpoint_location: str | None
-    storage_options: StorageOptions | None
 
 
 class _TransferredRunLog:
@@ -37,8 +27,8 @@ class _TransferredRunLog:
     by the time of the start record. Functions in the log, which need its indexes, stay there.
     """
 
-    def __init__(self, calls: RemoteCalls, location: str, options: StorageOptions | None) -> None:
-        self._calls = calls
+    def __init__(self, link: Link, location: str, options: StorageOptions | None) -> None:
+        self._link = link
         self._open_store = partial(open_store, location, options)
         self._run_log: RunLog | None = None
 
@@ -46,64 +36,70 @@ class _TransferredRunLog:
         return getattr(self._run_log, name)
 
     def read_resume_point(self) -> ResumePoint:
-        return cast(ResumePoint, self._calls.call_peer("read_resume_point").result())
+        return cast(ResumePoint, self._link.start_call("read_resume_point").result())
 
     def start_run(self, point: ResumePoint) -> ResumePoint:
-        future, store = self._calls.call_peer("start_run"), self._open_store()
+        future, store = self._link.start_call("start_run"), self._open_store()
 
-        def resolve_reference(reference: object) -> object:
-            return store if reference == STORE_REFERENCE else partial(self._call_parent, reference)
+        call_parent = self._call_parent
+
+        class Unpickler(pickle.Unpickler):
+            def persistent_load(self, reference: object) -> object:
+                return store if reference == STORE_REFERENCE else partial(call_parent, reference)
 
         pickled_log, newer_point = future.result()
-        self._run_log = unpickle_with_references(pickled_log, resolve_reference)
+        self._run_log = Unpickler(io.BytesIO(pickled_log)).load()
         return newer_point or point
 
     def _call_parent(self, function_index: object, *arguments: object) -> Any:
-        return self._calls.call_peer("call_function", function_index, *arguments).result()
+        return self._link.start_call("call_function", function_index, *arguments).result()
 
 
-class _CoordinatorChild:
+class _CoordinatorService:
+    """Has a public method for each message of `CoordinatorProcess`."""
+
+    _loop: SupervisedLoop
     _server: CoordinatorServer
 
-    def __init__(self, link: Connection, settings: ChildSettings) -> None:
-        self._settings = settings
-        self._calls = RemoteCalls(link, self._start_call, lambda _: os._exit(1))
-        self.loop = SupervisedLoop(
-            settings.server.timeouts,
-            lambda now: self._server.check_timers(now),
-            lambda error: self._calls.call_peer("fail_run", repr(error)),
-        )
+    def __init__(self, link: Link) -> None:
+        self._link = link
 
-    async def serve_workers(self, listening_socket: socket.socket) -> None:
+    def run_server(
+        self,
+        settings: ServerSettings,
+        checkpoint_location: str | None,
+        storage_options: StorageOptions | None,
+        listening_descriptor: int,
+    ) -> None:
         """Run until rank 0 kills this process."""
-        log_queue = SimpleNamespace(put_nowait=partial(self._calls.call_peer, "handle_log_record"))
-        logging.getLogger().addHandler(QueueHandler(log_queue))
-        logging.getLogger("exactstream").setLevel(logging.INFO)
         run_log: Any = None
-        if location := self._settings.checkpoint_location:
-            run_log = _TransferredRunLog(self._calls, location, self._settings.storage_options)
-        self._server = CoordinatorServer(self._settings.server, run_log, self.loop.clock)
-        self._calls.start_receiving()
-        self.loop.start_task(self._server.accept_workers(listening_socket))
-        await asyncio.Future()
+        if checkpoint_location:
+            run_log = _TransferredRunLog(self._link, checkpoint_location, storage_options)
 
-    def _start_call(self, name: str, arguments: tuple[Any, ...]) -> Future[Any]:
-        async def call_server() -> object:
-            result = getattr(self._server, name)(*arguments)
+        async def serve_workers() -> None:
+            self._server = CoordinatorServer(settings, run_log, self._loop.clock)
+            self._link.start_receiving(self, lambda _: os._exit(1))
+            listening_socket = socket.socket(fileno=listening_descriptor)
+            self._loop.start_task(self._server.accept_workers(listening_socket))
+            await asyncio.Future()
+
+        self._loop = SupervisedLoop(
+            settings.timeouts,
+            lambda now: self._server.check_timers(now),
+            lambda error: self._link.send_message("fail_run", repr(error)),
+        )
+        self._loop.run_until_complete(serve_workers())
+
+    def call_server(self, method_name: str, *arguments: object) -> Future[object]:
+        async def call_method() -> object:
+            result = getattr(self._server, method_name)(*arguments)
             return await result if inspect.isawaitable(result) else result
 
-        return self.loop.submit_coroutine(call_server())
+        return self._loop.submit_coroutine(call_method())
 
 
-def run_coordinator(link: Connection) -> None:
-    """The main function of the process. `link` first passes the socket and a `ChildSettings`."""
-    exit_with_parent()
-    gc.freeze()
+def run_coordinator(link: Link) -> None:
+    """The main function of the process."""
     gc.set_threshold(100_000)  # A join or a commit creates objects for every worker, in no cycle.
-    try:
-        listening_descriptor = recv_handle(link)
-        _, _, (settings,) = link.recv()
-    except EOFError:  # Rank 0 has exited.
-        return
-    child = _CoordinatorChild(link, settings)
-    child.loop.run_until_complete(child.serve_workers(socket.socket(fileno=listening_descriptor)))
+    forward_log_records(link.send_log_record)
+    link.handle_message(_CoordinatorService(link))

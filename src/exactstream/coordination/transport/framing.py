@@ -7,7 +7,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import TYPE_CHECKING, cast
 
-from exactstream.ipc.child_process import close_in_forks
+from exactstream.ipc.descriptors import close_in_forks
 
 if TYPE_CHECKING:  # A relay process starts faster without the message types.
     from exactstream.coordination.channel import Connection

@@ -11,7 +11,6 @@ from exactstream.coordination.messages import RunSettings
 from exactstream.coordination.transport.address import Address, open_listening_socket
 from exactstream.coordination.transport.announcer import Announcer
 from exactstream.coordination.transport.coordinator_process import CoordinatorProcess
-from exactstream.coordination.transport.early_start import needs_coordinator_process
 from exactstream.coordination.transport.event_loop import SupervisedLoop
 from exactstream.coordination.transport.framing import CloseHandler, FrameHandler, LocalConnection
 from exactstream.coordination.transport.relay_process import choose_relay_count
@@ -23,6 +22,7 @@ from exactstream.errors import (
     TooManyBadRowsError,
     format_message,
 )
+from exactstream.ipc.child_process import ChildProcess
 from exactstream.options import LoaderOptions
 
 _WITHDRAWAL_SECONDS = 0.3
@@ -32,6 +32,9 @@ logger = logging.getLogger(__name__)
 
 class CoordinatorHost:
     """Starts the coordinator. Create and use it in the thread of `loop`, which gets its failures.
+
+    Args:
+        child: The process for the coordinator. With None, the coordinator runs in `loop`.
 
     Attributes:
         process_address: Where rank 0's own session connects, if the coordinator is a process.
@@ -44,6 +47,7 @@ class CoordinatorHost:
         rendezvous: Rendezvous,
         run_log: RunLog | None,
         loop: SupervisedLoop,
+        child: ChildProcess | None,
     ) -> None:
         self.token = secrets.token_hex(16)
         self.process_address: Address | None = None
@@ -51,15 +55,12 @@ class CoordinatorHost:
         server_settings = ServerSettings(settings, self.token, options.timeouts, relay_count)
         listening_socket, process = _open_socket(settings), None
         host, port = listening_socket.getsockname()[:2] if listening_socket else ("", 0)
-        if listening_socket and needs_coordinator_process(settings.worker_count):
-            try:
-                process = CoordinatorProcess(
-                    server_settings, run_log, options.storage, listening_socket, loop
-                )
-                host = "127.0.0.1" if host in ("0.0.0.0", "::") else host
-                self.process_address = Address((host,), port, self.token, 0)
-            except OSError as error:
-                logger.warning("No coordinator process started, so rank 0 does its work: %s", error)
+        if listening_socket and child:
+            process = CoordinatorProcess(
+                child, server_settings, run_log, options.storage, listening_socket, loop
+            )
+            host = "127.0.0.1" if host in ("0.0.0.0", "::") else host
+            self.process_address = Address((host,), port, self.token, 0)
         self.server = process or CoordinatorServer(server_settings, run_log, loop.clock)
         self._announcer = Announcer(
             rendezvous,

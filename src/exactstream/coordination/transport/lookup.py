@@ -10,11 +10,10 @@ from collections.abc import Callable
 from contextlib import closing, suppress
 
 import msgspec
-import xxhash
 
 from exactstream.coordination.transport.address import Address
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
-from exactstream.ipc.child_process import check_peer_user, close_in_forks
+from exactstream.ipc.local_leader import check_peer_user, elect_leader
 from exactstream.threads import DaemonThreadPool
 
 _MAX_INTERVAL_SECONDS = 0.4
@@ -69,28 +68,28 @@ class AddressLookup:
 
 
 class SharedAddressLookup(AddressLookup):
-    """The first worker of a machine polls the store, and the others ask that worker.
+    """The local leader polls the store, and its followers ask the leader.
 
-    They meet at an abstract Unix socket, which leaves no file behind, and talk only to processes
-    of the same user. A worker that gets no answer in time polls the store itself from then on.
+    A follower that gets no answer in time polls the store itself from then on.
     """
 
     def __init__(self, rendezvous: StoreRendezvous, worker_count: int) -> None:
         super().__init__(rendezvous.find_address, worker_count)
-        identity = f"{os.getuid()} {rendezvous.store.location} {rendezvous.key} {worker_count}"
+        identity = f"address {rendezvous.store.location} {rendezvous.key} {worker_count}"
         # Workers of one launch have one parent. Another job's equal URL may name another endpoint.
         identity += f" {os.getppid()}"
-        self._socket_name = f"\0exactstream-{xxhash.xxh3_128_hexdigest(os.fsencode(identity))}"
+        self._election_key = os.fsencode(identity)
         self._server: asyncio.Server | None = None
         self._is_polling = sys.platform != "linux"
 
     async def find_address(self, known_token: str) -> Address | None:
         if not self._is_polling:
-            try:
-                await self._start_server()
-            except OSError:
-                with suppress(OSError, ValueError, EOFError):
-                    return await self._ask_poller(known_token)
+            with suppress(OSError, ValueError, EOFError):
+                if not (election := elect_leader(self._election_key)).is_leader:
+                    return await self._ask_leader(election.socket, known_token)
+                self._server = await asyncio.start_unix_server(
+                    self._answer_worker, sock=election.socket, backlog=socket.SOMAXCONN
+                )
             self._is_polling = True
         return await super().find_address(known_token)
 
@@ -99,17 +98,9 @@ class SharedAddressLookup(AddressLookup):
         if self._server:
             self._server.close()
 
-    async def _start_server(self) -> None:
-        listening_socket = socket.create_server(self._socket_name, family=socket.AF_UNIX)
-        close_in_forks(listening_socket)
-        self._server = await asyncio.start_unix_server(
-            self._answer_worker, sock=listening_socket, backlog=socket.SOMAXCONN
-        )
-
-    async def _ask_poller(self, known_token: str) -> Address | None:
-        reader, writer = await asyncio.open_unix_connection(self._socket_name)
+    async def _ask_leader(self, leader: socket.socket, known_token: str) -> Address | None:
+        reader, writer = await asyncio.open_unix_connection(sock=leader)
         with closing(writer):
-            check_peer_user(writer.get_extra_info("socket"))
             writer.write(f"{known_token}\n".encode())
             async with asyncio.timeout(_ACKNOWLEDGEMENT_SECONDS):
                 await reader.readexactly(1)

@@ -11,7 +11,6 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
-from exactstream.checkpoint.run_log import RunLog
 from exactstream.coordination.channel import Connection
 from exactstream.coordination.messages import ErrorDescription, Leave, RunSettings
 from exactstream.coordination.transport.connector import Connector
@@ -20,11 +19,15 @@ from exactstream.coordination.transport.framing import MAX_FRAME_BYTES, SocketCo
 from exactstream.coordination.transport.rendezvous import Rendezvous
 from exactstream.coordination.worker import WorkerListener, WorkerSession
 from exactstream.errors import CoordinationError
+from exactstream.ipc.child_process import ChildProcess
 from exactstream.options import LoaderOptions
 
 if TYPE_CHECKING:
+    from exactstream.checkpoint.run_log import RunLog
     from exactstream.coordination.transport.host import CoordinatorHost
 
+# Larger jobs get a coordinator process. journal/coordinator-process.md has the measurements.
+MAX_IN_PROCESS_WORKER_COUNT = 8
 # The timeout for the coordinator's answer to a worker that leaves after an error.
 _ERROR_LEAVE_SECONDS = 0.5
 _CLOSING_HEARTBEAT_DELAYS_SECONDS = (0.05, 0.6)
@@ -38,13 +41,23 @@ class RestartRequest(BaseException):
     """The reason to close a refused run that all workers replace, once each has been refused."""
 
 
+def start_coordinator_process(worker: int, worker_count: int) -> ChildProcess | None:
+    """Return the process for a `NetworkThread`, if it needs one. Call this before slow work."""
+    if worker == 0 and worker_count > MAX_IN_PROCESS_WORKER_COUNT:
+        try:
+            return ChildProcess(f"{__package__}.coordinator_child:run_coordinator")
+        except OSError as error:
+            logger.warning("No coordinator process started, so rank 0 does its work: %s", error)
+    return None
+
+
 class NetworkThread:
     """Runs a worker's `WorkerSession` and its connection in an event loop.
 
     Other threads use `session` only through `call_soon`.
 
     Any failure in this thread finishes the session, and so reaches `listener.finish_session`.
-    Only worker 0 uses `run_log`.
+    Only worker 0 uses `run_log` and `coordinator_process`, which this thread closes.
     """
 
     def __init__(
@@ -54,7 +67,8 @@ class NetworkThread:
         options: LoaderOptions,
         listener: WorkerListener,
         rendezvous: Rendezvous,
-        run_log: RunLog | None,
+        run_log: "RunLog | None",
+        coordinator_process: ChildProcess | None = None,
     ) -> None:
         timeouts = options.timeouts
         nonce, host_name = secrets.token_hex(16), socket.gethostname()
@@ -64,6 +78,7 @@ class NetworkThread:
         self._worker = worker
         self._options = options
         self._run_log = run_log
+        self._coordinator_process = coordinator_process
         self._rendezvous = rendezvous
         self._loop = SupervisedLoop(timeouts, self._check_timers, self._fail_run)
         self._connector = Connector(
@@ -119,6 +134,8 @@ class NetworkThread:
         except BaseException as error:
             self.session.finish_session(_convert_error(error))
         finally:
+            if self._coordinator_process:
+                self._coordinator_process.close()
             self._closed.set()
 
     async def _serve(self) -> None:
@@ -143,7 +160,12 @@ class NetworkThread:
         from exactstream.coordination.transport.host import CoordinatorHost
 
         self._host = CoordinatorHost(
-            self._settings, self._options, self._rendezvous, self._run_log, self._loop
+            self._settings,
+            self._options,
+            self._rendezvous,
+            self._run_log,
+            self._loop,
+            self._coordinator_process,
         )
         if self._host.process_address:
             self._connector.connect_to(self._host.process_address)

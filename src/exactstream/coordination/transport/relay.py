@@ -7,10 +7,9 @@ not decode frames, and has no state that a reconnect does not restore.
 
 import asyncio
 import itertools
-import os
 import socket
 from collections.abc import Callable
-from multiprocessing.connection import Connection
+from types import SimpleNamespace
 
 import msgspec
 
@@ -19,7 +18,7 @@ from exactstream.coordination.transport.framing import (
     MAX_JOIN_BYTES,
     SocketConnection,
 )
-from exactstream.ipc.child_process import exit_with_parent
+from exactstream.ipc.rpc import Link
 
 # A frame, the reason why the connection is closed, or None for a new connection.
 LinkEvent = bytes | str | None
@@ -76,10 +75,10 @@ class _Relay:
         self._link = RelayLink(self._handle_event, self._close_reason.set_result)
 
     async def serve_workers(
-        self, link_descriptor: int, listening_descriptor: int, backlog: int
+        self, link_socket: socket.socket, listening_descriptor: int, backlog: int
     ) -> None:
         """Return when the coordinator's process closes the link or exits."""
-        await self._link.attach_socket(socket.socket(fileno=link_descriptor))
+        await self._link.attach_socket(link_socket)
         server = await asyncio.get_running_loop().create_server(
             self._accept_connection,
             sock=socket.socket(fileno=listening_descriptor),
@@ -109,12 +108,13 @@ class _Relay:
             self._connections.pop(connection_id).close()
 
 
-def run_relay(link: Connection, listening_descriptor: int) -> None:
-    """The main function of a relay process. The first message on `link` is the backlog."""
-    exit_with_parent()  # A fork of rank 0 would keep the link open.
-    backlog = link.recv()
+def run_relay(link: Link) -> None:
+    """The main function of a relay process. After one message, a `RelayLink` uses the socket."""
 
-    async def serve_workers() -> None:
-        await _Relay().serve_workers(os.dup(link.fileno()), listening_descriptor, backlog)
+    async def serve_workers(backlog: int, listening_descriptor: int) -> None:
+        await _Relay().serve_workers(link.socket, listening_descriptor, backlog)
 
-    asyncio.run(serve_workers())
+    def start_relay(*arguments: int) -> None:
+        asyncio.run(serve_workers(*arguments))
+
+    link.handle_message(SimpleNamespace(start_relay=start_relay))

@@ -1,14 +1,13 @@
 """The coordinator's side of a relay process."""
 
 import asyncio
-import os
 import socket
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import closing, suppress
 
 from exactstream.coordination.transport import relay
 from exactstream.coordination.transport.framing import CloseHandler, FrameHandler
-from exactstream.ipc.child_process import start_process
+from exactstream.ipc.child_process import ChildProcess
 
 _MAX_DIRECT_WORKER_COUNT = 4096
 _WORKERS_PER_RELAY = 4096
@@ -63,21 +62,15 @@ class RelayProcess:
 
     async def serve_workers(self, listening_socket: socket.socket, backlog: int) -> str:
         """Run the process until it exits or hangs, and describe that. Cancellation kills it."""
-        with ExitStack() as stack:
-            process, link = start_process(
-                relay.run_relay, {}, listening_socket.fileno(), blocks_signals=True
-            )
-            stack.callback(process.wait)
-            stack.callback(process.kill)
-            with link:
-                link.send(backlog)
-                link_socket = stack.enter_context(socket.socket(fileno=os.dup(link.fileno())))
-            await self._link.attach_socket(link_socket)
-            stack.callback(self._link.close)
-            await self._wait_for_failure()
+        with closing(ChildProcess(f"{relay.__name__}:run_relay")) as process:
+            process.link.send_message("start_relay", backlog, files=[listening_socket])
+            with process.link.socket.dup() as link_socket:
+                await self._link.attach_socket(link_socket)
+                with closing(self._link):
+                    await self._wait_for_failure()
         for connection in list(self._connections.values()):
             self._handle_close(connection, "the relay process has exited")
-        return f"exited with code {process.returncode}" if self._exited.is_set() else "hung"
+        return f"exited with {process.describe_exit()}" if self._exited.is_set() else "hung"
 
     async def _wait_for_failure(self) -> None:
         """Count pings instead of seconds, so that a pause of the whole job is no failure."""

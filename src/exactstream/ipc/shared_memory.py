@@ -1,53 +1,75 @@
-"""A queue of records in shared memory, with one writer and a reader for each replica.
+"""Shared memory, and a queue of records in it with one writer and any number of readers.
 
-The memory starts with counters. The records follow as a linked list: each starts with the offset,
-size and checksum of the next. Reading takes no system call, so it never hands over the GIL.
+A queue's memory starts with the writer's counters. The records follow as a linked list: each starts
+with the offset, size and checksum of the next. Reading takes no system call, so it never hands over
+the GIL.
 """
 
+import mmap
 import os
 import struct
 from bisect import bisect_left
 from collections import deque
 from collections.abc import Sequence
-from typing import NamedTuple
+from io import FileIO
+from typing import NamedTuple, Self
 
 import xxhash
 
-from exactstream.ipc.child_process import SharedMemory
-
-MAX_READER_COUNT = 128
 _POINTER = struct.Struct("3Q")
-_STATUS_OFFSET = 64
-_TAKEN_COUNTS_OFFSET = 1024
+_COUNTERS_OFFSET = 64
 _HEADER_BYTES = 4096
 _MIN_FILE_BYTES = 256 << 20  # Sparse. After each resize, all processes fault in every page again.
 _HAS_ORDERED_STORES = os.uname().machine == "x86_64"  # Python has no memory barriers.
 
 
-class PipelineStatus(NamedTuple):
-    """The counters of a pipeline process. It updates them at least 10 times a second.
+class SharedMemory:
+    """A memory file that processes share through `descriptor`, which this object then owns.
 
-    Attributes:
-        step_count: The steps written so far.
-        item_count: The items evaluated so far, including those of consumed steps.
-        waiting_event_count: While it waits for other ranks, 1 plus the planner's events so far.
-        is_waiting_for_replica: Whether the slowest replica keeps it from reading on.
+    It has no name, so the kernel frees it with its last user, even after SIGKILL. It does not count
+    towards the size limit of `/dev/shm`.
     """
 
-    step_count: int = 0
-    item_count: int = 0
-    byte_count: int = 0
-    waiting_event_count: int = 0
-    is_waiting_for_replica: int = 0
-    cpu_nanoseconds: int = 0
-    reread_byte_count: int = 0
-    bytes_read: int = 0
-    request_count: int = 0
-    retry_count: int = 0
-    hedge_count: int = 0
+    def __init__(self, descriptor: int) -> None:
+        self._file = FileIO(descriptor, "r+")
+        self._map_file()
 
+    @classmethod
+    def create(cls, byte_count: int) -> Self:
+        if hasattr(os, "memfd_create"):
+            descriptor = os.memfd_create("exactstream")
+        else:
+            import tempfile
 
-_STATUS = struct.Struct(f"{len(PipelineStatus._fields)}q")
+            with tempfile.TemporaryFile() as file:
+                descriptor = os.dup(file.fileno())
+        os.ftruncate(descriptor, byte_count)
+        return cls(descriptor)
+
+    @property
+    def byte_count(self) -> int:
+        return len(self._view)
+
+    def fileno(self) -> int:
+        return self._file.fileno()
+
+    def get_view(self, offset: int, byte_count: int) -> memoryview:
+        """Return a writable view, which stays valid when any process enlarges the file."""
+        if offset + byte_count > len(self._view):
+            self._map_file()
+        return self._view[offset : offset + byte_count]
+
+    def resize(self, byte_count: int) -> None:
+        self._file.truncate(byte_count)
+        self._map_file()
+
+    def close(self) -> None:
+        """Release the file. It is unmapped once the views of `get_view` are gone."""
+        self._file.close()
+        self._view = memoryview(b"")
+
+    def _map_file(self) -> None:
+        self._view = memoryview(mmap.mmap(self.fileno(), 0))
 
 
 def _compute_checksum(record: memoryview, offset: int, record_number: int) -> int:
@@ -56,35 +78,25 @@ def _compute_checksum(record: memoryview, offset: int, record_number: int) -> in
     return seed if _HAS_ORDERED_STORES else xxhash.xxh3_64_intdigest(record, seed)
 
 
-class StepBuffer:
-    """The counters, and one reader's position. Pass `memory` to open another process's buffer.
+class RecordReader:
+    """One reader's position in a queue. Pass `memory` to open another process's queue.
 
     Attributes:
-        taken_counts: By reader, the steps that its trainer has consumed.
+        counters: The values of `RecordWriter.write_counters`. They remain readable after `close`.
     """
 
     def __init__(self, memory: SharedMemory | None = None) -> None:
         self.memory = memory or SharedMemory.create(_HEADER_BYTES)
         self.read_count = 0
-        counts = self.memory.get_view(_TAKEN_COUNTS_OFFSET, 8 * MAX_READER_COUNT)
-        self.taken_counts = counts.cast("q")
-        self._status = self.memory.get_view(_STATUS_OFFSET, _STATUS.size)
+        self.counters = self.memory.get_view(0, _HEADER_BYTES)[_COUNTERS_OFFSET:].cast("q")
         self._pointer_offset = 0
 
-    def read_status(self) -> PipelineStatus:
-        return PipelineStatus(*_STATUS.unpack(self._status))
-
-    def write_status(self, status: PipelineStatus) -> None:
-        self._status[:] = _STATUS.pack(*status)  # `pack_into` would zero the counters first.
-
     def close(self) -> None:
-        """Unmap the memory. The counters stay readable, with their last values."""
-        self._status = memoryview(bytearray(self._status))
-        self.taken_counts = memoryview(bytearray(self.taken_counts)).cast("q")
+        self.counters = memoryview(bytearray(self.counters)).cast("q")
         self.memory.close()
 
     def read_record(self) -> memoryview | None:
-        """Return the next record, if it is written. It is valid until its step is consumed."""
+        """Return the next record, if it is written. It is valid until the writer releases it."""
         pointer = self.memory.get_view(self._pointer_offset, _POINTER.size)
         offset, byte_count, checksum = _POINTER.unpack(pointer)
         if not offset:
@@ -112,6 +124,10 @@ class RecordWriter:
         self._record_ranges: deque[_RecordRange] = deque()
         self._free_ranges = [(_HEADER_BYTES, 1 << 62)]  # Ascending, and never adjacent.
         self._pointer_offset = self._total_byte_count = 0
+
+    def write_counters(self, counters: Sequence[int]) -> None:
+        data = struct.pack(f"{len(counters)}q", *counters)  # `pack_into` would zero them first.
+        self._memory.get_view(_COUNTERS_OFFSET, len(data))[:] = data
 
     def write_record(self, parts: Sequence[bytes]) -> None:
         """Append the concatenation of `parts`."""

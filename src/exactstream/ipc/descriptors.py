@@ -1,0 +1,41 @@
+"""Limits and inheritance of file descriptors."""
+
+import os
+import resource
+import weakref
+from contextlib import suppress
+from typing import Protocol
+
+
+class HasDescriptor(Protocol):
+    def fileno(self) -> int:
+        """Return the descriptor. Once it is closed, return -1 or raise."""
+
+
+_private_sockets: weakref.WeakSet[HasDescriptor] = weakref.WeakSet()
+
+
+def raise_descriptor_limit(descriptor_count: int) -> None:
+    """Raise the soft limit of open files to `descriptor_count`, or to the hard limit if lower."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if hard_limit != resource.RLIM_INFINITY:
+        descriptor_count = min(descriptor_count, hard_limit)
+    if soft_limit != resource.RLIM_INFINITY and soft_limit < descriptor_count:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_count, hard_limit))
+
+
+def close_in_forks(private_socket: HasDescriptor) -> None:
+    """Keep forks, such as `DataLoader` workers, from holding the socket open after we exit."""
+    _private_sockets.add(private_socket)
+
+
+def _close_private_sockets() -> None:
+    # The numbers stay in use, because the fork's socket objects will close them again.
+    null_descriptor = os.open(os.devnull, os.O_RDONLY)
+    while _private_sockets:
+        with suppress(OSError, ValueError):  # It is closed already.
+            os.dup2(null_descriptor, _private_sockets.pop().fileno(), inheritable=False)
+    os.close(null_descriptor)
+
+
+os.register_at_fork(after_in_child=_close_private_sockets)

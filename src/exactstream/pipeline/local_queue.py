@@ -1,0 +1,41 @@
+"""A pipeline that runs in a thread of the trainer."""
+
+from collections.abc import Callable
+from typing import Any
+
+from exactstream.order.events import PlannerEvent
+from exactstream.order.steps import Step
+from exactstream.pipeline.pipeline import Pipeline
+from exactstream.pipeline.step_queue import PipelineStatus, StepQueue
+
+
+class LocalStepQueue(StepQueue):
+    """Starts `pipeline` with itself as the `PipelineOutput`."""
+
+    def __init__(
+        self, pipeline: Pipeline, split_count: int, collate_step: Callable[[Step], Any] | None
+    ) -> None:
+        super().__init__(pipeline.settings.job, split_count, pipeline.boundary, collate_step)
+        self._pipeline = pipeline
+        self._status = PipelineStatus()
+        pipeline.start(self)
+
+    def set_status(self, status: PipelineStatus) -> None:
+        self._status = status
+
+    def get_status(self) -> PipelineStatus:
+        return self._status
+
+    def describe_main_cause(self) -> str | None:
+        return self._pipeline.describe_main_cause()
+
+    def close(self) -> None:
+        self._pipeline.close()
+        super().close()
+
+    def _forward_event(self, event: PlannerEvent) -> None:
+        self._pipeline.handle_event(event)
+
+    def _request_refill(self) -> None:
+        self._refill_step_count = self._taken_step_count + self._choose_refill_interval()
+        self._pipeline.release_steps(self._taken_step_count)

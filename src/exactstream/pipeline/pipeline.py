@@ -1,0 +1,250 @@
+"""The thread that drives a rank's `Scheduler`, in the trainer or in a pipeline process."""
+
+import logging
+import math
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import Future
+from contextlib import suppress
+from functools import partial
+from queue import Empty, SimpleQueue
+from typing import Any, NamedTuple, Protocol
+
+from exactstream.order.events import PlannerEvent, ProbeRequest, SequencerEvent, TransformNotice
+from exactstream.order.state import JobState, ResumeBlocks
+from exactstream.order.steps import StepBoundary
+from exactstream.pipeline.row_processor import RowProcessor
+from exactstream.pipeline.scheduler import Scheduler
+from exactstream.pipeline.settings import PipelineSettings
+from exactstream.pipeline.step_queue import PipelineStatus, PrefetchedStep
+from exactstream.reading.memory import release_free_memory
+from exactstream.reading.read_queue import ReadRequest
+from exactstream.threads import DaemonThreadPool
+from exactstream.transform.bad_rows import BadRowRecorder
+from exactstream.transform.executor import TransformPool
+from exactstream.transform.probe_queue import ProbeQueue
+
+_STATUS_SECONDS = 0.05  # The interval of status updates while the thread is busy.
+_CLOSE_SECONDS = 0.5  # How long `close` waits for the thread to release its memory.
+
+logger = logging.getLogger(__name__)
+
+
+class PipelineOutput(Protocol):
+    """Receives the results of a `Pipeline`, in its thread."""
+
+    def add_step(self, entry: PrefetchedStep) -> None: ...
+
+    def end_steps(self, error: BaseException | None) -> None:
+        """No step follows. Without `error`, the data has ended."""
+
+    def set_status(self, status: PipelineStatus) -> None: ...
+
+
+class _FinishedRead(NamedTuple):
+    request: ReadRequest
+    future: Future[Any]
+
+
+class Pipeline:
+    """Builds a rank's steps from `state` on. The public methods are for other threads.
+
+    The thread sleeps until one of them is called, a read or task finishes, or a read is due.
+    """
+
+    _output: PipelineOutput
+
+    def __init__(
+        self,
+        settings: PipelineSettings,
+        state: JobState,
+        pool: TransformPool | None,
+        send_event: Callable[[SequencerEvent | ResumeBlocks], None],
+    ) -> None:
+        job, indexes = settings.job, settings.indexes
+        self.settings = settings
+        self._send_event = send_event
+        recorder = BadRowRecorder(job, send_event, settings.lists_as_numpy)
+        self.describe_main_cause = recorder.describe_main_cause
+        # The thread deletes these three when it stops, which releases all blocks and rows.
+        self._scheduler = Scheduler(settings, state, send_event)
+        self._processor = RowProcessor(self._scheduler, pool, job, state, indexes, recorder)
+        self._probes = ProbeQueue(
+            job,
+            state,
+            indexes,
+            self._processor.resolvers,
+            settings.lists_as_numpy,
+            self._submit_probe_read,
+            send_event,
+        )
+        if pool or state.samples:
+            send_event(TransformNotice())
+        self.boundary = self._scheduler.sequencer.start  # After the last released step.
+        self._read_threads = DaemonThreadPool(settings.prefetch.request_count, "read", shrinks=True)
+        self._inbox: SimpleQueue[PlannerEvent | _FinishedRead | None] = SimpleQueue()
+        self._unreleased_steps: deque[tuple[StepBoundary, int]] = deque()  # With all ranks' items.
+        self._is_closed = self._is_waiting_for_planner = False
+        self._step_count = self._item_count = self._byte_count = 0  # Of all built steps.
+        self._consumed_step_count = self._released_step_count = self._released_item_count = 0
+        self._event_count = self._max_release_interval = 0
+        self._status_time = 0.0
+        self._thread = threading.Thread(target=self._run, name="exactstream-prefetch", daemon=True)
+
+    def start(self, output: PipelineOutput) -> None:
+        self._output = output
+        if self.settings.rank == 0:
+            self._probes.prefetch_samples()
+        self._thread.start()
+
+    def release_steps(self, consumed_step_count: int) -> None:
+        """Stop counting the first `consumed_step_count` steps towards the prefetch limits."""
+        self._consumed_step_count = consumed_step_count
+        self._inbox.put(None)
+
+    def handle_event(self, event: PlannerEvent) -> None:
+        self._inbox.put(event)
+
+    def close(self) -> None:
+        """Stop the thread and release its memory. A running transform call finishes first."""
+        self._is_closed = True
+        self._inbox.put(None)
+        self._read_threads.close()
+        if threading.current_thread() is not self._thread:
+            self._thread.join(_CLOSE_SECONDS)
+
+    def _run(self) -> None:
+        self._produce_steps()
+        while not self._is_closed:  # Checkpoints of the queued steps can still need probes.
+            self._probes.answer_requests(includes_samples=True)
+            if isinstance(event := self._inbox.get(), ProbeRequest):
+                self._probes.add_request(event)
+        del self._probes
+        self._inbox = SimpleQueue()
+        release_free_memory()
+
+    def _produce_steps(self) -> None:
+        try:
+            wait_seconds = 0.0
+            while not self._scheduler.sequencer.is_finished:
+                self._handle_events(wait_seconds)
+                if self._is_closed:
+                    return
+                wait_seconds = self._advance_scheduler()
+                # Samples must not delay the first step.
+                includes_samples = self._step_count > 0 or self._is_waiting_for_planner
+                if self._probes.answer_requests(includes_samples=includes_samples):
+                    wait_seconds = 0.0
+            self._end_steps(None)
+        except BaseException as error:
+            if not self._is_closed:
+                self._scheduler.flush_progress()
+                step_count = len(self._unreleased_steps)
+                logger.error("Prefetch failed with %d steps queued: %s", step_count, error)
+                self._end_steps(error)
+        finally:
+            del self._scheduler, self._processor
+
+    def _end_steps(self, error: BaseException | None) -> None:
+        self._is_waiting_for_planner = False
+        self._publish_status(0, 0)
+        self._output.end_steps(error)
+
+    def _handle_events(self, wait_seconds: float) -> None:
+        with suppress(Empty):
+            event = self._inbox.get(timeout=wait_seconds if wait_seconds < math.inf else None)
+            while not self._is_closed:
+                if isinstance(event, _FinishedRead):
+                    self._scheduler.finish_read(event.request, event.future.result())
+                elif isinstance(event, ProbeRequest):
+                    self._probes.add_request(event)
+                elif event is not None:
+                    self._event_count += 1
+                    self._processor.handle_event(event)
+                event = self._inbox.get_nowait()
+
+    def _advance_scheduler(self) -> float:
+        """Output the final steps, and start reads and one task. Return how long to wait next."""
+        scheduler, processor = self._scheduler, self._processor
+        self._is_waiting_for_planner = False
+        processor.finish_tasks(should_wait=False)
+        while self._released_step_count < self._consumed_step_count:
+            self.boundary, item_count = self._unreleased_steps.popleft()
+            self._released_step_count += 1
+            self._released_item_count += item_count
+        now = time.monotonic()
+        scheduler.advance_rounds(self._released_step_count, self._released_item_count, now)
+        if resume_blocks := scheduler.take_resume_blocks(self.boundary):
+            self._send_event(resume_blocks)
+            interval = scheduler.next_resume_step_count - self._released_step_count
+            self._max_release_interval = math.ceil(interval)
+        self._output_steps()
+        has_capacity = processor.has_capacity and not self._probes.is_blocking
+        task = scheduler.take_task() if has_capacity else None
+        is_busy = self._start_reads(now) or bool(task) or (has_capacity and scheduler.can_advance)
+        self._is_waiting_for_planner = not is_busy and (
+            scheduler.is_waiting_for_planner or self._probes.is_waiting_for_request
+        )
+        if not is_busy or now >= self._status_time:
+            self._status_time = now + _STATUS_SECONDS * is_busy
+            self._publish_status(*scheduler.measure_prefetch())
+        if task:
+            processor.start_task(task, self._wake_thread)
+        return 0.0 if is_busy else max(0.0, scheduler.read_policy.next_time - now)
+
+    def _start_reads(self, now: float) -> bool:
+        """Submit reads with high latency, and perform others. Return whether one has finished."""
+        scheduler, has_finished = self._scheduler, False
+        for request in scheduler.take_reads(now):
+            read = request.read_source
+            name = scheduler.sequencer.source_names[request.source_index]
+            if self.settings.indexes[name].has_high_latency:
+                future = self._read_threads.submit_task(read)
+                future.add_done_callback(partial(self._report_read, request))
+            else:
+                scheduler.finish_read(request, read())
+                has_finished = True
+                if time.monotonic() > now + _STATUS_SECONDS:
+                    break
+        return has_finished
+
+    def _report_read(self, request: ReadRequest, future: Future[Any]) -> None:
+        if not self._is_closed:
+            self._inbox.put(_FinishedRead(request, future))
+
+    def _wake_thread(self, _future: Future[Any]) -> None:
+        self._inbox.put(None)
+
+    def _submit_probe_read(self, read: Callable[[], Any]) -> Future[Any]:
+        future = self._read_threads.submit_task(read)
+        future.add_done_callback(self._wake_thread)
+        return future
+
+    def _output_steps(self) -> None:
+        sequencer, item_bytes = self._scheduler.sequencer, self._scheduler.item_bytes
+        while sequencer.builder.steps:
+            step = sequencer.builder.steps.popleft()
+            if not self._step_count or step.is_last_in_epoch:  # The metrics then include its reads.
+                self._publish_status(*self._scheduler.measure_prefetch())
+            item_count = len(step.rows)
+            byte_count = int(item_count * item_bytes)
+            self._unreleased_steps.append((step.boundary, step.global_item_count))
+            entry = PrefetchedStep(step, None, byte_count, item_count, sequencer.assembled_round)
+            self._output.add_step(entry)
+            self._step_count += 1
+            self._item_count += item_count
+            self._byte_count += byte_count
+
+    def _publish_status(self, buffered_item_count: int, buffered_byte_count: float) -> None:
+        status = PipelineStatus(
+            step_count=self._step_count,
+            released_step_count=self._released_step_count,
+            item_count=self._item_count + buffered_item_count,
+            byte_count=self._byte_count + int(buffered_byte_count),
+            reread_byte_count=self._scheduler.cache.reread_byte_count,
+            waiting_event_count=self._event_count + 1 if self._is_waiting_for_planner else 0,
+            max_release_interval=self._max_release_interval,
+        )
+        self._output.set_status(status)

@@ -1,0 +1,87 @@
+"""The state of a run, which all threads of a worker share."""
+
+import os
+import threading
+from enum import Enum, auto
+
+from exactstream.errors import ConfigurationError
+
+OTHER_PROCESS_MESSAGE = (
+    "a Loader works only in the process that created it. Iterate over it directly instead of "
+    "through a DataLoader with num_workers > 0, create it after any fork, and use "
+    "TransformOptions(process_count=...) for parallel transforms"
+)
+
+
+class RunState(Enum):
+    """A run moves only down this list, and may skip states."""
+
+    STARTING = auto()  # Waiting for the other workers. Prefetch may have begun.
+    RUNNING = auto()
+    FAILED = auto()  # Every use raises the same error.
+    CLOSED = auto()
+
+
+def is_failure(error: BaseException | None) -> bool:
+    """Return whether `error` is more than a way to end a loop or a successful program."""
+    if isinstance(error, SystemExit):
+        return bool(error.code)
+    return not isinstance(error, GeneratorExit | StopIteration | None)
+
+
+class RunLifecycle:
+    """Any thread may call the methods.
+
+    Attributes:
+        is_running: Whether `state` is `RUNNING`. It saves `next()` several calls.
+        error: The first argument of `fail_run`.
+    """
+
+    def __init__(self) -> None:
+        self.is_running = False
+        self.error: Exception | None = None
+        self._process_id = os.getpid()
+        self._visited_states = [RunState.STARTING]
+        self._state_change = threading.Condition()
+
+    @property
+    def state(self) -> RunState:
+        return self._visited_states[-1]
+
+    @property
+    def is_started(self) -> bool:
+        """Whether the run is running or was."""
+        return RunState.RUNNING in self._visited_states
+
+    @property
+    def is_in_own_process(self) -> bool:
+        return os.getpid() == self._process_id
+
+    def wait_until_started(self) -> None:
+        if not self.is_in_own_process:
+            raise ConfigurationError(OTHER_PROCESS_MESSAGE)
+        if self.state is RunState.STARTING:
+            with self._state_change:
+                self._state_change.wait_for(lambda: self.state is not RunState.STARTING)
+        if not self.is_started:
+            raise self.error or ConfigurationError("the loader is closed")
+
+    def check_running(self) -> None:
+        if not self.is_running or os.getpid() != self._process_id:
+            self.wait_until_started()
+            if self.state is not RunState.RUNNING:
+                raise self.error or ConfigurationError("the loader is closed")
+
+    def enter_state(self, state: RunState) -> bool:
+        """Return False, and change nothing, if the run has reached or passed `state`."""
+        with self._state_change:
+            if state.value <= self.state.value:
+                return False
+            self._visited_states.append(state)
+            self.is_running = state is RunState.RUNNING
+            self._state_change.notify_all()
+            return True
+
+    def fail_run(self, error: Exception) -> None:
+        self.error = self.error or error
+        self.enter_state(RunState.FAILED)

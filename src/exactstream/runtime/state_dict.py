@@ -1,0 +1,30 @@
+"""The reference to a checkpoint that `Loader.state_dict` returns."""
+
+from collections.abc import Mapping
+from typing import Any
+
+from exactstream.checkpoint.records import Checkpoint
+from exactstream.checkpoint.run_log import NO_CHECKPOINT
+from exactstream.errors import ConfigurationError
+
+_STATE_VERSION = 1
+
+
+def create_state_dict(checkpoint: Checkpoint | None) -> dict[str, Any]:
+    return {
+        "version": _STATE_VERSION,
+        "checkpoint_id": checkpoint.checkpoint_id if checkpoint else NO_CHECKPOINT,
+        "step": checkpoint.step if checkpoint else 0,
+    }
+
+
+def get_checkpoint_id(state: Mapping[str, Any]) -> str:
+    checkpoint_id = state.get("checkpoint_id") if isinstance(state, Mapping) else None
+    if not isinstance(checkpoint_id, str) or state.get("version") != _STATE_VERSION:
+        raise ConfigurationError(f"state must be a result of Loader.state_dict, got {state!r}")
+    step_text = checkpoint_id.partition("-")[0].lstrip("0") or "0"  # An ID starts with its step.
+    if step_text != str(state.get("step")):
+        raise ConfigurationError(
+            f"state mismatch: checkpoint has step {step_text}, state has {state.get('step')!r}"
+        )
+    return checkpoint_id
