@@ -14,6 +14,7 @@ PART_NAMES = (
     "resume",
     "exclusions",
     "latency",
+    "idle_worker",
     "stall",
     "step_cost",
     "throughput",
@@ -46,8 +47,8 @@ def parse_arguments() -> argparse.Namespace:
         type=Path,
         nargs="+",
         default=[],
-        help="checkouts of other versions, which step_cost, throughput, packing, memory and "
-        "replicas run alternately with this one",
+        help="checkouts of other versions, which idle_worker, step_cost, throughput, packing, "
+        "memory and replicas run alternately with this one",
     )
     arguments = parser.parse_args()
     for path in arguments.versions:

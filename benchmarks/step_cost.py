@@ -1,4 +1,4 @@
-"""Time that a loader adds to an eager PyTorch step of 0.5 s that takes 2 sequences of 4,096 tokens.
+"""Time that a loader adds to an eager PyTorch step that takes 2 sequences of 4,096 tokens.
 
 Every step after the first batch counts, so the queue fills during the measurement. Only waits for
 data in the first 32 steps are listed apart: no loader can have tokenized a long row by then.
@@ -19,7 +19,8 @@ from benchmarks.harness.text import generate_prose, generate_texts
 from benchmarks.harness.transforms import TRANSFORM_NAMES, download_tokenizer, prepare_environment
 from benchmarks.harness.workspace import Workspace
 
-_STEP_COUNT = 400  # Three repeats give enough steps for p99.9.
+_STEP_COUNT = 400  # Of 0.5 s. Three repeats give enough steps for p99.9.
+_SHORT_STEPS = {"step_count": 10_000, "step_seconds": 0.03}
 _ROW_COUNT = 4000
 _LONG_ROW_INTERVAL = 200
 _LONG_ROW_LENGTHS = (10_000_000, 1_000_000)
@@ -53,13 +54,16 @@ def list_cases() -> dict[str, dict]:
         cases[f"{name}, only worker"] = {"transform_name": name}
         cases[f"{name}, one of {_WORLD_SIZE}"] = {"transform_name": name, "world_size": _WORLD_SIZE}
         cases[f"{name}, DataLoader"] = {"transform_name": name, "source": "DataLoader"}
-    return cases
+    # The slower transforms cannot supply the tokens of a short step from one core.
+    fast_names = [name for name in cases if name.startswith(("no ", "tokenizers 1.0"))]
+    return cases | {f"30 ms, {name}": cases[name] | _SHORT_STEPS for name in fast_names}
 
 
 def run_case(workspace: Workspace, arguments: dict, cores: list[int]) -> dict:
     """The last rank is measured. The others sleep through their steps, on any core."""
     target = arguments.pop("target", "trials.step_cost:measure_steps")
     version = arguments.pop("version")
+    arguments["step_count"] = int(arguments["step_count"] * workspace.scale)
     environment = prepare_environment(arguments.get("transform_name"), workspace.directory)
     *other_ranks, measured_rank = range(arguments.get("world_size", 1))
     with (
@@ -97,7 +101,6 @@ def compare_cases(workspace: Workspace, cases: Mapping[str, dict]) -> None:
         for name, case in cases.items()
         for version in workspace.versions[: 1 if "source" in case else None]
         if workspace.is_selected(version.label_case(name))
-        and not (version.source_directory and "world_size" in case)
     }
     data_directory = create_once(workspace.directory / "long-documents", write_corpus)
     for case in cases.values():
@@ -106,13 +109,13 @@ def compare_cases(workspace: Workspace, cases: Mapping[str, dict]) -> None:
     arguments = {
         "data_path": data_directory / "rows.jsonl",
         "tokenizer_path": download_tokenizer(),
-        "step_count": int(_STEP_COUNT * workspace.scale),
+        "step_count": _STEP_COUNT,
     }
     seeds = range(workspace.repeat_count)
     trials = [arguments | case | {"seed": seed} for seed in seeds for case in cases.values()]
     if results := workspace.map_over_cores(partial(run_case, workspace), trials, cores_per_case=2):
         rows = [[name, *format_results(results[i :: len(cases)])] for i, name in enumerate(cases)]
-        print_table("Time added to an eager PyTorch step of 0.5 s", _HEADER, rows)
+        print_table("Time added to an eager PyTorch step, by default of 0.5 s", _HEADER, rows)
 
 
 def run_benchmark(workspace: Workspace) -> None:

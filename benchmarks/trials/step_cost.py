@@ -8,7 +8,7 @@ of step times, it does not depend on the speed of the core, which varies by far 
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from itertools import repeat
+from itertools import cycle, repeat
 from pathlib import Path
 
 import msgspec
@@ -37,7 +37,7 @@ class _PackedDataset(torch.utils.data.IterableDataset):
     def __iter__(self) -> Iterator[tuple[np.ndarray, int]]:
         worker, token_ids = torch.utils.data.get_worker_info(), np.empty(0, np.int32)
         token_count = SEQUENCES_PER_STEP * SEQUENCE_LENGTH
-        for row_id in self._row_ids[worker.id :: worker.num_workers].tolist():
+        for row_id in cycle(self._row_ids[worker.id :: worker.num_workers].tolist()):
             row_tokens = self._transform(msgspec.json.decode(self._lines[row_id]))
             token_ids = np.concatenate([token_ids, row_tokens, [SEPARATOR_TOKEN_ID]], dtype="i4")
             while len(token_ids) >= token_count:
@@ -46,14 +46,14 @@ class _PackedDataset(torch.utils.data.IterableDataset):
                 token_ids = token_ids[token_count:]
 
 
-def _create_training_step() -> Callable[[], None]:
+def _create_training_step(step_seconds: float) -> Callable[[], None]:
     """Each of its many small operations releases the GIL, as a kernel launch does."""
     torch.set_num_threads(1)
     model = torch.nn.Sequential(*(torch.nn.Linear(32, 32) for _ in range(8)))
     inputs = torch.randn(8, 32)
 
     def run_step() -> None:
-        deadline = time.thread_time() + STEP_SECONDS
+        deadline = time.thread_time() + step_seconds
         while time.thread_time() < deadline:
             model(inputs).sum().backward()
 
@@ -61,9 +61,16 @@ def _create_training_step() -> Callable[[], None]:
     return run_step
 
 
-def _run_loop(batches: Iterator, run_step: Callable, step_count: int, loader: Loader | None):
+def _run_loop(
+    batches: Iterator,
+    run_step: Callable,
+    step_count: int,
+    step_seconds: float,
+    loader: Loader | None,
+):
     """Return lists of durations in seconds, and a summary of each batch."""
     seconds, summaries, futures = defaultdict(list, save=[]), [], []
+    checkpoint_interval = round(CHECKPOINT_INTERVAL * STEP_SECONDS / step_seconds)
     batch = next(batches)
     other_threads_seconds = time.process_time() - time.thread_time()
     for step in range(1, step_count + 1):
@@ -71,7 +78,7 @@ def _run_loop(batches: Iterator, run_step: Callable, step_count: int, loader: Lo
         run_step()
         summaries.append(_summarize_batch(batch) if loader else batch)
         training_seconds = time.thread_time() - start_cpu_time
-        if loader and step % CHECKPOINT_INTERVAL == 0:
+        if loader and step % checkpoint_interval == 0:
             call_time = time.perf_counter()
             futures.append(loader.save_checkpoint({"step": step}))
             seconds["save"].append(time.perf_counter() - call_time)
@@ -85,13 +92,13 @@ def _run_loop(batches: Iterator, run_step: Callable, step_count: int, loader: Lo
     for index, wait_seconds in enumerate(waits[:_EARLY_STEP_COUNT]):
         seconds["added"][index] -= wait_seconds
     seconds |= {
-        "step": STEP_SECONDS,
+        "step": step_seconds,
         "background": background_seconds / step_count,
         "early_waits": sum(waits[:_EARLY_STEP_COUNT]),
         "later_waits": sum(waits[_EARLY_STEP_COUNT:]),
     }
     saved_steps = [future.result().step for future in futures]
-    expected_steps = range(CHECKPOINT_INTERVAL, step_count + 1, CHECKPOINT_INTERVAL)
+    expected_steps = range(checkpoint_interval, step_count + 1, checkpoint_interval)
     check_answer(not loader or saved_steps == list(expected_steps), "all checkpoints")
     return seconds, summaries
 
@@ -126,32 +133,36 @@ def measure_steps(
     source: str = "exactstream",
     transform_name: str | None = None,
     world_size: int = 1,
+    step_seconds: float = STEP_SECONDS,
     sleeps: bool = False,
     wrap_transform: Callable = lambda transform: transform,
     **loader_arguments,
 ) -> dict:
-    run_step = (lambda: time.sleep(STEP_SECONDS)) if sleeps else _create_training_step()
+    run_step = (lambda: time.sleep(step_seconds)) if sleeps else _create_training_step(step_seconds)
     transform = create_transform(transform_name, tokenizer_path) if transform_name else None
     if source == "none":
-        return _run_loop(repeat(None), run_step, step_count, None)[0] | {"max_row_length": 0}
+        return _run_loop(repeat(None), run_step, step_count, step_seconds, None)[0] | {
+            "max_row_length": 0
+        }
     fragments = []
     if source == "DataLoader":
         dataset = _PackedDataset(data_path, transform, seed)
         batches = torch.utils.data.DataLoader(
             dataset, batch_size=None, num_workers=2, prefetch_factor=16, collate_fn=tuple
         )
-        seconds, summaries = _run_loop(iter(batches), run_step, step_count, None)
+        seconds, summaries = _run_loop(iter(batches), run_step, step_count, step_seconds, None)
         row_ids = {row_id for _, row_id in summaries}
     else:
         with Loader(
             global_batch_size=SEQUENCES_PER_STEP * world_size,
             seed=seed,
+            epoch_count=None,
             world_size=world_size,
             transform=wrap_transform(transform),
             packing=PackingOptions(SEQUENCE_LENGTH, SEPARATOR_TOKEN_ID) if transform else None,
             **loader_arguments,
         ) as loader:
-            seconds, summaries = _run_loop(iter(loader), run_step, step_count, loader)
+            seconds, summaries = _run_loop(iter(loader), run_step, step_count, step_seconds, loader)
         fragments = [fragment for summary in summaries for fragment in summary]
         row_ids = {row_id for row_id, _, _ in fragments}
     lines = Path(data_path).read_bytes().splitlines()
