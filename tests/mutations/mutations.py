@@ -43,9 +43,9 @@ class Mutation(NamedTuple):
 MUTATIONS = [
     Mutation(
         "record_fetched_instead_of_consumed",
-        "runtime/run.py",
+        "runtime/delivery.py",
         "self._consumed_boundary = step.boundary",
-        "active = step.step == 0 and getattr(self.prefetcher, '_scheduler', None)\n"
+        "active = step.step == 0 and getattr(self.step_queue._pipeline, '_scheduler', None)\n"
         "        self._consumed_boundary = (active.sequencer.builder if active else step).boundary",
         f"{_LOADER_TESTS}::test_checkpoint_excludes_prefetched_rows",
         "rows were lost or repeated",

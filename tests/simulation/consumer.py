@@ -3,7 +3,7 @@
 from collections import deque
 from functools import partial
 
-from exactstream.pipeline.prefetcher import PrefetchedStep
+from exactstream.pipeline.step_queue import PrefetchedStep
 
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.coordination.messages import CursorReport, Heartbeat

@@ -48,7 +48,8 @@ def map_in_processes(
 
     with selectors.DefaultSelector() as selector, ExitStack() as processes:
         for _ in range(process_count):
-            link = processes.enter_context(closing(ChildProcess(f"{__name__}:serve_tasks"))).link
+            process = ChildProcess(f"{__name__}:serve_tasks", {"MALLOC_ARENA_MAX": "1"})
+            link = processes.enter_context(closing(process)).link
             link.send_message("set_function", run_task)
             selector.register(link.socket, selectors.EVENT_READ, link)
             start_next_task(link)
