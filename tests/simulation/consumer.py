@@ -3,12 +3,11 @@
 from collections import deque
 from functools import partial
 
-from exactstream.pipeline.step_queue import PrefetchedStep
-
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.coordination.messages import CursorReport, Heartbeat
 from exactstream.errors import CheckpointError, CheckpointOutcomeUnknownError
 from exactstream.order.events import Confirmation, ProbeRequest, SummaryRequest
+from exactstream.pipeline.step_queue import PrefetchedStep
 from exactstream.runtime.skip_replay import SkipReplay
 from tests.simulation.monitor import check_condition
 from tests.simulation.pipeline import SimulatedPipeline
