@@ -2,6 +2,7 @@
 
 import logging
 import math
+import sys
 import threading
 import time
 from collections import deque
@@ -27,6 +28,7 @@ from exactstream.transform.executor import TransformPool
 from exactstream.transform.probe_queue import ProbeQueue
 
 _STATUS_SECONDS = 0.05  # The interval of status updates while the thread is busy.
+_MAX_UNRELEASED_SHARE = 1 / 256  # Of `prefetch_rows`: the consumed rows that are not replaced yet.
 _CLOSE_SECONDS = 0.5  # How long `close` waits for the thread to release its memory.
 
 logger = logging.getLogger(__name__)
@@ -89,7 +91,8 @@ class Pipeline:
         self._is_closed = self._is_waiting_for_planner = False
         self._step_count = self._item_count = self._byte_count = 0  # Of all built steps.
         self._consumed_step_count = self._released_step_count = self._released_item_count = 0
-        self._event_count = self._max_release_interval = 0
+        self._event_count = 0
+        self._resume_block_interval = math.inf  # In steps.
         self._status_time = 0.0
         self._thread = threading.Thread(target=self._run, name="exactstream-prefetch", daemon=True)
 
@@ -178,8 +181,9 @@ class Pipeline:
         scheduler.advance_rounds(self._released_step_count, self._released_item_count, now)
         if resume_blocks := scheduler.take_resume_blocks(self.boundary):
             self._send_event(resume_blocks)
-            interval = scheduler.next_resume_step_count - self._released_step_count
-            self._max_release_interval = math.ceil(interval)
+            self._resume_block_interval = (
+                scheduler.next_resume_step_count - self._released_step_count
+            )
         self._output_steps()
         has_capacity = processor.has_capacity and not self._probes.is_blocking
         task = scheduler.take_task() if has_capacity else None
@@ -237,6 +241,14 @@ class Pipeline:
             self._item_count += item_count
             self._byte_count += byte_count
 
+    def _choose_release_interval(self) -> int:
+        """Return the most steps after which the resume blocks or `prefetch_rows` need an update."""
+        settings, step_count = self.settings, min(self._resume_block_interval, sys.maxsize)
+        if settings.prefetch_rows:
+            row_count = settings.job.get_batch_size(self.boundary.step) / settings.world_size
+            step_count = min(step_count, _MAX_UNRELEASED_SHARE * settings.prefetch_rows / row_count)
+        return math.ceil(step_count)
+
     def _publish_status(self, buffered_item_count: int, buffered_byte_count: float) -> None:
         status = PipelineStatus(
             step_count=self._step_count,
@@ -245,6 +257,6 @@ class Pipeline:
             byte_count=self._byte_count + int(buffered_byte_count),
             reread_byte_count=self._scheduler.cache.reread_byte_count,
             waiting_event_count=self._event_count + 1 if self._is_waiting_for_planner else 0,
-            max_release_interval=self._max_release_interval,
+            max_release_interval=self._choose_release_interval(),
         )
         self._output.set_status(status)

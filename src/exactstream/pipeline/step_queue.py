@@ -1,6 +1,5 @@
 """The consumer's end of a pipeline."""
 
-import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 from queue import Empty, SimpleQueue
@@ -30,7 +29,7 @@ class PipelineStatus(NamedTuple):
         released_step_count: The last argument of `Pipeline.release_steps`.
         item_count, byte_count: Those of all built steps, plus those in memory but in no step.
         waiting_event_count: While it waits for other ranks, 1 plus the planner's events so far.
-        max_release_interval: The most steps between two calls of `release_steps`. 0 is unlimited.
+        max_release_interval: The most steps between two calls of `release_steps`.
         is_waiting_for_replica: Whether the slowest replica keeps it from reading on. Only a
             pipeline process sets this field and the following ones.
     """
@@ -158,4 +157,4 @@ class StepQueue(ABC):
         Early intervals are short, because the pipeline's depth grows with the consumed steps.
         """
         step_count = min(self.step_count - REQUIRED_STEP_COUNT, self._taken_step_count)
-        return min(_REFILL_SHARE * step_count, self.get_status().max_release_interval or math.inf)
+        return min(_REFILL_SHARE * step_count, self.get_status().max_release_interval)
