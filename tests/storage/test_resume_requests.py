@@ -19,7 +19,7 @@ from exactstream import (
     list_checkpoints,
 )
 from exactstream.errors import DataError
-from exactstream.index import publish
+from exactstream.index import publish, row_id_lists
 from exactstream.index.layout import ROOT_NAME
 from exactstream.runtime.shared_roots import read_shared_roots
 from exactstream.storage import open_store
@@ -115,3 +115,15 @@ def test_the_first_step_of_a_resume_needs_no_index_page(url, monkeypatch, tmp_pa
         assert sorted(chain(*actual)) == sorted(chain(*expected))
     with pytest.raises(DataError, match="blocks-000000 is damaged"):
         run_ranks(1, list, checkpoint_location=tmp_path / "run", **job)
+
+
+@pytest.mark.parametrize("rows_per_page", [1000, 5000])
+def test_an_exclusion_lookup_needs_only_the_preloaded_pages(url, monkeypatch, rows_per_page):
+    monkeypatch.setattr(row_id_lists, "_MIN_PAGE_ID_COUNT", rows_per_page // 10)
+    store, row_count = open_store(url), 10 * rows_per_page
+    header = row_id_lists.write_row_id_list(store, np.arange(0, row_count, 10), "", row_count, None)
+    reader = row_id_lists.RowIdListReader(store, header)
+    reader.load_pages(3 * rows_per_page, 4 * rows_per_page)
+    store.delete_objects(item.name for item in store.list_objects(""))
+    row_ids = np.arange(3 * rows_per_page, 4 * rows_per_page)
+    assert reader.contains_rows(row_ids).tolist() == (row_ids % 10 == 0).tolist()

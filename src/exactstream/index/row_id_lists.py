@@ -124,35 +124,34 @@ class RowIdListReader:
         is_listed = np.empty(len(row_ids), bool)
         for start in range(0, len(row_ids), _MAX_BITMAP_COUNT):
             part = slice(start, start + _MAX_BITMAP_COUNT)
-            numbers, offsets = np.divmod(row_ids[part], _BITMAP_ROW_COUNT)
+            offsets = row_ids[part] % self._header.rows_per_page % _BITMAP_ROW_COUNT
+            start_row_ids = (row_ids[part] - offsets).tolist()
             with self._bitmap_lock:
-                values = self._bitmaps[self._load_bitmaps(numbers.tolist()), offsets >> 3]
+                values = self._bitmaps[self._load_bitmaps(start_row_ids), offsets >> 3]
             is_listed[part] = values >> (offsets & 7) & 1
         return is_listed
 
-    def _load_bitmaps(self, numbers: list[int]) -> list[int]:
-        """Return the row of `_bitmaps` for each bitmap number. A full matrix is reused."""
+    def _load_bitmaps(self, start_row_ids: list[int]) -> list[int]:
+        """Return the row of `_bitmaps` for each of `start_row_ids`. A full matrix is reused."""
         indices = self._bitmap_indices
-        if len(missing := set(numbers).difference(indices)) + len(indices) > _MAX_BITMAP_COUNT:
+        missing = set(start_row_ids).difference(indices)
+        if len(missing) + len(indices) > _MAX_BITMAP_COUNT:
             indices.clear()
-            missing = set(numbers)
-        for number in missing:
-            self._bitmaps[len(indices)] = self._create_bitmap(number * _BITMAP_ROW_COUNT)
-            indices[number] = len(indices)
-        return list(map(indices.__getitem__, numbers))
+            missing = set(start_row_ids)
+        for start_row_id in missing:
+            self._bitmaps[len(indices)] = self._create_bitmap(start_row_id)
+            indices[start_row_id] = len(indices)
+        return list(map(indices.__getitem__, start_row_ids))
 
     def _create_bitmap(self, start_row_id: int) -> NDArray[np.uint8]:
+        """A bitmap ends with its page, so it needs no page that `load_pages` has not read."""
+        number, shift = divmod(start_row_id, self._header.rows_per_page)
         is_listed = np.zeros(_BITMAP_ROW_COUNT, bool)
-        for number in self._list_pages(start_row_id, start_row_id + _BITMAP_ROW_COUNT):
+        if 0 <= number < len(self._page_offsets) - 1:
             offsets = decode_ascending(self._get_page(number))
-            shift = start_row_id - number * self._header.rows_per_page
             start, stop = offsets.searchsorted([shift, shift + _BITMAP_ROW_COUNT])
             is_listed[offsets[start:stop] - shift] = True
         return np.packbits(is_listed, bitorder="little")
-
-    def _list_pages(self, start_row_id: int, stop_row_id: int) -> range:
-        length, numbers = self._header.rows_per_page, range(len(self._page_offsets) - 1)
-        return numbers[start_row_id // length : -(-stop_row_id // length)]
 
     def _get_page(self, number: int) -> bytes:
         with self._lock:
