@@ -152,6 +152,7 @@ class FileScan:
         max_block_bytes: The largest decoded block of compressed JSON Lines to read in place.
         read_range: Returns the bytes between two offsets, bypassing the buffer of `stream`.
         path: The file's path, relative to the data location.
+        sidecar_level: The zstd level for the sidecar of JSON Lines.
         hash_lines: Receives all rows of JSON Lines, so that no block is read again to hash it.
     """
 
@@ -166,6 +167,7 @@ class FileScan:
     path: str = ""
     companion: CompanionFile | None = None
     token_files: TokenFileOptions | None = None
+    sidecar_level: int = field(kw_only=True)
     hash_lines: Callable[[list[bytes]], None] = field(kw_only=True)
 
 

@@ -173,5 +173,4 @@ class _BlockCutter:
 
     @cached_property
     def _compressor(self) -> zstandard.ZstdCompressor:
-        # The other modes mostly stage rows for a shuffled copy. See journal/indexing-cost.md.
-        return zstandard.ZstdCompressor(3 if self._scan.copy_mode == "minimal" else 1)
+        return zstandard.ZstdCompressor(self._scan.sidecar_level)

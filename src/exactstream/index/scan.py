@@ -317,6 +317,7 @@ def scan_file(
             read_range=stream.read_range,
             path=file.path,
             token_files=options.token_files,
+            sidecar_level=_choose_sidecar_level(options),
             hash_lines=hasher.add_lines,
         )
         if file.companion:
@@ -337,6 +338,12 @@ def scan_file(
         result.sidecar_byte_count = sidecar.size
     report_bytes(stream.unreported_byte_count)
     return result
+
+
+def _choose_sidecar_level(options: ScanOptions) -> int:
+    """Stage rows at level 1. The options of index versions 1 and 2 must give their checksums."""
+    may_be_staged = options.max_copy_block_bytes and not options.prefer_in_place
+    return 1 if may_be_staged else 3
 
 
 class _RecentReads:
