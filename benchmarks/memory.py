@@ -1,6 +1,7 @@
 """A worker's memory beside the prediction of `plan`, by worker count, format and source count.
 
 Each case is a single worker with the splits and rows of one rank of a job with 2,048 rows a step.
+`--scale 1200 --cases "x jsonl,"` gives a corpus of 40 TB, whose indexes take about 4 GB each.
 """
 
 from typing import NamedTuple
@@ -13,7 +14,7 @@ from benchmarks.readers.common import link_shards
 
 _GLOBAL_BATCH_SIZE = 2048
 _CORPUS_ROW_COUNT = 2_000_000
-_SHARD_ROW_COUNT = 2000
+_SHARD_ROW_COUNTS = (2000, 40_000)  # At scale 1, and at most.
 _ROWS_PER_SECOND = 2500  # Faster than a real job, so that the queues fill within the trial.
 _TRIAL_SECONDS = 20
 
@@ -41,15 +42,19 @@ def list_cases() -> list[Case]:
 
 
 def build_source(workspace: Workspace, version: Version, case: Case, number: int) -> str:
-    """Index hard links to one shard, which differs from that of every other source."""
-    row_count, extension = max(40, _SHARD_ROW_COUNT // case.source_count), case.format_name
-    template = Corpus(workspace.directory / "memory", row_count, 1, 16_000 + number)
+    """Index hard links to one shard. Their number varies, so that sources share no arrays."""
+    row_count = int(min(_SHARD_ROW_COUNTS[0] * workspace.scale, _SHARD_ROW_COUNTS[1]))
+    template, extension = (
+        Corpus(workspace.directory / "memory", row_count, 1, 16_000),
+        case.format_name,
+    )
     (path,) = template.write_files(extension).iterdir()
-    link_count = _CORPUS_ROW_COUNT // case.source_count // row_count
-    names = [f"{number}-{link:05d}.{extension}" for link in range(link_count)]
-    directory = template.directory / f"linked-{extension}"
+    link_count = int(_CORPUS_ROW_COUNT * workspace.scale / case.source_count / row_count)
+    link_count += number % 9
+    names = [f"{link:05d}.{extension}" for link in range(link_count)]
+    directory = template.directory / f"linked-{link_count}-{extension}"
     create_once(directory, lambda output: link_shards(path, output, names))
-    name = f"memory-{template.directory.name}-{extension}"
+    name = f"memory-{template.directory.name}-{directory.name}"
     return version.index_files(directory, name, pattern=f"*.{extension}", process_count=1)
 
 

@@ -11,6 +11,7 @@ from benchmarks.harness.transforms import download_tokenizer, prepare_environmen
 from benchmarks.harness.workspace import Workspace
 
 _TOKEN_COUNTS = {4000: 400_000_000, 125: 150_000_000}  # By the mean token count of a row.
+_FLAT_TOKEN_COUNTS = {1000: 1_500_000_000, 125: 500_000_000}
 _TEXT_ROW_COUNTS = {"tokenizers 0.23": 2000, "tokenizers 1.0": 48_000}
 _ZEPHON_SETTINGS = [
     {"max_batch": max_batch, "caches_row_groups": caches_row_groups}
@@ -33,6 +34,23 @@ def compare_with_zephon(workspace: Workspace, corpus: Corpus, cores: list[int]) 
         run_peer = partial(workspace.run_peer_trial, "trials.packing:pack_with_zephon", cores=cores)
         fastest = max((arguments | settings for settings in _ZEPHON_SETTINGS), key=run_peer)
         candidates["zephon"] = partial(run_peer, fastest)
+    return format_rates(run_alternately(candidates, workspace.repeat_count))
+
+
+def compare_flat_files(
+    workspace: Workspace, corpus: Corpus, always_copy: bool, cores: list[int]
+) -> list[str]:
+    arguments, candidates = {"expected_path": corpus.expected_path}, {}
+    for version in workspace.versions:
+        source = version.source_directory
+        if source and not (source / "exactstream/formats/token_array.py").exists():
+            continue  # This version cannot read token files.
+        location = version.index_directory / f"{corpus.directory.name}-bin-{always_copy}"
+        options = {"data_directory": corpus.write_files("bin"), "always_copy": always_copy}
+        version.run_trial("trials.packing:index_flat_files", options | {"location": location})
+        run_loader = partial(version.run_trial, "trials.packing:pack_flat_files", cores=cores)
+        run_loader(arguments | {"index_location": location, "checks_content": True})
+        candidates[version.name] = partial(run_loader, arguments | {"index_location": location})
     return format_rates(run_alternately(candidates, workspace.repeat_count))
 
 
@@ -78,6 +96,13 @@ def run_benchmark(workspace: Workspace) -> None:
             corpus = Corpus(workspace.directory, row_count, 20, mean_length, field="tokens")
             corpus.build_index("parquet", workspace.index_directory)
             cases[name] = partial(compare_with_zephon, workspace, corpus)
+    for mean_length, always_copy in ((1000, False), (1000, True), (125, False)):
+        name = f"flat uint16{', copied' * always_copy}, {mean_length} tokens a row"
+        if workspace.is_selected(name):
+            row_count = int(_FLAT_TOKEN_COUNTS[mean_length] * workspace.scale / mean_length)
+            corpus = Corpus(workspace.directory, row_count, 20, mean_length, field="tokens")
+            corpus.write_files("bin")
+            cases[name] = partial(compare_flat_files, workspace, corpus, always_copy)
     for transform_name, row_count in _TEXT_ROW_COUNTS.items():
         if workspace.is_selected(name := f"jsonl text, GPT-2, {transform_name}"):
             corpus = Corpus(workspace.directory, int(row_count * workspace.scale), 8, 16_000)

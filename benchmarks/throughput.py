@@ -2,6 +2,7 @@
 
 import sys
 from functools import partial
+from statistics import geometric_mean
 from typing import NamedTuple
 
 from benchmarks.harness.processes import run_alternately, run_trial
@@ -11,8 +12,6 @@ from benchmarks.harness.workspace import Workspace
 _FORMAT_NAMES = ("jsonl", "jsonl.gz", "jsonl.zst", "parquet", "arrow")
 _PEER_SECONDS = 6  # Our loader and the roofline always read the whole epoch.
 _CONTENT_CHECK_SECONDS = 2
-# A single worker owns all 256 splits by default. One of 384 workers owns 8 of 3,072.
-_OWN_SETTINGS = {"Defaults": {}, "8 splits": {"split_count": 8}}
 
 
 class Case(NamedTuple):
@@ -82,35 +81,34 @@ def measure_row_rate(
     return run("trials.throughput:measure_row_rate", arguments, cores=cores)
 
 
-def run_case(workspace: Workspace, case: Case, cores: list[int]) -> list[str]:
+def run_case(workspace: Workspace, case: Case, cores: list[int]) -> dict[str, list[float]]:
+    """Return the rates of each version, then of the roofline, then of the fastest peer."""
     measure = partial(measure_row_rate, workspace, case, cores)
-    candidates = {name: partial(measure, "exactstream", o) for name, o in _OWN_SETTINGS.items()}
-    other_names = [version.name for version in workspace.versions[1:]]
-    candidates |= {name: partial(measure, name, {}) for name in (*other_names, "roofline")}
+    names = [*(version.name for version in workspace.versions), "roofline"]
+    candidates = {name: partial(measure, name, {}) for name in names}
     if workspace.includes_peers:
         settings = list_peer_settings(case)
         trial_rates = [measure(*setting) for setting in settings]
         for setting, rate in zip(settings, trial_rates, strict=True):
             print(f"{case.name}: {rate:,.0f} rows/s with {setting}", file=sys.stderr)
         peer_name, options = settings[trial_rates.index(max(trial_rates))]
-        candidates["peer"] = partial(measure, peer_name, options)
+        candidates[peer_name] = partial(measure, peer_name, options)
     for run_candidate in candidates.values():
         run_candidate(checks_content=True)
-    rates = run_alternately(candidates, workspace.repeat_count)
-    cells = [
-        case.name,
-        *(format_range(rates[name], 1e3) for name in (*_OWN_SETTINGS, *other_names)),
-    ]
-    cells += [format_range(rates["roofline"], 1e3), format_ratios(rates, "roofline", "{:.0%}")]
-    if workspace.includes_peers:
-        cells.append(f"{peer_name} {format_range(rates['peer'], 1e3)}")
-        cells.append(format_ratios(rates, "peer", "{:.2f}x"))
-    return cells
+    return run_alternately(candidates, workspace.repeat_count)
 
 
-def format_ratios(rates: dict[str, list[float]], reference_name: str, template: str) -> str:
-    ratios = (divide_medians(rates[name], rates[reference_name]) for name in _OWN_SETTINGS)
-    return ", ".join(map(template.format, ratios))
+def print_rates(workspace: Workspace, cases: list[Case], results: list[dict]) -> None:
+    names = [*(version.name for version in workspace.versions), "Roofline"]
+    names += ["Fastest peer", "Peer", "Ratio"] * workspace.includes_peers
+    rows, ratios = [], []
+    for case, rates in zip(cases, results, strict=True):
+        ratios.append([divide_medians(rates["exactstream"], values) for values in rates.values()])
+        rows.append([case.name, *(format_range(values, 1e3) for values in rates.values())])
+        rows[-1] += [list(rates)[-1], f"{ratios[-1][-1]:.2f}x"] * workspace.includes_peers
+    means = [f"{geometric_mean(column):.2f}x" for column in zip(*ratios, strict=True)]
+    rows.append(["Geometric mean of our ratios", *means])
+    print_table("Thousand rows per CPU second, on one core", ["Files", *names], rows)
 
 
 def run_benchmark(workspace: Workspace) -> None:
@@ -119,15 +117,10 @@ def run_benchmark(workspace: Workspace) -> None:
     cases = [case for case in cases if workspace.is_selected(case.name)]
     for case in cases:
         corpus = workspace.get_text_corpus(case.row_size)
-        corpus.build_index(case.format_name, workspace.index_directory)
+        corpus.write_files(case.format_name)
         if case.format_name == "arrow" and workspace.includes_peers:
             corpus.write_files("parquet")
     distinct_files = {case._replace(has_filter=False) for case in cases}
     workspace.map_over_cores(lambda case, _: prepare_locations(workspace, case), distinct_files)
     if workspace.repeat_count:
-        names = [*_OWN_SETTINGS, *(version.name for version in workspace.versions[1:])]
-        print_table(
-            "Thousand rows per CPU second, on one core",
-            ["Files", *names, "Roofline", "Shares", "Fastest peer", "Ratios"],
-            workspace.map_over_cores(partial(run_case, workspace), cases),
-        )
+        print_rates(workspace, cases, workspace.map_over_cores(partial(run_case, workspace), cases))

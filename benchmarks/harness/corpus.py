@@ -19,7 +19,7 @@ from benchmarks.harness.bad_rows import is_bad_row
 from benchmarks.harness.text import generate_lengths, generate_texts
 
 _ROW_GROUP_SIZE = 1000  # As in FineWeb and in the Arrow files of Hugging Face datasets.
-_TOKEN_ID_COUNT = 50_256
+EOS_TOKEN_ID = 50_256
 
 
 @dataclass(frozen=True)
@@ -77,6 +77,8 @@ class Corpus:
         path = output_directory / f"{uids.start:010d}.{format_name}"
         if format_name.startswith("jsonl"):
             _write_lines(path, list(map(self._encode_line, uids, values)))
+        elif format_name == "bin":
+            np.concatenate([np.append(v, EOS_TOKEN_ID) for v in values]).astype("<u2").tofile(path)
         elif self.field == "text":
             _write_table(path, {"uid": uids, "text": values})
         else:
@@ -101,7 +103,7 @@ def create_once(directory: Path, fill_directory: Callable[[Path], object]) -> Pa
 
 
 def _generate_tokens(generator: np.random.Generator, length: int) -> np.ndarray:
-    return (_TOKEN_ID_COUNT ** generator.random(length)).astype(np.int32)  # Zipf's law.
+    return (EOS_TOKEN_ID ** generator.random(length)).astype(np.int32)  # Zipf's law.
 
 
 def _write_lines(path: Path, lines: list[bytes]) -> None:

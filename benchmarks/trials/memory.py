@@ -54,7 +54,11 @@ def run_worker(
     closed_bytes, peak_bytes = measure_memory(), 0
     sizes = dict(zip(smallest, (batch_size, batch_size, prefetch_rows), strict=True))
     sizes = {name: value for name, value in sizes.items() if value is not None}
-    sources = {str(i): Source(location, epoch_count=None) for i, location in enumerate(locations)}
+    overlap = {"allow_repeated_rows": True} if hasattr(Source, "allow_repeated_rows") else {}
+    sources = {
+        str(i): Source(location, epoch_count=None, **overlap)
+        for i, location in enumerate(locations)
+    }
     with Loader(sources if len(sources) > 1 else locations[0], **arguments, **sizes) as loader:
         start_time = sample_time = time.monotonic()
         while (now := time.monotonic()) < start_time + seconds:

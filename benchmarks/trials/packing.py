@@ -33,6 +33,32 @@ def pack_token_files(index_location: str, expected_path: str, checks_content=Fal
     return token_count / seconds
 
 
+def index_flat_files(data_directory: str, location: str, **options) -> None:
+    from exactstream import TokenFileOptions, build_index
+
+    token_files = TokenFileOptions("uint16", _SEPARATOR_TOKEN_ID)
+    build_index(data_directory, location, token_files=token_files, **options)
+
+
+def pack_flat_files(index_location: str, expected_path: str, checks_content=False) -> float:
+    """Return tokens/s, in steps of 256 sequences of 4,096 tokens."""
+    from exactstream import Loader, PackingOptions
+
+    expected, packing = np.load(expected_path), PackingOptions(4096, _SEPARATOR_TOKEN_ID)
+    checksums, token_count, start_time = [0] * len(expected), 0, time.perf_counter()
+    with Loader(index_location, global_batch_size=256, packing=packing) as loader:
+        for batch in loader:
+            token_count += sum([sequence.document_boundaries[-1] for sequence in batch.rows])
+            for sequence in batch.rows if checks_content else ():
+                _update_checksums(checksums, sequence)
+    seconds = time.perf_counter() - start_time
+    check_answer(token_count == expected[:, 0].sum() + len(expected), "every token once")
+    separator = array("i", [_SEPARATOR_TOKEN_ID])
+    expected_checksums = [zlib.crc32(separator, value) for value in expected[:, 1].tolist()]
+    check_answer(not checks_content or checksums == expected_checksums, "each row's tokens")
+    return token_count / seconds
+
+
 def pack_with_zephon(expected_path: str, max_seconds: float, **options) -> float:
     from benchmarks.readers.zephon import open_sequences
 
