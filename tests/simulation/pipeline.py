@@ -75,7 +75,7 @@ class SimulatedSource:
             check_condition(payload or not self.has_high_latency, "a task waits for a remote read")
             row_ids = np.array(payload or block.row_ids)
             rows = RowTable({CODEC: np.full(len(row_ids), self), ROW_ID: row_ids})
-            yield OpenBlocks(rows, np.array([[block.decoded_byte_count, 0]]))
+            yield OpenBlocks(rows, np.array([block.decoded_byte_count]))
 
 
 class SimulatedPipeline:

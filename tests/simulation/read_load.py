@@ -77,7 +77,7 @@ class SimulatedCopy:
         assert all(payloads)
         row_count = sum(block.row_count for block in blocks)
         rows = RowTable({CODEC: np.empty(row_count, object), ROW_ID: np.zeros(row_count, int)})
-        yield OpenBlocks(rows, np.array([[block.decoded_byte_count] * 2 for block in blocks]))
+        yield OpenBlocks(rows, np.array([block.decoded_byte_count for block in blocks]))
 
     def find_block_ids(self, segment_ids, offsets):
         indices = _BLOCK_OFFSETS.searchsorted(offsets, "right") - 1

@@ -19,7 +19,6 @@ from exactstream.options import PrefetchOptions, Source
 from exactstream.order.balance import MIN_UTILIZATION, compute_balance
 from exactstream.order.changes import check_weights
 from exactstream.order.defaults import choose_lane_counts, choose_split_count
-from exactstream.order.layout_v2 import MIN_UNMIRRORED_LANE_BLOCKS
 from exactstream.order.state import JobSettings, PackingSettings
 from exactstream.reading.memory import PAGE_SHARE, WorkerLoad, predict_memory
 from exactstream.reading.row_store import OPEN_ROW_OVERHEAD_BYTES
@@ -239,7 +238,7 @@ def _describe_load(
     sources: list[_SourceSizes], request: PlanRequest, split_count: int, owned_split_count: int
 ) -> WorkerLoad:
     rank_share = owned_split_count / split_count
-    first_block_bytes = lane_row_count = segment_bytes = 0.0
+    lane_row_count = segment_bytes = 0.0
     lane_bytes = page_bytes = stored_bytes = decoded_bytes = 0.0
     for source in sources:
         index = source.index
@@ -249,9 +248,6 @@ def _describe_load(
         block_count = min(lane_count, index.block_count)
         lane_bytes += block_count * source.open_block_bytes
         lane_row_count += block_count * index.row_count / index.block_count
-        lane_block_count = index.block_count / (queue_count * source.lane_count)
-        is_mirrored = source.lane_count > 1 and lane_block_count < MIN_UNMIRRORED_LANE_BLOCKS
-        first_block_bytes += block_count * source.open_block_bytes / (1 + is_mirrored)
         page_bytes += min(2 * lane_count, source.page_count) * source.loaded_page_bytes
         segment_count = index.block_count / index.blocks_per_segment
         segment_bytes += _BYTES_PER_SEGMENT * segment_count * min(1, queue_count * rank_share)
@@ -260,7 +256,6 @@ def _describe_load(
         decoded_bytes += source.share * index.decoded_byte_count / item_count
     return WorkerLoad(
         lane_bytes,
-        first_block_bytes,
         lane_row_count,
         min(page_bytes, PAGE_SHARE * request.prefetch_max_bytes) + segment_bytes,
         step_item_count=request.max_batch_size * rank_share,

@@ -1,10 +1,9 @@
 """The undecoded rows of open blocks, in a form that is the same for all formats."""
 
-import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
-from itertools import accumulate, islice, pairwise
+from itertools import repeat
 from operator import getitem
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
@@ -14,8 +13,10 @@ from numpy.typing import NDArray
 from exactstream.errors import ConfigurationError, DataError
 
 CODEC, ROW_ID, DATA = "codec", "row_id", "bytes 0"  # Keys of a `RowTable`.
-# An object per row lets a block's memory shrink as it is read, but is slow for shorter rows.
-MIN_SEPARATE_ROW_BYTES = 4096
+_MAX_OFFSET = (1 << 32) - 1
+
+ByteValues: TypeAlias = tuple[bytes, Any, int]
+"""In `(data, offsets, prefix)`, row `i` has `data[offsets[i] + prefix : offsets[i + 1]]`."""
 
 DecodedRows: TypeAlias = tuple[list[Any], dict[int, Exception]]
 """Rows, and the errors of the bad ones by list index. A bad row is None."""
@@ -31,7 +32,7 @@ class RowCodec(Protocol):
 class RowTable(dict[str, NDArray[Any]]):
     """Arrays with an element per row. Each row's `CODEC` defines the other keys.
 
-    A `ByteColumn` takes two keys: one for each row's `bytes` object, and one for its range there.
+    `ByteValues` take two keys: one for each row's `bytes` object, and one for its range there.
     """
 
     @property
@@ -50,15 +51,13 @@ class RowTable(dict[str, NDArray[Any]]):
         starts, stops = (column.data for column in self.get_ranges(key).T)
         return map(getitem, self[key].flat, map(slice, starts, stops))
 
-    def detach_rows(self, counts: Sequence[int]) -> None:
-        """Copy each run of `counts[i]` rows into one object, which releases the rows' blocks."""
-        for key in [key for key in self if f"{key} ranges" in self and self.row_count]:
+    def separate_rows(self) -> None:
+        """Copy each value into its own object, so that it no longer keeps its block in memory."""
+        for key in [key for key in self if f"{key} ranges" in self]:
             self[key][np.equal(self[key], np.empty(1, object))] = b""  # Another codec's rows.
-            values, column = self.iterate_bytes(key), ByteColumn()
-            for count in filter(None, counts):
-                parts = list(islice(values, count))
-                column.add_block(b"".join(parts), [0, *accumulate(map(len, parts))])
-            self.update(column.create_arrays(key))
+            self[key] = np.fromiter(self.iterate_bytes(key), object, self.row_count)
+            ranges = self.get_ranges(key)
+            ranges[:, 0], ranges[:, 1] = 0, list(map(len, self[key].flat))
 
     def group_by_codec(self) -> Iterator[tuple[Any, NDArray[np.int64], "RowTable"]]:
         """Yield each codec with the indices and the table of its rows."""
@@ -87,54 +86,23 @@ class OpenBlocks(NamedTuple):
     """All rows of some blocks, in order."""
 
     rows: RowTable
-    byte_counts: NDArray[np.int64]  # The sum of `ByteColumn.byte_counts` over the columns.
+    byte_counts: NDArray[np.int64]  # The size of each block's `bytes` objects.
 
 
-class ByteColumn:
-    """Collects the values of variable length that consecutive blocks have in one column.
-
-    Attributes:
-        byte_counts: For each block, its memory, and the part of it that is freed row by row.
-    """
-
-    def __init__(self, separates_long_rows: bool = True) -> None:
-        self._min_separate_bytes = MIN_SEPARATE_ROW_BYTES if separates_long_rows else math.inf
-        self.byte_counts: list[tuple[int, int]] = []
-        self._buffers: list[bytes] = []
-        self._offsets: list[Any] = []
-        self._prefix_sizes: list[int] = []
-
-    def add_block(self, data: Any, offsets: Any, prefix_size: int = 0) -> None:
-        """Add the value `data[offsets[i] + prefix_size : offsets[i + 1]]` for each row."""
-        if is_separated := len(data) >= self._min_separate_bytes * (len(offsets) - 1):
-            view = memoryview(data)
-            self._buffers += [view[a + prefix_size : b].tobytes() for a, b in pairwise(offsets)]
-        else:
-            self._buffers.append(bytes(data))
-        self.byte_counts.append((len(data), len(data) * is_separated))
-        self._offsets.append(offsets)
-        self._prefix_sizes.append(prefix_size)
-
-    def create_arrays(self, key: str = DATA) -> RowTable:
-        """Concatenate the blocks, with no NumPy call per block."""
-        counts = np.fromiter(map(len, self._offsets), np.int64) - 1
-        offsets = np.concatenate(self._offsets, dtype=np.int64)
-        indices = np.arange(len(counts)).repeat(counts)
-        indices += np.arange(len(indices))
-        starts, stops = (
-            offsets[indices] + np.repeat(self._prefix_sizes, counts),
-            offsets[1:][indices],
-        )
-        if (is_separated := np.array(self.byte_counts)[:, 1] > 0).any():
-            shifts = np.minimum(starts, stops) * is_separated.repeat(counts)
-            starts, stops = starts - shifts, stops - shifts
-            counts = np.where(is_separated, 1, counts).repeat(np.where(is_separated, counts, 1))
-        if stops.max() >> 32:
-            raise DataError(f"a value has {stops.max()} bytes, and the limit is 4 GiB")
-        ranges = np.empty((len(starts), 2), np.uint32)
-        ranges[:, 0], ranges[:, 1] = starts, stops
-        buffers = create_object_array(self._buffers).repeat(counts)
-        return RowTable({key: buffers, f"{key} ranges": ranges})
+def concatenate_values(blocks: Sequence[ByteValues], key: str = DATA) -> OpenBlocks:
+    """Return one column of consecutive blocks, with no NumPy call per block."""
+    buffers, block_offsets, prefix_sizes = zip(*blocks, strict=True)
+    counts = np.fromiter(map(len, block_offsets), np.int64) - 1
+    offsets = np.concatenate(block_offsets, dtype=np.int64)
+    if offsets.max() > _MAX_OFFSET:
+        raise DataError(f"a block has {offsets.max()} bytes, and the limit is {_MAX_OFFSET}")
+    indices = np.arange(len(counts)).repeat(counts)
+    indices += np.arange(len(indices))
+    ranges = np.empty((len(indices), 2), np.uint32)
+    ranges[:, 0] = offsets[indices] + np.repeat(prefix_sizes, counts)
+    ranges[:, 1] = offsets[1:][indices]
+    rows = RowTable({key: create_object_array(buffers).repeat(counts), f"{key} ranges": ranges})
+    return OpenBlocks(rows, np.fromiter(map(len, buffers), np.int64))
 
 
 @dataclass(eq=False)
@@ -174,11 +142,8 @@ def create_object_array(values: Sequence[Any]) -> NDArray[np.object_]:
 
 
 def collect_byte_rows(blocks: Iterable[tuple[RowCodec, bytes, Any]]) -> OpenBlocks:
-    """Concatenate blocks, each of which is a codec and the arguments of `ByteColumn.add_block`."""
-    column, codecs, row_counts = ByteColumn(), [], []
-    for codec, data, offsets in blocks:
-        column.add_block(data, offsets)
-        codecs.append(codec)
-        row_counts.append(len(offsets) - 1)
-    (rows := column.create_arrays())[CODEC] = create_object_array(codecs).repeat(row_counts)
-    return OpenBlocks(rows, np.array(column.byte_counts))
+    """Concatenate blocks, each of which is a codec, its rows' bytes and their offsets."""
+    codecs, buffers, offsets = zip(*blocks, strict=True)
+    opened = concatenate_values(list(zip(buffers, offsets, repeat(0))))
+    opened.rows[CODEC] = create_object_array(codecs).repeat([len(part) - 1 for part in offsets])
+    return opened

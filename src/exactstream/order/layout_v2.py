@@ -23,7 +23,7 @@ _MULTIPLIER_BITS = 6
 _SWAP_MULTIPLIERS = (0xD1342543DE82EF95, 0xAF251AF3B0F025B5)
 # Shorter lanes are mirrored. Longer ones read at most 1/64 more without it, and mirroring would
 # start each pair of them in the same segment.
-MIN_UNMIRRORED_LANE_BLOCKS = 64
+_MIN_UNMIRRORED_LANE_BLOCKS = 64
 
 
 @cache
@@ -58,7 +58,7 @@ class LayoutV2(Layout):
         self.lane_count = lane_count
         self._lane_lengths, self._long_lane_counts = np.divmod(np.diff(stripe_offsets), lane_count)
         total_lane_count = lane_count * (len(stripe_offsets) - 1)
-        self._is_mirrored = block_count < MIN_UNMIRRORED_LANE_BLOCKS * total_lane_count
+        self._is_mirrored = block_count < _MIN_UNMIRRORED_LANE_BLOCKS * total_lane_count
 
     def locate_positions(self, positions: IntArray) -> tuple[IntArray, IntArray]:
         if self.lane_count > 1:

@@ -170,7 +170,7 @@ class RowProcessor:
             if isinstance(codec, TokenLayout):
                 lengths = codec.count_tokens(rows, self._separator)
                 kept, starts = (lengths >= 0).nonzero()[0], rows.get_ranges()[:, 0].astype(np.int64)
-                dtypes = create_object_array([codec.dtype]).repeat(len(kept))
+                dtypes = create_object_array([codec.dtype.str]).repeat(len(kept))
                 tokens = TokenRows(rows[DATA].take(kept), dtypes, starts[kept], lengths[kept])
                 parts.append((kept_offsets := offsets[indices[kept]], tokens))
                 is_decoded[kept_offsets] = False

@@ -31,7 +31,7 @@ _INTEGER_FIELDS = (
     "_unread_counts",
     "_row_counts",
     "_row_sizes",
-    "_freed_row_sizes",
+    "_is_separated",
 )
 _RETAINED_ROW_COUNT = 1 << 62  # The unread count of a block that stays after its last row.
 
@@ -53,7 +53,7 @@ class BlockCache:
         lane_row_counts: The rows that the block's lane has left, negated if it runs backward.
         blocks: The index's record of each block.
         byte_counts: The memory of the entries in each state.
-        reread_byte_count: The bytes that were read again because their block was extracted.
+        reread_byte_count: The bytes that are read again because their block was extracted.
     """
 
     def __init__(self) -> None:
@@ -62,7 +62,7 @@ class BlockCache:
         self.last_queue_ids = self.expiry_indices = self._unread_counts = EMPTY_INTEGERS
         self.blocks: Any = np.empty(0, object)
         self._row_counts = self._row_sizes = EMPTY_INTEGERS  # A size is that of a mean row.
-        self._freed_row_sizes = EMPTY_INTEGERS  # The part that is freed when a row is taken.
+        self._is_separated = EMPTY_INTEGERS  # 1 if each row is freed when it is taken.
         self._store = RowStore()
         self._has_warned = False
         self._payloads: Any = np.empty(0, object)
@@ -71,7 +71,6 @@ class BlockCache:
         self._entry_ids: dict[int, int] = {}  # By key.
         self._free_ids: list[int] = []
         self._extracted_counts: dict[int, int] = {}  # By key, the rows that are left to read.
-        self._reread_ids: set[int] = set()
 
     @property
     def byte_count(self) -> int:
@@ -166,7 +165,9 @@ class BlockCache:
             self._store.remove_entries(entry_ids := np.unique(entry_ids))
             self._set_state(entry_ids, ABSENT, 0)
 
-    def open_blocks(self, entry_ids: IntArray, sources: Mapping[int, BlockSource]) -> None:
+    def open_blocks(
+        self, entry_ids: IntArray, sources: Mapping[int, BlockSource], separates_rows: bool
+    ) -> None:
         """Open distinct stored blocks, and read and open absent ones."""
         entry_ids = entry_ids[self.keys[entry_ids].argsort()]  # Each file is then opened once.
         source_indices, counts = encode_runs(self.keys[entry_ids] >> _SOURCE_SHIFT)
@@ -177,9 +178,8 @@ class BlockCache:
             with keep_files_open():
                 for rows, byte_counts in sources[source_index].open_blocks(blocks, payloads):
                     ids, entry_ids = entry_ids[: len(byte_counts)], entry_ids[len(byte_counts) :]
-                    sizes = byte_counts.T // self._row_counts[ids]
-                    self._row_sizes[ids], self._freed_row_sizes[ids] = sizes
-                    self._hold_rows(ids, OPEN, self._row_counts[ids], rows)
+                    self._row_sizes[ids] = byte_counts // self._row_counts[ids]
+                    self._hold_rows(ids, OPEN, self._row_counts[ids], rows, separates_rows)
 
     def take_rows(self, entry_ids: IntArray, row_indices: IntArray) -> RowTable:
         """Remove planned rows from their open or extracted blocks, and free the finished blocks."""
@@ -188,7 +188,7 @@ class BlockCache:
         self.planned_counts -= counts
         counts *= (is_released := self._unread_counts < _RETAINED_ROW_COUNT)
         self._unread_counts -= counts
-        self._held_sizes -= (sizes := counts * self._freed_row_sizes)
+        self._held_sizes -= (sizes := counts * self._row_sizes * self._is_separated)
         np.subtract.at(self.byte_counts, self.states, sizes)
         self._store.release_rows(slots[is_released[entry_ids]], slots[sizes[entry_ids] > 0])
         self._free_finished_entries()
@@ -213,9 +213,8 @@ class BlockCache:
                 self._extracted_counts[key] = unread_count
         self._unread_counts[entry_ids] = 0
         rows = store.rows.take_rows(store.find_slots(entry_ids.repeat(counts), row_indices))
-        rows.detach_rows(counts.tolist())
         store.remove_entries(entry_ids)
-        self._hold_rows(entry_ids, EXTRACTED, counts, rows)
+        self._hold_rows(entry_ids, EXTRACTED, counts, rows, True)
         return expand_ranges(np.zeros_like(counts), counts)
 
     def free_abandoned_entries(self, planned_indices: IntArray, max_byte_count: float) -> None:
@@ -232,7 +231,12 @@ class BlockCache:
         """Count the planned rows whose blocks are in memory."""
         return int(self.planned_counts[self.states >= STORED].sum())
 
-    def _hold_rows(self, entry_ids: IntArray, state: int, counts: IntArray, rows: RowTable) -> None:
+    def _hold_rows(
+        self, entry_ids: IntArray, state: int, counts: IntArray, rows: RowTable, is_separated: bool
+    ) -> None:
+        if is_separated:
+            rows.separate_rows()
+        self._is_separated[entry_ids] = is_separated
         self._store.add_entries(entry_ids, counts, rows)
         row_sizes = self._row_sizes[entry_ids] + self._store.slot_bytes
         self._set_state(entry_ids, state, counts * row_sizes)
@@ -242,10 +246,6 @@ class BlockCache:
         np.subtract.at(self.byte_counts, self.states[entry_ids], self._held_sizes[entry_ids])
         self.states[entry_ids], self._held_sizes[entry_ids] = state, held_sizes
         self.byte_counts[state] += self._held_sizes[entry_ids].sum()
-        if self._reread_ids and (reread_ids := self._reread_ids.intersection(entry_ids.tolist())):
-            self._reread_ids -= reread_ids
-            if state != FREE:
-                self.reread_byte_count += int(self.stored_sizes[list(reread_ids)].sum())
 
     def _is_settled(self) -> Any:
         return (self.states != FREE) & (self.states != REQUESTED)
@@ -268,7 +268,7 @@ class BlockCache:
             for key, entry_id in zip(key_list, id_list, strict=True):
                 if count := self._extracted_counts.pop(key, 0):
                     self._unread_counts[entry_id] = count
-                    self._reread_ids.add(entry_id)
+                    self.reread_byte_count += self.stored_sizes.item(entry_id)
         return entry_ids
 
     def _grow_arrays(self, added_count: int) -> None:

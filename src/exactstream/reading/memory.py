@@ -5,16 +5,16 @@ import sys
 from itertools import islice
 from typing import Any, NamedTuple
 
-from exactstream.formats.row_table import MIN_SEPARATE_ROW_BYTES
 from exactstream.reading.depth import DepthController
 from exactstream.reading.read_policy import count_read_ahead_steps
 
-PLANNED_ROW_BYTES = 80  # A record of the plan, and its copies while the plan is extended.
+PLANNED_ROW_BYTES = 128  # The plan's record, its temporary copies, and an extracted row's object.
 PAGE_SHARE = 1 / 8  # Of the budget, for the block records of all lanes.
 RESERVE_SHARE = 1 / 16  # Of the budget, for the blocks of the next task.
 _BLOCK_SHARE = 0.75  # Of the budget, for open blocks and the rows extracted from closed ones.
 _RESULT_SHARE = 0.125
-_HELD_SHARE = 0.6  # Of an open block of long rows, on average, since each is freed after its use.
+_MIN_SEPARATED_ROW_BYTES = 4096  # An object per shorter row costs more than a local read.
+_HELD_SHARE = 0.6  # Of an open block with separated rows, on average.
 _EXTRACTION_MARGIN = 1.15  # Extracted rows are planned in increments, and have overhead.
 _ALLOCATOR_FACTOR = 1.1  # Resident memory over allocated memory, from `benchmarks/memory.py`.
 _MAX_WORKING_BYTES = 32 << 20  # The decoded rows of a task, its plan and their copies.
@@ -31,6 +31,7 @@ class MemoryLimits(NamedTuple):
         result_bytes: For decoded and transformed rows, except those of the next two steps.
         extracted_bytes: How far to plan, in decoded bytes, if not all blocks can stay open.
         read_amplification: The expected reads per block.
+        separates_rows: Whether each row of an open block is copied, so that it is freed alone.
     """
 
     reserve_bytes: float
@@ -38,6 +39,7 @@ class MemoryLimits(NamedTuple):
     result_bytes: float
     extracted_bytes: float = 0.0
     read_amplification: float = 1.0
+    separates_rows: bool = False
 
 
 def divide_budget(max_bytes: int, lane_bytes: float, lane_row_count: float) -> MemoryLimits:
@@ -53,21 +55,17 @@ def divide_budget(max_bytes: int, lane_bytes: float, lane_row_count: float) -> M
     planned_bytes = lane_bytes + PLANNED_ROW_BYTES * lane_row_count
     part_count = math.ceil(_EXTRACTION_MARGIN * planned_bytes / block_bytes)
     part_bytes = planned_bytes / part_count
-    held_bytes = max(block_bytes, _estimate_held_bytes(lane_bytes, lane_row_count))
+    limits = limits._replace(separates_rows=lane_bytes >= _MIN_SEPARATED_ROW_BYTES * lane_row_count)
+    held_bytes = max(block_bytes, lane_bytes * (_HELD_SHARE if limits.separates_rows else 1))
     open_share = (block_bytes - part_bytes) / (held_bytes - part_bytes)
     amplification = open_share + (1 - open_share) * part_count
     return limits._replace(extracted_bytes=part_bytes, read_amplification=amplification)
-
-
-def _estimate_held_bytes(lane_bytes: float, row_count: float) -> float:
-    return lane_bytes * (_HELD_SHARE if lane_bytes >= MIN_SEPARATE_ROW_BYTES * row_count else 1)
 
 
 class WorkerLoad(NamedTuple):
     """What one worker's memory depends on. Item counts are that worker's."""
 
     lane_bytes: float  # Of one open block for each lane.
-    first_block_bytes: float  # Of the distinct blocks that the lanes start in.
     lane_row_count: float  # In `lane_bytes`.
     page_bytes: float  # Of the index pages that those lanes are in.
     step_item_count: float
@@ -106,9 +104,9 @@ def predict_memory(load: WorkerLoad, max_bytes: int, prefetch_rows: int | None) 
     result_count = min(result_count, load.max_item_count)
     byte_count = load.page_bytes + result_count * load.result_item_bytes
     # A lane starts inside a block, which may stay after the lane has left it.
-    held_bytes = _estimate_held_bytes(load.lane_bytes, load.lane_row_count)
-    held_bytes += min(load.lane_bytes / 2, RESERVE_SHARE / 2 * max_bytes)
-    byte_count += min(max(held_bytes, load.first_block_bytes), _BLOCK_SHARE * max_bytes)
+    held_bytes = load.lane_bytes * (_HELD_SHARE if limits.separates_rows else 1)
+    held_bytes += min(load.lane_bytes, RESERVE_SHARE / 2 * max_bytes)
+    byte_count += min(held_bytes, _BLOCK_SHARE * max_bytes)
     if not limits.extracted_bytes:
         queue_bytes = (
             min(queue_count, load.max_item_count) - result_count

@@ -3,11 +3,12 @@
 import math
 from collections import defaultdict
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 
 from exactstream.order.layout import LayoutCache
+from exactstream.order.layout_base import Layout
 from exactstream.order.ragged import (
     EMPTY_INTEGERS,
     RaggedQueues,
@@ -19,7 +20,7 @@ from exactstream.order.sequencer import Sequencer
 from exactstream.order.shuffle import IntArray, group_indices
 from exactstream.order.state import BlockRecords, JobSettings
 from exactstream.reading.block_cache import BlockCache
-from exactstream.reading.block_table import BlockSource, BlockTable
+from exactstream.reading.block_table import BlockSource, BlockTable, LocatedRows
 from exactstream.reading.memory import PAGE_SHARE, RESERVE_SHARE
 from exactstream.reading.read_queue import ReadQueue
 
@@ -225,45 +226,46 @@ class RowPlan:
             kept, groups = expand_ranges(starts, counts), counts.nonzero()[0]
             positions, segment_ids, offsets = positions[kept], segment_ids[kept], offsets[kept]
             queue_ids, indices, counts = queue_ids[groups], indices[groups], counts[groups]
-        records = np.empty((len(offsets), 3), np.int64)
-        rows: slice | IntArray = slice(None)
         if len(offsets):
-            block_ids, row_indices, stored_positions = block_table.locate_rows(
-                layout, segment_ids, offsets
-            )
-            excluded = source.selection.unread_rows
-            if excluded and not (is_kept := ~excluded.contains_rows(stored_positions)).all():
-                rows = np.arange(len(records))[rows]
-                self._plan_excluded_rows(records, rows[~is_kept], stored_positions[~is_kept])
-                rows, offsets, block_ids = rows[is_kept], offsets[is_kept], block_ids[is_kept]
-                row_indices, stored_positions = row_indices[is_kept], stored_positions[is_kept]
-        if len(offsets):
-            is_small = source.decoded_byte_count * len(self.sources) <= self._max_idle_bytes
-            entry_ids = self.cache.plan_rows(source_index, block_ids, block_table, is_small)
-            row_queue_ids = queue_ids.repeat(counts)[rows]
-            expiry_indices = expand_ranges(indices + 2 * layout.lane_count, counts)
-            self.cache.set_expiry(entry_ids, row_queue_ids, expiry_indices[rows])
-            if self.reads_ahead[source_index]:
-                offsets = expand_ranges(self.table.counts[queue_ids], counts)[rows]
-                self.reads.add_blocks(entry_ids, self.estimate_deadlines(row_queue_ids, offsets))
-                row_counts = queues.lengths[row_queue_ids] - expand_ranges(indices, counts)[rows]
-                row_counts //= layout.lane_count
-                row_counts *= layout.get_directions(positions[rows])
-                self.cache.set_lane_row_counts(entry_ids, row_counts)
-            records.T[:, rows] = (entry_ids, row_indices, stored_positions)
+            located = block_table.locate_rows(layout, segment_ids, offsets)
+            self._plan_rows(queue_ids, indices, counts, layout, positions, located)
             self.page_byte_count -= block_table.byte_count
             block_table.evict_windows(max(1, self.lane_counts.item(source_index)))
             self.page_byte_count += block_table.byte_count
-        if len(records):
-            self.table.append_records(queue_ids, counts, records)
         if len(waiting_ids):
             self._queue_pages(waiting_ids, is_demanded=False)
 
-    def _plan_excluded_rows(
-        self, records: IntArray, offsets: IntArray, stored_positions: IntArray
+    def _plan_rows(
+        self,
+        queue_ids: IntArray,
+        indices: IntArray,
+        counts: IntArray,
+        layout: Layout,
+        positions: IntArray,
+        located: LocatedRows,
     ) -> None:
-        records[offsets, ENTRY_ID] = self.cache.plan_excluded_rows(len(offsets))
-        records[offsets, ROW_INDEX], records[offsets, STORED_POSITION] = (
-            EXCLUDED_ROW_INDEX,
-            stored_positions,
+        queues, cache = self.sequencer.queues, self.cache
+        source = self.sources[source_index := queues.source_indices.item(queue_ids[0])]
+        records, is_read = np.stack(located, axis=1), cast(Any, slice(None))
+        if excluded := source.selection.unread_rows:
+            is_read = ~excluded.contains_rows(located.stored_positions)
+            if excluded_count := len(records) - np.count_nonzero(is_read):
+                records[~is_read, ENTRY_ID] = cache.plan_excluded_rows(int(excluded_count))
+                records[~is_read, ROW_INDEX] = EXCLUDED_ROW_INDEX
+        is_small = source.decoded_byte_count * len(self.sources) <= self._max_idle_bytes
+        block_ids, table = located.block_ids[is_read], self._block_tables[source_index]
+        entry_ids = cache.plan_rows(source_index, block_ids, table, is_small)
+        records[is_read, ENTRY_ID] = entry_ids
+        row_queue_ids, indices = (
+            queue_ids.repeat(counts)[is_read],
+            expand_ranges(indices, counts)[is_read],
         )
+        cache.set_expiry(entry_ids, row_queue_ids, indices + 2 * layout.lane_count)
+        if self.reads_ahead[source_index]:
+            offsets = expand_ranges(self.table.counts[queue_ids], counts)[is_read]
+            self.reads.add_blocks(entry_ids, self.estimate_deadlines(row_queue_ids, offsets))
+            row_counts = (queues.lengths[row_queue_ids] - indices) // layout.lane_count
+            cache.set_lane_row_counts(
+                entry_ids, row_counts * layout.get_directions(positions[is_read])
+            )
+        self.table.append_records(queue_ids, counts, records)

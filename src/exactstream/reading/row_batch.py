@@ -46,11 +46,12 @@ class ObjectRows:
 class TokenRows:
     """Ragged token IDs: row `i` has `lengths[i]` of them, from byte `starts[i]` of `buffers[i]`.
 
-    A buffer is `bytes` or a contiguous array, with integers of `dtypes[i]` that fit in 32 bits.
-    Nothing may modify it. With `has_fields`, a dtype may be a structure of `order.token_fields`.
+    A buffer is a contiguous array, or `bytes` if `dtypes[i]` is a string. Its integers fit in
+    32 bits, and nothing may modify it. With `has_fields`, a dtype may be a structure of
+    `order.token_fields`.
     """
 
-    buffers: NDArray[np.object_]
+    buffers: NDArray[Any]
     dtypes: NDArray[np.object_]
     starts: IntArray
     lengths: IntArray
@@ -93,12 +94,12 @@ class TokenRows:
 
         `output_offsets` must ascend. The elements between the copied ranges get arbitrary values.
         """
-        buffers, dtypes = self.buffers.take(indices).tolist(), self.dtypes.take(indices).tolist()
+        buffers, dtypes = self.buffers.take(indices).flat, self.dtypes.take(indices).tolist()
         is_uniform = (
-            dtypes.count(dtype := dtypes[0]) == len(dtypes) and len(set(map(type, buffers))) == 1
+            dtypes.count(dtype := dtypes[0]) == len(dtypes) and len(set(map(type, dtypes))) == 1
         )
         if self.has_fields or not is_uniform:
-            starts = self.starts[indices] + starts * [dtype.itemsize for dtype in dtypes]
+            starts = self.starts[indices] + starts * [np.dtype(dtype).itemsize for dtype in dtypes]
             parts = self._iterate_parts(indices, starts, counts)
             for offset, part in zip(output_offsets.tolist(), parts, strict=True):
                 output[offset : offset + len(part)] = (
@@ -106,14 +107,13 @@ class TokenRows:
                 )
             return
         # NumPy's setup of a cast exceeds a short copy, so rows and gaps are joined first.
-        unit = dtype.itemsize if type(buffers[0]) is bytes else 1  # An array starts at its byte 0.
+        item_size = np.dtype(dtype).itemsize
+        unit = item_size if isinstance(dtype, str) else 1  # An array starts at its byte 0.
         starts = self.starts[indices] + starts * unit
-        parts = map(
-            getitem, buffers, map(slice, starts.tolist(), (starts + counts * unit).tolist())
-        )
+        parts = map(getitem, buffers, map(slice, starts.data, (starts + counts * unit).data))
         gaps = np.diff(output_offsets, append=len(output)) - counts
         fillers, sizes = np.empty(gaps.max() + 1, object), np.bincount(gaps).nonzero()[0]
-        fillers[sizes] = create_object_array(list(map(bytes, (sizes * dtype.itemsize).tolist())))
+        fillers[sizes] = create_object_array(list(map(bytes, (sizes * item_size).tolist())))
         bounds = np.diff(output_offsets // _JOINED_TOKEN_COUNT, prepend=-1).nonzero()[0].tolist()
         filler_list, offsets = fillers.take(gaps).tolist(), output_offsets[bounds].tolist()
         for offset, (start, stop) in zip(offsets, pairwise([*bounds, len(indices)]), strict=True):

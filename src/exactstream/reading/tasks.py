@@ -45,7 +45,7 @@ def take_task(
     counts = np.minimum(counts, row_count - counts.cumsum() + counts)
     queue_ids, offsets, counts = (values[counts > 0] for values in (queue_ids, offsets, counts))
     entry_ids, row_indices, stored_positions = records[:row_count].T.copy()
-    plan.cache.open_blocks(unopened_ids, plan.sources)
+    plan.cache.open_blocks(unopened_ids, plan.sources, limits.separates_rows)
     blocks = plan.cache.blocks.take(entry_ids)
     rows = plan.cache.take_rows(entry_ids, row_indices)
     plan.pending_counts[queue_ids] += counts

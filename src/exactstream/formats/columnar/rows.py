@@ -16,10 +16,10 @@ from numpy.typing import NDArray
 from exactstream.formats.columnar.layout import ColumnKind, ColumnSchema
 from exactstream.formats.row_table import (
     CODEC,
-    ByteColumn,
     DecodedRows,
     OpenBlocks,
     RowTable,
+    concatenate_values,
     map_values,
 )
 from exactstream.formats.value_encoding import create_value_decoder, encode_value
@@ -33,8 +33,8 @@ Buffers: TypeAlias = Sequence[memoryview]
 Column: TypeAlias = tuple[tuple[ColumnKind, bool], Any, Any]
 """One column of one block: its form, its values, and each row's validity or None.
 
-The form is its kind and whether it has nulls. The values are the bytes of numbers, or else the
-arguments of `ByteColumn.add_block`. Those of `ColumnKind.OTHER` come from `encode_value`."""
+The form is its kind and whether it has nulls. The values are the bytes of numbers, or else
+`ByteValues`. Those of `ColumnKind.OTHER` come from `encode_value`."""
 
 # Enum attributes are slow.
 _NUMBER, _STRING, _NUMBER_LIST = ColumnKind.NUMBER, ColumnKind.STRING, ColumnKind.NUMBER_LIST
@@ -56,20 +56,17 @@ def open_buffer_column(
     validity = _unpack_validity(buffers[0])[:row_count] if buffers[0] else None
     form = schema.kind, validity is not None
     if schema.kind is _NUMBER:
-        return form, buffers[1][: row_count * int(schema.value_dtype[2])], validity
+        return form, buffers[1][: row_count * int(schema.value_dtype[2])].tobytes(), validity
     if schema.list_size:
         offsets: Any = range(0, (row_count + 1) * schema.list_size, schema.list_size)
     else:
         offsets = buffers[1][: (row_count + 1) * int(schema.offset_dtype[2])]
         offsets = offsets.cast(_OFFSET_FORMATS[schema.offset_dtype])
     if schema.kind is not _NUMBER_LIST:
-        return form, (buffers[-1], offsets, prefix_size), validity
+        return form, (bytes(buffers[-1]), offsets, prefix_size), validity
     if not buffers[-2]:
-        return (
-            form,
-            (buffers[-1], np.array(offsets, np.int64) * int(schema.value_dtype[2])),
-            validity,
-        )
+        offsets = np.array(offsets, np.int64) * int(schema.value_dtype[2])
+        return form, (bytes(buffers[-1]), offsets, 0), validity
     elements = np.frombuffer(buffers[-1], schema.value_dtype, offsets[-1])
     is_valid = _unpack_validity(buffers[-2])
     parts = [(elements[start:stop], is_valid[start:stop]) for start, stop in pairwise(offsets)]
@@ -87,7 +84,7 @@ def open_arrow_column(array: "pa.Array") -> Column:
 
 def _encode_column(values: Iterable[Any]) -> Column:
     parts = list(map(encode_value, values))
-    return (ColumnKind.OTHER, False), (b"".join(parts), [0, *accumulate(map(len, parts))]), None
+    return (ColumnKind.OTHER, False), (b"".join(parts), [0, *accumulate(map(len, parts))], 0), None
 
 
 def _create_dicts(names: list[str], columns: list[list[Any]]) -> list[Any]:
@@ -121,23 +118,15 @@ class ColumnarCodec:
         self._columns = list(zip(keys, schemas, forms, strict=True))
 
     def collect_blocks(self, blocks: Iterable[Sequence[Column]]) -> OpenBlocks:
-        """Concatenate the columns of `blocks`, which are opened one at a time."""
-        collected: list[Any] = [(ByteColumn(), bytearray(), []) for _ in self._columns]
-        for columns in blocks:
-            for ((kind, _), values, validity), parts in zip(columns, collected, strict=True):
-                if kind is _NUMBER:
-                    parts[1].extend(values)
-                else:
-                    parts[0].add_block(*values)
-                parts[2].append(validity)
-        rows, byte_counts = RowTable(), np.zeros((len(collected[0][2]), 2), np.int64)
-        for (key, schema, (kind, has_nulls)), parts in zip(self._columns, collected, strict=True):
-            column, numbers, validities = parts
+        rows, columns = RowTable(), list(zip(*blocks, strict=True))
+        byte_counts = np.zeros(len(columns[0]), np.int64)
+        for (key, schema, (kind, has_nulls)), parts in zip(self._columns, columns, strict=True):
+            _, values, validities = zip(*parts, strict=True)
             if kind is _NUMBER:
-                rows[key] = np.frombuffer(numbers, schema.value_dtype)
+                rows[key] = np.frombuffer(b"".join(values), schema.value_dtype)
             else:
-                rows.update(column.create_arrays(key))
-                byte_counts += column.byte_counts
+                rows.update((opened := concatenate_values(values, key)).rows)
+                byte_counts += opened.byte_counts
             if has_nulls:
                 rows[f"{key} validity"] = np.concatenate(validities)
         rows[CODEC] = np.array([self]).repeat(len(rows[key]))

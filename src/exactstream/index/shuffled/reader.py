@@ -24,10 +24,9 @@ from exactstream.formats.registry import Decoders
 from exactstream.formats.row_table import (
     CODEC,
     ROW_ID,
-    ByteColumn,
     ByteRowCodec,
     OpenBlocks,
-    RowTable,
+    concatenate_values,
 )
 from exactstream.index.layout import (
     CopyLayout,
@@ -160,28 +159,24 @@ class CopyReader:
 
     def open_blocks(self, blocks: FetchedBlocks) -> Iterator[OpenBlocks]:
         """Like `BlockDecoder.open_blocks`. The rows also have their `ROW_ID`."""
-        decompress, opened, column = (
-            thread_state.zstd_decompressor.decompress,
-            [],
-            ByteColumn(separates_long_rows=False),
-        )
-        for block, payload in blocks:  # With one lane, few are open, so each stays whole.
+        decompress, opened = thread_state.zstd_decompressor.decompress, []
+        for block, payload in blocks:
             body, row_count = decompress(payload[0]), block.row_count
             table_size = TABLE_BYTES_PER_ROW * row_count
-            table = np.ndarray((3, row_count), "<u4", body[:table_size])
+            table = np.ndarray((3, row_count), "<u4", body)
             offsets = np.empty(row_count + 1, np.int64)
             offsets[0], offsets[1:] = table_size, table[2] % TOMBSTONE_SIZE
-            column.add_block(body, offsets.cumsum().data)
-            opened.append((row_count, table, self._find_group(block.stored_position)))
-        row_counts, tables, groups = zip(*opened, strict=True)
+            group = self._find_group(block.stored_position)
+            opened.append((row_count, table, group, (body, offsets.cumsum(), 0)))
+        row_counts, tables, groups, values = zip(*opened, strict=True)
         file_numbers, row_indices, sizes = np.concatenate(tables, axis=1).astype(np.int64)
         file_offsets = self._group_file_offsets[list(groups)].repeat(row_counts)
         files = self._grouped_files[file_offsets + file_numbers]
         row_ids = self.row_map.file_row_offsets[files] + row_indices
         np.invert(files, out=files, where=sizes == TOMBSTONE_SIZE)
-        codecs = np.fromiter(map(self.files.__getitem__, files.tolist()), object, len(files))
-        rows = RowTable({CODEC: codecs, ROW_ID: row_ids} | column.create_arrays())
-        yield OpenBlocks(rows, np.array(column.byte_counts))
+        result, codecs = concatenate_values(values), map(self.files.__getitem__, files.tolist())
+        result.rows.update({CODEC: np.fromiter(codecs, object, len(files)), ROW_ID: row_ids})
+        yield result
 
     def _find_group(self, stored_position: int) -> int:
         return bisect_right(self._group_positions, stored_position) - 1
