@@ -54,8 +54,8 @@ def format_jobs(jobs: list[list[dict]]) -> list[str]:
     means = ([statistics.mean(rank[key] for rank in job) for job in jobs] for key in _COLUMNS)
     return [
         *(format_range(values, 1e-3) for values in means),
-        format_range(job[0]["thread_count"] for job in jobs),
-        format_range(max(rank["thread_count"] for rank in job[1:]) for job in jobs),
+        format_range(count for job in jobs for count in job[0]["thread_counts"]),
+        format_range(count for job in jobs for rank in job[1:] for count in rank["thread_counts"]),
     ]
 
 
@@ -80,7 +80,7 @@ def run_benchmark(workspace: Workspace) -> None:
             futures = {name: [pool.submit(cases[name]) for _ in repeats] for name in sorted(cases)}
     print_table(
         "A worker that takes 2 rows every 0.5 s, and saves a checkpoint every 10 s",
-        ["Case", *_COLUMNS.values(), "Most threads, rank 0", "Other ranks"],
+        ["Case", *_COLUMNS.values(), "Threads, rank 0", "Other ranks"],
         [
             [name, *format_jobs([f.result() for f in jobs])]
             for name, jobs in futures.items()

@@ -66,7 +66,7 @@ def _read_background_seconds() -> np.ndarray:
 
 
 def measure_idle_cost(step_count: int, has_transform: bool, **arguments) -> dict:
-    """Return CPU seconds per second, and the most threads, during the second half of the steps."""
+    """Return CPU seconds per second, and the thread counts, during the second half of the steps."""
     row_ids, futures, call_seconds, thread_counts = [], [], [], []
     with Loader(**arguments, transform=dict if has_transform else None) as loader:
         processes = [psutil.Process(), *psutil.Process().children(recursive=True)]
@@ -93,6 +93,6 @@ def measure_idle_cost(step_count: int, has_transform: bool, **arguments) -> dict
         "background": background,
         "network": network,
         "children": children,
-        "thread_count": max(thread_counts[step_count // 2 :]),
+        "thread_counts": thread_counts[step_count // 2 :],
         "row_ids": row_ids,
     }

@@ -75,6 +75,7 @@ def _run_loop(
     other_threads_seconds = time.process_time() - time.thread_time()
     for step in range(1, step_count + 1):
         start_time, start_cpu_time = time.perf_counter(), time.thread_time()
+        start_process_time = time.process_time()
         run_step()
         summaries.append(_summarize_batch(batch) if loader else batch)
         training_seconds = time.thread_time() - start_cpu_time
@@ -85,6 +86,7 @@ def _run_loop(
         call_time = time.perf_counter()
         batch = next(batches)
         stop_time = time.perf_counter()
+        seconds["cpu"].append(time.process_time() - start_process_time - training_seconds)
         seconds["next"].append(stop_time - call_time)
         seconds["added"].append(stop_time - start_time - training_seconds)
     background_seconds = time.process_time() - time.thread_time() - other_threads_seconds
