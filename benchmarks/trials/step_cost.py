@@ -107,13 +107,12 @@ def _run_loop(
 
 def _summarize_batch(batch) -> list[tuple[int, int, object]]:
     """Return the row ID, the offset and the content of each row or fragment."""
-    if isinstance(batch.rows[0], dict):
+    if batch.rows and isinstance(batch.rows[0], dict):
         return [(i, 0, hash(row["text"])) for i, row in zip(batch.row_ids, batch.rows, strict=True)]
     fragments = []
     for sequence in batch.rows:
         parts = np.split(sequence.token_ids.copy(), sequence.document_boundaries[1:])[:-1]
-        offsets = [sequence.first_token_offset] + [0] * (len(parts) - 1)
-        fragments += zip(sequence.row_ids, offsets, parts, strict=True)
+        fragments += zip(sequence.row_ids, sequence.token_offsets, parts, strict=True)
     return fragments
 
 
