@@ -51,6 +51,23 @@ def test_header_gives_the_dtype_and_token_count(tmp_path, writer):
             read_rows(tmp_path, token_files=options)
 
 
+@pytest.mark.parametrize("writer", ["lit-gpt uint16", "lit-gpt int32"])
+@pytest.mark.parametrize(
+    ("token_id", "run_length", "kept_count"),
+    [(EOS_TOKEN_ID, 2, 1), (EOS_TOKEN_ID, 300_000, 1), (77, 5000, 1), (77, 40, 40)],
+)
+def test_lit_gpt_padding_is_removed(tmp_path, writer, token_id, run_length, kept_count):
+    dtype, encode_header = HEADERS[writer]
+    documents = [*generate_documents(50, dtype), np.array([5, 6] + [token_id] * run_length, dtype)]
+    tokens = np.concatenate(documents)
+    (tmp_path / "a.bin").write_bytes(encode_header(len(tokens)) + tokens.tobytes())
+    documents[-1] = documents[-1][: 2 + kept_count]
+    check_token_rows(tmp_path, documents, TokenFileOptions(eos_token_id=EOS_TOKEN_ID))
+    if run_length > 2:  # Only `eos_token_id` identifies a short run as padding.
+        rows = np.split(tokens := np.concatenate(documents), range(513, len(tokens), 513))
+        check_token_rows(tmp_path, rows, TokenFileOptions(row_length=513))
+
+
 def encode_litdata_chunk(documents):
     offsets = np.cumsum([4 * len(documents) + 8, *(tokens.nbytes for tokens in documents)])
     return b"".join(map(bytes, [np.array([len(documents), *offsets], "<u4"), *documents]))
@@ -111,6 +128,17 @@ def test_datatrove_files_are_flat_arrays(tmp_path):
     for pattern in (None, "*.ds"):
         with pytest.raises((ConfigurationError, DataError), match=r"\.ds: .*--token-dtype"):
             read_rows(tmp_path, pattern=pattern)
+
+
+@pytest.mark.parametrize("pattern", [None, "*.ds"])
+def test_datatrove_loss_masks_are_refused_until_they_are_excluded(tmp_path, pattern):
+    write_flat_array(tmp_path / "a.ds", DOCUMENTS)
+    (np.concatenate(DOCUMENTS) % 2).astype(bool).tofile(tmp_path / "a.ds.loss")
+    options = {"pattern": pattern, "token_files": UINT16_OPTIONS}
+    with pytest.raises(ConfigurationError, match=r"a\.ds\.loss.*--exclude '\*\*/\*\.loss'"):
+        build_index(tmp_path, tmp_path / "index", **options)
+    summary = build_index(tmp_path, tmp_path / "index", exclude="**/*.loss", **options)
+    assert summary.row_count == len(DOCUMENTS)
 
 
 @pytest.mark.parametrize("boundaries", [[], [0], [0, 3], list(range(100))])

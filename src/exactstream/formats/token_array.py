@@ -15,19 +15,22 @@ from exactstream.formats.json_scan import MAX_ROW_BYTES
 from exactstream.formats.registry import describe_missing_token_options
 from exactstream.formats.sized_rows import group_rows
 from exactstream.formats.token_blocks import TokenDecoder, set_token_layout
-from exactstream.formats.token_headers import ArrayHeader, read_array_header
+from exactstream.formats.token_headers import LIT_GPT_MAGIC, ArrayHeader, read_array_header
 from exactstream.formats.token_options import TokenFileOptions
 
 create_decoder = TokenDecoder
 
 _CHUNK_BYTES = 1 << 20
 _MIN_SAMPLE_TOKEN_COUNT = 64
+_MIN_PADDING_TOKEN_COUNT = 256  # A shorter run of a token other than `eos_token_id` may be text.
 _MAX_VOCABULARY_SIZE = 1 << 21  # Published tokenizers have at most about half as many tokens.
 
 
 def scan_file(scan: FileScan) -> Iterator[BlockRecord]:
     options = scan.token_files or TokenFileOptions()
-    dtype, shape = _read_header(scan, options)
+    head = scan.stream.read(64 << 10)
+    scan.stream.seek(0)
+    dtype, shape = _read_header(scan, head, options)
     eos_token_id, row_length = options.eos_token_id, options.row_length
     if eos_token_id is None and not row_length:
         if len(shape) != 2:
@@ -40,7 +43,10 @@ def scan_file(scan: FileScan) -> Iterator[BlockRecord]:
     if (eos_token_id or 0) > np.iinfo(dtype).max:
         raise DataError(f"eos_token_id={eos_token_id} does not fit in dtype {dtype}")
     expected_size = scan.stream.tell() + math.prod(shape) * dtype.itemsize
-    yield from _cut_blocks(scan, dtype, expected_size, eos_token_id, row_length)
+    stop_offset = expected_size
+    if scan.size == expected_size and head.startswith(LIT_GPT_MAGIC):
+        stop_offset -= _count_padding_tokens(scan, dtype, eos_token_id) * dtype.itemsize
+    yield from _cut_blocks(scan, dtype, stop_offset, eos_token_id, row_length)
     if scan.size != expected_size:
         raise DamagedFileError(
             f"{'truncated: ' * (scan.size < expected_size)}it has {scan.size} bytes, but an array "
@@ -48,10 +54,22 @@ def scan_file(scan: FileScan) -> Iterator[BlockRecord]:
         )
 
 
-def _read_header(scan: FileScan, options: TokenFileOptions) -> ArrayHeader:
+def _count_padding_tokens(scan: FileScan, dtype: np.dtype[Any], eos_token_id: int | None) -> int:
+    """Count the separators with which lit-gpt has filled its last file, except for the first."""
+    stop, run_length = scan.size, 0
+    (last_token,) = np.frombuffer(scan.read_range(stop - dtype.itemsize, stop), dtype)
+    while (start := max(scan.stream.tell(), stop - _CHUNK_BYTES)) < stop:
+        is_different = np.frombuffer(scan.read_range(start, stop), dtype)[::-1] != last_token
+        if is_different.any():
+            run_length += int(is_different.argmax())
+            break
+        stop, run_length = start, run_length + len(is_different)
+    min_length = 1 if last_token == eos_token_id else _MIN_PADDING_TOKEN_COUNT
+    return run_length - 1 if run_length >= min_length else 0
+
+
+def _read_header(scan: FileScan, head: bytes, options: TokenFileOptions) -> ArrayHeader:
     """Return the array's dtype and shape, and leave the stream at its first token."""
-    head = scan.stream.read(64 << 10)
-    scan.stream.seek(0)
     if header := read_array_header(scan, head):
         return header
     if options.dtype is None:

@@ -26,6 +26,7 @@ _LLM_C_HEADER = struct.Struct("<3I1012x")
 _LLM_C_DTYPES = {(20240520, 1): "<u2", (20240801, 7): "<u4"}
 # Magic, version, Megatron's dtype code, and the token count.
 _LIT_GPT_HEADER = struct.Struct("<7sQBQ")
+LIT_GPT_MAGIC = b"LITPKDS"
 _LITDATA_CHUNK_NAME = re.compile(r"(?:^|/)chunk-\d+-\d+(?P<compression>\.zstd[:\d]*)?\.bin\Z")
 _UNSUPPORTED_CONTAINERS = {
     "a LitData chunk": rb"LDFZ01\0\0",
@@ -49,7 +50,7 @@ def read_array_header(scan: FileScan, head: bytes) -> ArrayHeader | None:
         )
     if sum(marker in head[:128] for marker in _NUMPY_MARKERS) >= 2:  # One may be damaged.
         return _read_numpy_header(scan)
-    if head.startswith(b"LITPKDS"):
+    if head.startswith(LIT_GPT_MAGIC):
         return _read_lit_gpt_header(scan)
     if int.from_bytes(head[:4], "little") // 10_000 == 2024 and head[64:1024] == bytes(960):
         return _read_llm_c_header(scan)

@@ -189,6 +189,12 @@ class _Selector:
     def apply_companions(self) -> None:
         for path in list(self._selected):
             self._ignore_file(get_companion_path(path), "Megatron index")
+            if f"{path}.loss" in self._entries and f"{path}.loss" not in self._excluded_paths:
+                raise ConfigurationError(
+                    f"{self._store.location}/{path}.loss is a loss mask of datatrove, which cannot "
+                    "be indexed. To train on all tokens, pass exclude (--exclude '**/*.loss'). To "
+                    "keep the mask, write the tokens and a loss_mask column to Parquet"
+                )
         for path in companions.find_unlisted_shards(self._store, self._selected, self._entries):
             self._ignore_file(path, "not listed in index.json, or also present uncompressed")
 

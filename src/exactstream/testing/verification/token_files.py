@@ -51,6 +51,11 @@ def iterate_array_rows(stream: IO[bytes], options: TokenFileOptions) -> Rows:
         row_length = row_length or shape[-1]
     elif head.startswith(b"LITPKDS"):
         dtype = _MEGATRON_DTYPES[stream.read(24)[15]]
+        values = np.frombuffer(data := stream.read(), dtype, len(data) // np.dtype(dtype).itemsize)
+        run = values[len(np.trim_zeros(values != values[-1:], "b")) :]
+        if len(run) >= 256 or options.eos_token_id in run:
+            data = values[: len(values) - len(run) + 1].tobytes()
+        stream = io.BytesIO(data)
     elif head[:4] in _LLM_C_DTYPES and not any(head[64:1024]):
         dtype = _LLM_C_DTYPES[stream.read(1024)[:4]]
     tokens = np.empty(0, dtype)
