@@ -84,7 +84,8 @@ def test_http_data_with_explicit_paths_stores_no_credentials(tmp_path):
     assert not any(b"hidden" in path.read_bytes() for path in tmp_path.rglob("*") if path.is_file())
 
 
-def test_restart_notices_an_object_rewritten_at_the_same_size(bucket):
+@pytest.mark.parametrize("options", [{}, {"paths": ["a.jsonl"], "prefer_in_place": True}])
+def test_restart_notices_an_object_rewritten_at_the_same_size(bucket, options):
     data_location, index_location = upload_files(bucket, {"a.jsonl": b'{"a": 1}\n'})
 
     def interrupt_publishing(*arguments):
@@ -92,7 +93,7 @@ def test_restart_notices_an_object_rewritten_at_the_same_size(bucket):
 
     with pytest.MonkeyPatch.context() as patches, pytest.raises(CoordinationError):
         patches.setattr("exactstream.index.builder.publish_index", interrupt_publishing)
-        build_index(data_location, index_location)
+        build_index(data_location, index_location, **options)
     upload_files(bucket, {"a.jsonl": b'{"a": 2}\n'})
-    build_index(data_location, index_location)
+    build_index(data_location, index_location, **options)
     assert read_all_rows(index_location) == [{"a": 2}]

@@ -76,7 +76,7 @@ def _add_companions(
 def _look_up_paths(store: Store, paths: list[str]) -> list[ObjectVersion]:
     def look_up_path(path: str) -> ObjectVersion:
         try:
-            return ObjectVersion(path, store.get_object_size(path), "")
+            return store.get_object_version(path)
         except FileNotFoundError:
             raise ConfigurationError(f"{store.location}/{path} does not exist") from None
 

@@ -144,6 +144,9 @@ class Store(Protocol):
     def get_object_size(self, name: str) -> int:
         """Return the object's size in bytes."""
 
+    def get_object_version(self, name: str) -> ObjectVersion:
+        """Return the size and the ETag. The latter is empty if the store sends none."""
+
     def write_object(self, name: str, data: bytes) -> None:
         """Create or replace the object atomically. It is durable when this returns."""
 

@@ -107,6 +107,9 @@ class PosixStore(RetryingStore):
 
         return self._run_on_path("read", name, get_file_size)
 
+    def get_object_version(self, name: str) -> ObjectVersion:
+        return ObjectVersion(name, self.get_object_size(name), "")
+
     def write_object(self, name: str, data: bytes) -> None:
         self._publish_object(name, lambda file: file.write(data), replace=True)
 

@@ -82,8 +82,11 @@ class RemoteStore(RetryingStore):
         return self._run_with_retries("read", name, run_attempt)
 
     def get_object_size(self, name: str) -> int:
-        request_size = partial(self._request_size, self._get_key(name))
-        return self._run_request("read", name, request_size, hedge_bytes=0)
+        return self.get_object_version(name).size
+
+    def get_object_version(self, name: str) -> ObjectVersion:
+        request_version = partial(self._request_version, self._get_key(name))
+        return self._run_request("read", name, request_version, hedge_bytes=0)._replace(name=name)
 
     def write_object(self, name: str, data: bytes) -> None:
         self._upload_object(name, data, len(data))
@@ -148,13 +151,14 @@ class RemoteStore(RetryingStore):
         ]
         return b"".join([future.result() for future in futures])
 
-    def _request_size(self, key: str) -> int:
+    def _request_version(self, key: str) -> ObjectVersion:
         try:
-            return self._backend.head(key)["size"]
+            metadata = self._backend.head(key)
         except Exception as error:
             if client_errors.get_http_status(error) not in (400, 403, 404):
                 raise
-        return self._backend.get(key).meta["size"]  # Only the body of a GET has the error code.
+            metadata = self._backend.get(key).meta  # Only the body of a GET has the error code.
+        return ObjectVersion(key, metadata["size"], metadata["e_tag"] or "")
 
     def _read_part(self, name: str, start: int, stop: int, object_size: int | None) -> bytes:
         key, path = self._get_key(name), f"{self.location}/{name}"
@@ -164,7 +168,7 @@ class RemoteStore(RetryingStore):
                 response = self._backend.get(key, options={"range": (start, stop)})
             except GenericError as error:
                 if client_errors.is_range_error(error):
-                    check_object_size(path, self._request_size(key), stop, object_size)
+                    check_object_size(path, self._request_version(key).size, stop, object_size)
                 raise
             check_object_size(path, response.meta["size"], stop, object_size)
             return self._read_body(response)

@@ -29,8 +29,7 @@ def look_up_companions(store: Store, paths: Collection[str]) -> dict[str, Object
 
     def look_up_companion(path: str) -> None:
         with suppress(FileNotFoundError):
-            name = get_companion_path(path)
-            companions[path] = ObjectVersion(name, store.get_object_size(name), "")
+            companions[path] = store.get_object_version(get_companion_path(path))
 
     bin_paths = list(filter(get_companion_path, paths))
     map_requests(look_up_companion, bin_paths, is_concurrent=store.has_high_latency)
