@@ -23,6 +23,17 @@ of separate documents, 3 did with `flatten=True`, and 5 raised for lack of GPU k
 such as Mamba, Jamba, RWKV and BLOOM, differed without an error. Flattening helped none of the ten on
 which it was tried. A collator does not see the model, so it cannot refuse them.
 
+`LoaderTrainer` does see it. A list of architectures would go stale, so it measures how much a document's
+logits change when the document before it is replaced, with a boundary and without one. On randomly
+initialized models on a CPU, the ratio was at most 2.8e-7 for the 84 correct ones, and 0.56 to 1.22 for the
+other 24. bfloat16 gave the same verdicts, except that xLSTM raised. The limit is 0.1. Equality is too strict:
+ten mixtures of experts round differently when other tokens change. Trained weights and GPUs were not measured.
+
+`use_cache=False` stays in the batch, although the manual of 503a2e6 told callers to pass it. Without the key,
+78 of the 84 correct models silently crossed documents when called as `model(**batch)`. A caller who passes
+it twice gets a `TypeError` at the first step that names the argument. Most such loops need an edit anyway,
+because `max_length_q` is no tensor and `cu_seqlens` had to go.
+
 No GPU was available. The variable-length kernels were replaced by dense functions that run per segment,
 and the GPU branches of those tests have not run.
 
@@ -38,7 +49,7 @@ with the tokens, since a loop that shifts it would otherwise shift it twice.
 |---|---|
 | Call Megatron's function for masks and positions? | It is private, knows no row boundaries, and took 218 ms for two sequences of 4,096 tokens. Ours takes 25 ms with the dense mask and 1.2 ms without (best of five, on a busy machine). |
 | What ends a document? | `GPTDataset` uses the EOD token for the reset flags, and the row for `cu_seqlens`. With rows alone, 10 of 12 flag combinations differ on rows that contain that token. Either now ends one for the reset flags. |
-| The target after a document's end | It was always masked. It now follows `--eod-mask-loss`. |
+| The target after a document's end | It was always masked. It now follows `--eod-mask-loss`. At first that applied to running jobs too, whose loss would have changed silently at the upgrade, for no gain. A state of 503a2e6 is now recognized by a missing key, and that job keeps its targets. |
 | `--reset-attention-mask` without a dense mask | Megatron ignores it. Refusing would stop a job that Megatron accepts, so the adapter does as Megatron does, and warns. |
 | The target at a sequence's last position | Still absent. It is a token of the next sequence, which `PackedSequence` does not hold. |
 

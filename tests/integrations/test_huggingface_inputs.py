@@ -13,11 +13,15 @@ from transformers import (
     AutoConfig,
     AutoModelForCausalLM,
     DataCollatorWithFlattening,
+    TrainingArguments,
     modeling_flash_attention_utils,
 )
 from transformers.models.qwen3_5 import modeling_qwen3_5
 
-from exactstream import PackedCollator, PackedSequence
+from exactstream import Loader, PackedCollator, PackedSequence, PackingOptions
+from exactstream.errors import ConfigurationError
+from exactstream.integrations.huggingface import LoaderTrainer
+from tests.support.loader_jobs import create_corpus
 
 HAS_GPU = torch.cuda.is_available()
 SEQUENCE_LENGTH = 96
@@ -190,3 +194,36 @@ def test_flash_attention_separates_documents(layout, flatten, monkeypatch):
     if HAS_GPU:
         model.to("cuda", torch.bfloat16)
     assert_documents_are_separate(model, layout, flatten)
+
+
+@pytest.mark.parametrize(
+    ("model_type", "is_refused"),
+    [("llama", False), ("mixtral", False), ("bloom", True), ("mamba", True), ("minimax", True)],
+)
+def test_trainer_refuses_a_model_that_ignores_boundaries(tmp_path, model_type, is_refused):
+    index_location = create_corpus(tmp_path / "corpus", 100)
+
+    def train_model(name, **options):
+        trainer = LoaderTrainer(
+            create_model(model_type, "eager"),
+            TrainingArguments(tmp_path / name, max_steps=2, save_strategy="no", use_cpu=True),
+            PackedCollator(shift_labels=False),
+            padding_row=PackedSequence.create_padding(12),
+            create_loader=lambda: Loader(
+                index_location,
+                global_batch_size=2,
+                checkpoint_location=tmp_path / name / "loader",
+                transform=lambda row: [1 + row["id"] % 60] * 5,
+                packing=PackingOptions(12, None),
+            ),
+            **options,
+        )
+        assert trainer.train().global_step == 2
+        return trainer.model.state_dict()
+
+    unchecked_weights = train_model("unchecked", allow_cross_document_attention=True)
+    if is_refused:
+        with pytest.raises(ConfigurationError, match="allow_cross_document_attention"):
+            train_model("checked")
+    else:
+        torch.testing.assert_close(train_model("checked"), unchecked_weights, rtol=0, atol=0)

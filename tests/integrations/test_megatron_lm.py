@@ -9,6 +9,7 @@ from importlib.util import find_spec
 
 import numpy as np
 import pytest
+import torch
 
 if not find_spec("pretrain_gpt"):
     pytest.skip("Megatron-LM is not on PYTHONPATH", allow_module_level=True)
@@ -23,6 +24,7 @@ from megatron.training.argument_utils import gpt_data_config_from_args
 from megatron.training.config import DataloaderConfig
 from megatron.training.global_vars import get_run_config
 
+from exactstream.integrations import megatron
 from exactstream.integrations.megatron_flags import convert_flags
 from exactstream.integrations.megatron_training import DatasetProvider
 from tests.integrations.jobs import WORKER_ENVIRONMENT
@@ -196,3 +198,31 @@ def test_loader_resumes_with_the_model(
     token_counts = records["counts"][0][:VOCABULARY_SIZE]
     assert sum(token_counts) == token_counts.count(1) == 4 * GLOBAL_BATCH_SIZE * SEQUENCE_LENGTH
     assert list((tmp_path / state_directory).glob("iter_0000004/*/train_dataloader_*.pt"))
+
+
+def count_targets_after_row_ends(launch, flags, step_count):
+    collate_samples, masks = megatron.collate_samples, []
+
+    def record_masks(sequences, **options):
+        batch = collate_samples(sequences, **options)
+        for sequence, mask in zip(sequences, batch["loss_mask"].tolist(), strict=True):
+            masks.extend(mask[stop - 1] for stop in sequence.document_boundaries[1:-1])
+        return batch
+
+    megatron.collate_samples = record_masks
+    megatron_job.train_model(launch, flags=flags, step_count=step_count)
+    assert masks
+    return np.array(np.count_nonzero(masks))
+
+
+def test_a_job_of_503a2e6_keeps_its_targets(run_job, tmp_path):
+    def count_targets(step_count):
+        flags = "--lr-decay-iters=8 --override-opt-param-scheduler"
+        return run_job(count_targets_after_row_ends, flags, step_count=step_count)["counts"][0]
+
+    assert count_targets(2) and count_targets(4)
+    (path,) = tmp_path.glob("model/exactstream/iter_0000004/*/train_dataloader_*.pt")
+    saved = torch.load(path)
+    del saved["dataloader_state_dict"]["always_masks_row_ends"]
+    torch.save(saved, path)
+    assert (count_targets(6), count_targets(8)) == (0, 0)

@@ -9,12 +9,13 @@ from pathlib import Path
 from typing import Any, NamedTuple, cast
 
 import torch
-from transformers import Trainer
+from transformers import GenerationMixin, Trainer
 from transformers.trainer_jit_checkpoint import JITCheckpointCallback
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, SaveStrategy
 
 from exactstream.batch import Batch
 from exactstream.errors import ConfigurationError, RolledBackError
+from exactstream.integrations.huggingface_boundaries import check_document_boundaries
 from exactstream.integrations.huggingface_checkpoints import (
     STATE_KEY,
     delete_trainer_checkpoint,
@@ -84,13 +85,20 @@ class LoaderTrainer(Trainer):
         create_loader: Returns a loader with a `checkpoint_location`. `train` calls it.
         padding_row: A synthetic row for a microbatch in which this process has no rows. Its loss
             is multiplied by 0.
+        allow_cross_document_attention: Whether to accept a language model of transformers that
+            ignores the boundaries from `PackedCollator`, as Mamba and BLOOM do.
 
     Attributes:
         current_batch: The batch of the current step, for callbacks.
     """
 
     def __init__(
-        self, *args: Any, create_loader: Callable[[], Loader], padding_row: Any, **kwargs: Any
+        self,
+        *args: Any,
+        create_loader: Callable[[], Loader],
+        padding_row: Any,
+        allow_cross_document_attention: bool = False,
+        **kwargs: Any,
     ) -> None:
         super().__init__(*args, **kwargs)
         self._check_arguments()
@@ -98,6 +106,13 @@ class LoaderTrainer(Trainer):
         self.current_batch: Batch | None = None
         self._create_loader = create_loader
         self._padding_row = padding_row
+        # Other models have an unknown signature. With context parallelism, a whole sequence may not
+        # fit on one device.
+        self._needs_boundary_check = (
+            not allow_cross_document_attention
+            and any(isinstance(m, GenerationMixin) for m in cast(Any, self.model).modules())
+            and self.get_cp_size() == 1
+        )
         self._loader: Loader | None = None
         self._cleanup = ExitStack()
         self._loss_weight = 1.0
@@ -161,6 +176,10 @@ class LoaderTrainer(Trainer):
         self, model: torch.nn.Module, inputs: Any, num_items_in_batch: Any = None
     ) -> torch.Tensor:
         """Run the forward and backward pass of each microbatch of a step."""
+        first_inputs = inputs.microbatches[0].inputs
+        if self._needs_boundary_check and "cu_seq_lens_q" in first_inputs:
+            check_document_boundaries(model, first_inputs["input_ids"].shape, self._prepare_inputs)
+            self._needs_boundary_check = False
         is_normalized = getattr(self, "loss_is_scaled_for_ga", None)
         if is_normalized is None:
             is_normalized = num_items_in_batch is not None or self.compute_loss_func is not None

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import ExitStack
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +19,9 @@ from exactstream.loader import Loader
 
 # Megatron would take an iteration's directory with an `mp_rank_00` for its legacy format.
 _STATE_DIRECTORY_NAME = "exactstream"
+# The states of 503a2e6 lack this key. That release masked the target after each row's end, whatever
+# the flags, and the jobs that it started keep those targets.
+_MASKS_ROW_ENDS_KEY = "always_masks_row_ends"
 
 
 class DatasetProvider(ExitStack[None]):
@@ -52,6 +56,7 @@ class DatasetProvider(ExitStack[None]):
         self._create_loader = create_loader
         self._create_validation_loader = create_validation_loader
         self._states: dict[str, dict[str, Any]] = {}  # By the text of Megatron's tracker file.
+        self._always_masks_row_ends = False
 
     def __call__(
         self, sample_counts: object, vp_stage: int | None = None
@@ -66,6 +71,12 @@ class DatasetProvider(ExitStack[None]):
         # The attributes differ between versions and dataset classes. The dataset can be None.
         flags = vars(get_args()) | getattr(config.data.dataset, "__dict__", {})
         sample_options = convert_flags(flags, config.data)
+        state = _read_state(_configure_state_directories(config), get_train_state().iteration)
+        self._always_masks_row_ends = state is not None and state.pop(_MASKS_ROW_ENDS_KEY, True)
+        if self._always_masks_row_ends and not sample_options.eod_mask_loss:
+            sample_options = replace(
+                sample_options, eod_mask_loss=True, eod_token_id=None, pad_token_id=None
+            )
 
         def open_loader(create_loader: Callable[..., Loader], **arguments: Any) -> MegatronLoader:
             arguments["masks_documents"] = config.data.has_cu_seqlens()
@@ -74,7 +85,6 @@ class DatasetProvider(ExitStack[None]):
                 _check_sequence_length(loader, flags.get("sequence_length"))
             return source
 
-        state = _read_state(_configure_state_directories(config), get_train_state().iteration)
         size = config.train.micro_batch_size
         source = open_loader(self._create_loader, microbatch_size=size, state=state)
         iterator = source.create_iterator(get_num_microbatches)
@@ -105,7 +115,7 @@ class DatasetProvider(ExitStack[None]):
                 source.loader.mark_state_saved(saved_state)
         if state := source.state_dict():
             self._states[str(get_train_state().iteration)] = state
-        return state
+        return state and state | {_MASKS_ROW_ENDS_KEY: self._always_masks_row_ends}
 
 
 def _check_sequence_length(loader: Loader, expected_length: int | None) -> None:
