@@ -37,6 +37,22 @@ def test_skipped_steps_are_listed_as_intended(tmp_path):
     assert (report.epochs[0].skipped_row_count, report.epochs[0].delivered_row_count) == (64, 421)
 
 
+@pytest.mark.parametrize("is_undone", [False, True])
+@pytest.mark.parametrize("batch_size", [8, 16])
+def test_skipped_steps_of_the_branch_that_a_rollback_restored(tmp_path, is_undone, batch_size):
+    job = ConsumeJob(tmp_path).generate_source()
+    job.run_threads(2, "--stop-step 16")
+    first, *_, last = (c.checkpoint_id for c in list_checkpoints(job.checkpoint_location))
+    roll_back_to_checkpoint(job.checkpoint_location, first)
+    job.run_threads(2, "--stop-step 16 --global-batch-size 8")
+    if is_undone:
+        roll_back_to_checkpoint(job.checkpoint_location, last)
+    roll_back_to_checkpoint(job.checkpoint_location, first, skip_steps=range(6, 10))
+    job.run_threads(3, f"--global-batch-size {batch_size}")
+    report = job.verify_logs()
+    assert (report.violations, report.epochs[0].skipped_row_count) == ([], 64 if is_undone else 32)
+
+
 def test_larger_batch_size_that_leaves_no_full_step(tmp_path):
     job = ConsumeJob(tmp_path).generate_source()
     job.run_threads(1, "--drop-last --stop-step 29")

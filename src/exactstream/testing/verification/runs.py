@@ -1,13 +1,15 @@
 """Groups worker logs into runs, and links each run to the run whose checkpoint it resumed."""
 
+import sys
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
+from exactstream.checkpoint.records import RollbackRecord
 from exactstream.errors import DataError
 from exactstream.testing.events import CheckpointFinished, DataEnded, LoggedSource, RunJoined
 from exactstream.testing.verification.log_reader import Column, WorkerLog
@@ -44,7 +46,12 @@ class LoggedRun:
             changed, with the new settings. Runs with equal changes must deliver equal steps.
     """
 
-    def __init__(self, logs: dict[int, WorkerLog], runs_by_number: dict[int, "LoggedRun"]) -> None:
+    def __init__(
+        self,
+        logs: dict[int, WorkerLog],
+        runs_by_number: dict[int, "LoggedRun"],
+        rollbacks: Sequence[RollbackRecord] = (),
+    ) -> None:
         self.logs = logs
         self.longest_log = max(logs.values(), key=lambda log: len(log.batches.step))
         join = self.longest_log.get_events(RunJoined)[0]
@@ -68,7 +75,15 @@ class LoggedRun:
                 union := self.exclusions.get(source.name, LoggedExclusions()).add_source(source)
             ):
                 self.exclusions[source.name] = union
-        self._earlier_runs = earlier
+        # A rollback to a checkpoint of an abandoned run makes that run the most recent one again.
+        heads = {run.number: run for run in earlier}  # By the number of the log record.
+        for record in rollbacks:
+            if (target := record.latest) and record.number < (self.number or sys.maxsize):
+                saving_run = runs_by_number.get(target.run_number)
+                head = heads.get(max((n for n in heads if n < record.number), default=0))
+                if saving_run and head and not head._has_checkpoint(saving_run, target.step):
+                    heads[record.number] = saving_run
+        self._earlier_runs = [heads[number] for number in sorted(heads)]
         self.settings_changes: _Changes = self._add_moved_skips(self._list_settings_changes())
 
     def __str__(self) -> str:
@@ -108,7 +123,7 @@ class LoggedRun:
 
         That is the last run before the rollback that descends from the resumed checkpoint.
         """
-        relatives = [run for run in self._earlier_runs if run._descends_from(self)]
+        relatives = [r for r in self._earlier_runs if r is self.parent or r._descends_from(self)]
         siblings = [run for run in relatives if run.start_step == self.start_step]
         skipping = [run for run in (*siblings, self.parent) if run and run._is_skipped(step)]
         origin = (skipping or relatives or [self.parent or self])[-1]
@@ -119,6 +134,13 @@ class LoggedRun:
 
     def _is_skipped(self, step: int) -> bool:
         return any(step in steps for steps in self.skipped_steps)
+
+    def _has_checkpoint(self, saving_run: "LoggedRun", step: int) -> bool:
+        """Return whether this run's lineage has the checkpoint of `saving_run` at `step`."""
+        run, stop_step = self, sys.maxsize
+        while run is not saving_run and run.parent:
+            run, stop_step = run.parent, run.start_step
+        return run is saving_run and step <= stop_step
 
     def _descends_from(self, other: "LoggedRun") -> bool:
         """Return whether this run's lineage has the checkpoint that `other` resumed."""
@@ -191,7 +213,9 @@ def iterate_slices(run: LoggedRun, steps: range) -> Iterator[LogSlice]:
             yield LogSlice(run, log, start, stop)
 
 
-def group_runs(logs: Iterable[WorkerLog]) -> list[LoggedRun]:
+def group_runs(
+    logs: Iterable[WorkerLog], rollbacks: Sequence[RollbackRecord] = ()
+) -> list[LoggedRun]:
     """Return the runs in start order. A process that never joined a run belongs to none."""
     groups: defaultdict[tuple[int, str], dict[int, WorkerLog]] = defaultdict(dict)
     for log in logs:
@@ -206,6 +230,6 @@ def group_runs(logs: Iterable[WorkerLog]) -> list[LoggedRun]:
     runs_by_number: dict[int, LoggedRun] = {}
     # A run without a number may resume any checkpoint, so it is linked last.
     for key in sorted(groups, key=lambda key: (key[0] == 0, key)):
-        runs.append(run := LoggedRun(groups[key], runs_by_number))
+        runs.append(run := LoggedRun(groups[key], runs_by_number, rollbacks))
         runs_by_number[run.number] = run
     return sorted(runs, key=lambda run: run.number)

@@ -1,22 +1,23 @@
 """Runs every check on the logs of one job."""
 
 from collections.abc import Mapping, Sequence
+from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 
 from exactstream.checkpoint.history import iterate_bad_rows
+from exactstream.checkpoint.log import read_records
+from exactstream.checkpoint.records import RollbackRecord
 from exactstream.errors import ConfigurationError
 from exactstream.order.state import WHOLE_SUBSET
-from exactstream.storage import Location, StorageOptions
+from exactstream.storage import Location, StorageOptions, open_store
 from exactstream.testing.events import CheckpointFinished, ErrorRaised, ProcessFinished
 from exactstream.testing.verification.bad_row_checks import check_bad_row_list
 from exactstream.testing.verification.checkpoint_checks import (
     check_checkpoints,
     read_stored_checkpoints,
 )
-from exactstream.testing.verification.expected_rows import (
-    DataFiles,
-)
+from exactstream.testing.verification.expected_rows import DataFiles
 from exactstream.testing.verification.lineage import Lineage, build_lineage
 from exactstream.testing.verification.log_reader import read_logs
 from exactstream.testing.verification.replay_checks import (
@@ -76,7 +77,11 @@ def verify_logs(
             what the logs name.
         DataError: A log is malformed, or the logs belong to several jobs.
     """
-    runs = group_runs(read_logs(log_directories, options.process_count))
+    rollbacks = []
+    if options.checkpoint_location is not None:
+        with closing(open_store(options.checkpoint_location, options.storage_options)) as store:
+            rollbacks = [r for r in read_records(store) if isinstance(r, RollbackRecord)]
+    runs = group_runs(read_logs(log_directories, options.process_count), rollbacks)
     report = VerificationReport(runs=[summarize_run(run) for run in runs])
     if runs:
         _Verifier(runs, _read_sources(runs, data, options), options, report).run_checks()
