@@ -43,3 +43,13 @@ but a pass that starts after the change has other positions.
 - A change of the period did not redistribute tails. The sequential model had the same omission, and raised.
 - The test for passed rows missed a partly skipped row that a tail had moved away from the cursors.
 - The latest start does not always identify the branch: a rollback can restore an older one.
+
+## Later corrections
+
+A schedule entry within one round's length after a skip counted as another order, which changed earlier steps
+(seed 239 of `tests.histories`). Only an entry in the round of the last skipped item can affect that item, so the
+comparison now ends with that round. If the batch size is a multiple of `split_count`, no later step shares it.
+
+Sending each worker only its own splits' withheld rows was considered and not built. A rebalance or a tail moves
+positions to other ranks, so the planner would have to send the rest with a phase change. The workers also read
+and transform each withheld row once, which is 16 GB for 500 steps of the reference job, against 1.7 GB of row IDs.

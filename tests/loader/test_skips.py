@@ -18,6 +18,7 @@ from exactstream import (
     Source,
     TransformOptions,
     build_index,
+    iterate_bad_rows,
     roll_back_to_checkpoint,
 )
 from exactstream.errors import ConfigurationError, DamagedCheckpointError, DataError, TransformError
@@ -178,6 +179,44 @@ def test_a_partly_skipped_row_with_other_tokens_is_withheld_completely(arguments
     assert set(list_row_ids(steps)) - original[2] == expected
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_every_row_that_loses_unskipped_tokens_is_listed_once(tmp_path, arguments, seed):
+    def count_tokens(step_count=None):
+        """Return each step's token count by row ID."""
+        with Loader(**arguments) as loader:
+            batches = list(islice(loader, step_count))
+            loader.save_checkpoint().result()
+        return {b.step: Counter(t // 2 for r in b.rows for t in r.token_ids) for b in batches}
+
+    generator = random.Random(seed)
+    length, new_length = generator.choice([5, 13, 50]), generator.choice([3, 13, 60])
+    arguments |= {
+        "index_location": create_corpus(tmp_path / "small", 100),
+        "transform": lambda row: [2 * row["id"]] * length,
+        "packing": PackingOptions(8, None, padding_token_id=999, split_documents=seed % 4 > 0),
+        "global_batch_size": 4,
+        "split_count": 8,
+    }
+    first_step = generator.choice([2, 100 * length // 32 - 6])  # The latter is near the tail.
+    counts = sum(count_tokens(first_step).values(), Counter())
+    _, checkpoint = run_steps(arguments, 0)
+    original = count_tokens()
+    skipped_steps = range(start := first_step + generator.randrange(1, 4), start + 2)
+    skip_steps(arguments, checkpoint, skipped_steps)
+    count_tokens(0)
+    counts = sum(map(original.get, skipped_steps), counts)
+    arguments |= {
+        "transform": lambda row: [2 * row["id"] + 1] * new_length,
+        "transform_version": "2",
+        "accepted_transform_versions": [None],
+    }
+    new_counts = sum((count_tokens(2) | count_tokens()).values(), Counter())
+    listed = Counter(row.row_id for row in iterate_bad_rows(arguments["checkpoint_location"]))
+    for row_id in range(100):
+        assert new_counts[row_id] == (0 if counts[row_id] else new_length)
+        assert (0 < counts[row_id] < length) <= listed[row_id] <= (counts[row_id] > 0)
+
+
 def test_a_resume_stops_reading_the_rows_once_the_cursors_have_passed_them(arguments):
     original = roll_back_finished_job(arguments, range(6, 9))
     arguments["global_batch_size"] = 8
@@ -224,6 +263,22 @@ def test_a_schedule_can_change_the_batch_size_right_after_the_skips(arguments):
     expected = [row_id for step, ids in steps.items() if not 6 <= step < 9 for row_id in ids]
     assert [row_id for row_ids in resized.values() for row_id in row_ids] == expected
     assert len(resized[9]) == 32
+
+
+@pytest.mark.parametrize(("split_count", "entry_step"), [(16, 8), (32, 8), (48, 9), (80, 10)])
+def test_a_weight_after_the_round_of_the_skips_changes_no_earlier_step(
+    tmp_path, arguments, split_count, entry_step
+):
+    def create_mixture(weight):
+        return {"web": Source(web_index), "code": Source(code_index, weight)}
+
+    web_index, code_index = arguments["index_location"], create_corpus(tmp_path / "code", 70)
+    arguments |= {"index_location": create_mixture(1), "split_count": split_count}
+    original = roll_back_finished_job(arguments, range(4, 8))
+    steps, _ = run_steps(arguments, index_location=create_mixture({0: 1, entry_step: 3}))
+    kept_steps = [2, 3, *range(8, entry_step)]
+    assert [steps[step] for step in kept_steps] == [original[step] for step in kept_steps]
+    assert list_row_ids(steps) == list_row_ids(original, range(4, 8))
 
 
 def test_skips_name_the_rows_of_the_run_that_delivered_them(arguments):

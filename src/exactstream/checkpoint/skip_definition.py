@@ -138,7 +138,7 @@ def _find_descendant_runs(
     """
     lineages: dict[int, list[tuple[StartRecord, CheckpointEntry]]] = {entry.run_number: []}
     branch = lineages[entry.run_number]
-    for record in _read_takeovers(store, last, entry.run_number):
+    for record in _read_starts_and_rollbacks(store, last, entry.run_number):
         target = record.latest
         if target is None or target.step < entry.step or target.run_number not in lineages:
             continue
@@ -173,16 +173,16 @@ def _describe_run(
     return RunOrder(resumed.step, settings, exclusions, skips)
 
 
-def _read_takeovers(
+def _read_starts_and_rollbacks(
     store: Store, last: LogRecord, run_number: int
 ) -> list[StartRecord | RollbackRecord]:
     """Return the start and rollback records after `run_number`, with a few reads for each."""
-    takeovers, record = [], last
+    records, record = [], last
     while record.number > run_number:
         if isinstance(record, StartRecord | RollbackRecord):
-            takeovers.append(record)
+            records.append(record)
         if isinstance(record, CommitRecord | ExpiryRecord) and record.latest:
             record = read_record(store, record.latest.run_number)
         else:
             record = read_record(store, record.number - 1)
-    return takeovers[::-1]
+    return records[::-1]

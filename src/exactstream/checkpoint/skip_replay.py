@@ -79,13 +79,9 @@ class SkipResolver:
             for index, source in enumerate(state.phase.sources)
             if (parts := self._fragments[source.settings.name])
         }
-        active_names = {
-            s.name for s in self._saved_settings.sources if s.get_weight(state.step - 1)
-        }
-        is_exhausted = state.step < self._definition.stop or active_names <= _list_finished_sources(
-            state
-        )
-        return SkipResolution(sources, is_exhausted)
+        active = {s.name for s in self._saved_settings.sources if s.get_weight(state.step - 1)}
+        has_ended = state.step < self._definition.stop
+        return SkipResolution(sources, has_ended or active <= _list_finished_sources(state))
 
 
 def _list_finished_sources(state: JobState) -> set[str]:
@@ -99,14 +95,13 @@ def _find_missing_argument(replayed: JobSettings, own: JobSettings, state: JobSt
     own_sources = {source.name: source for source in own.sources}
     finished_names = _list_finished_sources(state)
     for source in replayed.sources:
-        later_weights = [weight for step, weight in source.weight_changes if step > state.step]
-        if source.name in finished_names or not any(
-            [source.get_weight(state.step), *later_weights]
-        ):
+        weights = [source.get_weight(state.step)]
+        weights += [weight for step, weight in source.weight_changes if step > state.step]
+        if source.name in finished_names or not any(weights):
             continue
         if (own_source := own_sources.get(source.name)) is None:
             return f"the source {source.name!r}, which may have weight=0"
-        if source.has_filter > own_source.has_filter:
+        if source.has_filter and not own_source.has_filter:
             return f"the filter of source {source.name!r}"
         is_format_1 = source.decoded_byte_count == 1  # It lacks that field and `has_transform`.
         if source.has_transform != own_source.has_transform and not is_format_1:

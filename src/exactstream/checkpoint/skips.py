@@ -75,8 +75,7 @@ class SkippedSource(Struct, frozen=True):
         if len({(s.pass_key, s.stripes, s.lane_count) for s in (source, own)}) > 1:
             return source.epoch > own.epoch
         remaining = step_rows.list_positions(state, source_index, are_started=False)
-        unrelated = remaining.subtract_rows(RowRanges.decode(self.started_positions))
-        return unrelated.row_count == remaining.row_count
+        return remaining.is_disjoint(RowRanges.decode(self.started_positions))
 
 
 class SkipResolution(Struct, frozen=True):
@@ -139,10 +138,13 @@ class SkipStore:
         return replace(phase, sources=tuple(sources.values()))
 
     def select_skips(self, entry: CheckpointEntry, settings: JobSettings) -> tuple[Skip, ...]:
-        """Return the skips of a run that resumes `entry`, with `withheld_step` if they moved."""
+        """Return the skips of a run that resumes `entry` with `settings`.
+
+        A skip gets a `withheld_step` if that run's order would have other rows in its steps.
+        """
         skips = [s for s in entry.skips if s.is_withheld or s.stop > entry.step]
         # Withholding the rows of one skip changes the order for all others.
-        while moved := next((s for s in skips if self._has_moved(s, skips, settings)), None):
+        while moved := next((s for s in skips if self._has_other_rows(s, skips, settings)), None):
             skips[skips.index(moved)] = replace(moved, withheld_step=entry.step)
         return tuple(skips)
 
@@ -169,9 +171,7 @@ class SkipStore:
             if not skip.is_omitted(state):
                 steps = OmittedSteps(skip.start, skip.stop, sum(map(len, fragments.values())))
                 state = replace(state, omitted_steps=tuple(sorted((*state.omitted_steps, steps))))
-                state = restart_round(
-                    state, [source.settings.name for source in state.phase.sources]
-                )
+                state = restart_round(state, [s.settings.name for s in state.phase.sources])
         merged = (step_rows.merge_fragments(n, np.concatenate(p)) for n, p in parts.items())
         return replace(
             create_resumed_state(run.settings, saved, state),
@@ -206,18 +206,19 @@ class SkipStore:
             if name not in indices or not source.is_passed(state, indices[name])
         ]
 
-    def _has_moved(self, skip: Skip, skips: Sequence[Skip], settings: JobSettings) -> bool:
+    def _has_other_rows(self, skip: Skip, skips: Sequence[Skip], settings: JobSettings) -> bool:
         """Return whether a run with `skips` and `settings` would consume other rows in `skip`."""
         if skip.is_withheld:
             return False
         definition, resolution = self.read_definition(skip), self.find_resolution(skip)
         stop_step = definition.stop if resolution and not resolution.is_exhausted else None
         withheld = {(s.start, s.stop, s.key) for s in list_withheld_skips(skips)}
+        added = (OmittedSteps(s.start, s.stop, 0) for s in list_withheld_skips(skips))
+        omitted = {steps.start: steps for steps in (*added, *definition.state.omitted_steps)}
+        state = replace(definition.state, omitted_steps=tuple(omitted.values()))
         return not all(
             {(s.start, s.stop, s.key) for s in run.withheld_skips} == withheld
-            and have_same_steps(
-                run.settings, settings, definition.state, definition.runs[0].step, stop_step
-            )
+            and have_same_steps(run.settings, settings, state, definition.runs[0].step, stop_step)
             for run in definition.runs
         )
 

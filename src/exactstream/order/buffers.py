@@ -287,6 +287,7 @@ class ResultBuffer:
         is_good = (records[:, _STATUS] == 0) | (records[:, _STATUS] < _FILTERED)
         self._compute_checksums(expand_ranges(starts, counts))
         token_counts = self._get_tokens().lengths - records[:, _WITHHELD_COUNT]
+        is_good &= (records[:, _STATUS] == 0) | (records[:, _WITHHELD_COUNT] == 0)
         lengths = ((token_counts + self._separator_length) * is_good).tolist()
         checksums = (records[:, _CHECKSUM] * is_good).tolist()
         pairs = zip(self._queues.cursors[queue_ids, TOKEN_CHECKSUM].tolist(), slices, strict=True)
@@ -386,13 +387,16 @@ class ResultBuffer:
     def _withhold_rows(self, results: RowResults, records: IntArray) -> None:
         """Shorten the rows that skipped steps held, and exclude those of which nothing is left."""
         sources = self._queues.source_indices[results.queue_ids].repeat(results.counts)
-        counts = self.withheld_rows.count_withheld_units(
+        counts, changed_offsets = self.withheld_rows.count_withheld_units(
             sources, results.row_ids, records[:, _LENGTH], cast(TokenBatch, results.values)
         )
         records[:, _LENGTH] -= counts
         records[(counts > 0) & (records[:, _LENGTH] == 0), _STATUS] = _EXCLUDED
         if self._packing:
             records[:, _WITHHELD_COUNT] = counts
+        if create_row := results.skipped.create_dropped_row:
+            for offset in changed_offsets:
+                records[offset, _STATUS] = self._store_bad_row(create_row(offset))
 
     def _apply_token_offsets(self, results: RowResults, records: IntArray) -> Container[int]:
         """Limit divided rows to their ranges, and drop the rest of a row that has changed.
@@ -427,12 +431,13 @@ class ResultBuffer:
 
     def _apply_part(self, results: RowResults, offset: int, record: Any, part: RowPart) -> None:
         row_id, length, status, _, checksum, _, withheld_count = record.tolist()
-        if withheld_count and length <= part.start + part.token_offset:
+        is_withheld = withheld_count and length <= part.start + part.token_offset
+        if is_withheld and not status:
             record[_STATUS] = status = _EXCLUDED
         if not status and part.matches_row(length, checksum):
             record[_FIRST_TOKEN], record[_LENGTH] = part.start, (part.stop or length) - part.start
             return
-        if part.checksum >= 0 and status != _EXCLUDED:
+        if part.checksum >= 0 and status != _EXCLUDED and not is_withheld:
             bad_row = results.bad_rows.get(offset)
             raise part.create_change_error(row_id, bad_row, is_filtered=status == _FILTERED)
         record[_LENGTH] = part.token_offset  # No token is left.

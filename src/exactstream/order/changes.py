@@ -46,11 +46,12 @@ def list_mix_changes(settings: JobSettings, state: JobState, item: int) -> dict[
     steps = {step for source in settings.sources for step, _ in source.weight_changes}
     steps.update(s for s, _ in settings.batch_size_changes if get_period(s) != get_period(s - 1))
     return {
-        item + _count_built_items(settings, state, s): s for s in sorted(steps) if s >= state.step
+        item + count_built_items(settings, state, s): s for s in sorted(steps) if s >= state.step
     }
 
 
-def _count_built_items(settings: JobSettings, state: JobState, stop_step: int) -> int:
+def count_built_items(settings: JobSettings, state: JobState, stop_step: int) -> int:
+    """Like `count_items` from `state.step` on, without the items of `state.omitted_steps`."""
     return count_items(settings, state.step, stop_step) - sum(
         count_items(settings, max(state.step, steps.start), min(stop_step, steps.stop))
         for steps in state.omitted_steps

@@ -2,8 +2,9 @@
 
 import sys
 
-from exactstream.order.changes import compute_step_period
+from exactstream.order.changes import compute_step_period, count_built_items
 from exactstream.order.defaults import choose_lane_counts
+from exactstream.order.schedule import create_schedule
 from exactstream.order.state import Changes, JobSettings, JobState, T, get_scheduled_value
 
 
@@ -12,14 +13,25 @@ def have_same_steps(
 ) -> bool:
     """Return whether two runs from `start_step` certainly have equal steps before `stop_step`.
 
-    `state` is that of a checkpoint at `start_step`. A `stop_step` of None compares all steps.
+    `state` lies between those steps, and has the runs' `omitted_steps`. A `stop_step` of None
+    compares all steps.
     """
-    steps = range(start_step, sys.maxsize)
-    if stop_step is not None:
+    if stop_step is not None and first.is_mixture:
         # A change of the mix inside a round can postpone a rebalance at the start of that round.
-        round_step_count = -(-state.split_count // min(*first.batch_sizes, *second.batch_sizes))
-        steps = range(start_step, stop_step + round_step_count * first.is_mixture)
+        stop_step = _find_step_after_round(first, state, stop_step)
+    steps = range(start_step, sys.maxsize if stop_step is None else stop_step)
     return _describe_order(first, state, steps) == _describe_order(second, state, steps)
+
+
+def _find_step_after_round(settings: JobSettings, state: JobState, step: int) -> int:
+    """Return the first step of a mixture that shares no round with the steps before `step`."""
+    schedule = create_schedule(state.phase, state.split_count)
+    first_item = schedule.create_next_phase(state.slot).first_item
+    item_count = count_built_items(settings, state, step)
+    item_count += -(first_item + item_count) % state.split_count
+    while count_built_items(settings, state, step) < item_count:
+        step += 1
+    return step
 
 
 def _describe_order(settings: JobSettings, state: JobState, steps: range) -> object:

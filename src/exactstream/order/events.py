@@ -99,7 +99,7 @@ class ProbeRequest(Message, frozen=True):
 
 def list_sampled_sources(settings: JobSettings, state: JobState) -> list[str]:
     """Return the sources for which every worker of a run with a transform receives a sample."""
-    used_names = {s.name for s in settings.sources if s.weight or s.weight_changes}
+    used_names = {s.name for s in settings.sources if s.is_used}
     names = (source.settings.name for source in state.phase.sources if not source.is_finished)
     return [name for name in names if name in used_names]
 

@@ -64,6 +64,11 @@ class SourceSettings(Struct, frozen=True):
         """The mean decoded size of a block."""
         return max(1, self.decoded_byte_count / self.block_count)
 
+    @property
+    def is_used(self) -> bool:
+        """Whether the source has a positive weight at some step."""
+        return bool(self.weight or self.weight_changes)
+
     def get_weight(self, step: int) -> float:
         return get_scheduled_value(self.weight, self.weight_changes, step)
 

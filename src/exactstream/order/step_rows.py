@@ -64,7 +64,10 @@ def merge_fragments(source_name: str, matrix: IntArray) -> Iterator[WithheldRows
 
 
 def list_positions(state: JobState, source_index: int, *, are_started: bool) -> RowRanges:
-    """Return a source's positions that may be partly consumed, or else not completely."""
+    """Return a source's positions up to the cursors with `are_started`, or else from them on.
+
+    A partly consumed position is in both results.
+    """
     if are_started and state.token_ranges.get(source_index):
         # A tail has moved the partly consumed rows away from the cursors.
         return RowRanges(np.array([0]), np.array([state.phase.sources[source_index].stop_position]))

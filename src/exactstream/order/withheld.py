@@ -41,24 +41,26 @@ class WithheldRowTable:
 
     def count_withheld_units(
         self, sources: IntArray, row_ids: IntArray, lengths: IntArray, tokens: TokenBatch
-    ) -> IntArray:
-        """Return how much of each row's `lengths` is withheld.
+    ) -> tuple[IntArray, list[int]]:
+        """Return how much of each row's `lengths` is withheld, and the offsets of changed rows.
 
-        A row whose tokens differ from those in the skipped step is withheld completely.
+        A changed row was skipped only in part, and had other tokens then. The stored ranges do not
+        apply to its new tokens, so all of them are withheld.
         """
-        counts = np.zeros_like(lengths)
+        counts, changed_offsets = np.zeros_like(lengths), []
         for key, offsets in self._group_rows(sources):
             offsets = offsets[_count_occurrences(self._row_ids[key], row_ids[offsets]) > 0]
             counts[offsets] = lengths[offsets]
         for offset, ranges, checksum in self._iterate_token_ranges(sources, row_ids):
-            counts[offset] = lengths[offset]
+            if not lengths[offset]:
+                continue
             (token_ids,) = tokens.list_rows(np.array([offset]))
-            if (
-                lengths[offset]
-                and compute_token_checksum(row_ids.item(offset), token_ids) == checksum
-            ):
+            if compute_token_checksum(row_ids.item(offset), token_ids) == checksum:
                 counts[offset] = ranges.row_count
-        return counts
+            else:
+                counts[offset] = lengths[offset]
+                changed_offsets.append(offset)
+        return counts, changed_offsets
 
     def expand_fragments(self, sources: IntArray, fragments: Fragments) -> Fragments:
         """Return `fragments` with offsets in whole rows, divided wherever tokens are withheld."""
