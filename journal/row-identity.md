@@ -59,6 +59,27 @@ for the new one, and applying them to both would withhold unrelated rows. So IDs
 earlier build mean those rows, a part or an extension of them is refused if the rows have moved, and all others
 mean the current build.
 
+## Edited files, and searches that stop
+
+An edited file is a new file, so its rows can change subsets. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| A subset value from each row's content | It needs the hash per row that was rejected above, and subsets would no longer be ranges. |
+| Refuse the rebuild | Repairing a file is routine, and harmless without subsets. |
+| Mark every new file of a build that also loses one | It misses less, but refuses subsets after any takedown that comes with new data. |
+| Mark a new file with the path or first 16 rows of an absent one, and refuse a `subset` of it | Chosen. All new files are marked if no file remains, or if an upgrade cannot find a file of an older index. |
+
+The file table keeps absent files, so one that returns has its ID and values again.
+
+Matching unrelated builds stopped after three failed scans, and reported "no shared file". Four short files with a
+common header row then hid a fifth that had grown. The limit now applies only to tables without digests, and
+reaching it refuses the run. One case is still accepted, because most corpora share some file names: the check for
+consumed rows, if the remaining candidates have only the name of an old file, and another size.
+
+A checksum of version 1 or 2 covers the recompressed copy. A change of the zstd level showed that a rescan then
+rejects the very same file. For a compressed file of equal name, size and row count, a mismatch now refuses the run.
+
 ## Originals of copied files
 
 The check ran in the block read path, for the block at each 8 MiB of a copy. A subset could omit those blocks, and a

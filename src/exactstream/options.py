@@ -34,9 +34,10 @@ class Source:
         data_location: Where the data is, if it moved after indexing.
         columns: Replaces the loader's `columns` for this source.
         allow_repeated_rows: Whether a resume may start this source although the job has consumed
-            rows of its files under another name.
-        subset: A range within 0 to 1 that selects that share of the rows by a hash of their path
-            and row index. Disjoint ranges share no row. It is fixed by the source's first run.
+            rows of its files under another name, and whether `subset` accepts edited files, whose
+            rows may have been in another subset of an earlier build.
+        subset: A range within 0 to 1 that selects that share of each file's rows.
+            Disjoint ranges share no row. It is fixed by the source's first run.
         filter: Takes a row's dict before the transform. A row for which it returns a false value
             is counted, but is neither delivered nor bad. An exception makes the row bad.
         transform: Replaces the loader's `transform` for this source.

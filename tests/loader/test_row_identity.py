@@ -258,3 +258,100 @@ def test_random_rebuilds_keep_exclusions_and_subsets(seed):
         held_out_keys.update(run_job(Source("index", subset=(0.7, 1)), location=None))
         assert delivered == Counter(set(keys) - held_out_keys - excluded_keys)
         assert training_keys.isdisjoint(held_out_keys)
+
+
+@pytest.mark.parametrize(
+    ("new_name", "first_index"), [("m.jsonl", 1), ("m.ndjson", 1), ("renamed.jsonl", 0)]
+)
+def test_subsets_of_an_edited_file_are_refused_until_it_is_excluded(new_name, first_index):
+    create_web_index()
+    run_job(training_source := Source("index", subset=(0, 0.5), excluded_paths=["m.jsonl"]), 1)
+    Path("data/m.jsonl").unlink()
+    append_rows(f"data/{new_name}", list_keys("m", first_index, 20) + list_keys("m", 21, 60))
+    for marker in "ab":  # A later build must remember the edit.
+        append_rows(f"data/{marker}.jsonl", list_keys(marker, 10))
+        build_index("data", "index")
+        with pytest.raises(ConfigurationError, match=rf"another subset.*\['{new_name}'\]"):
+            run_job(Source("index", subset=(0.5, 1)), location=None)
+    create_source = partial(Source, "index", subset=(0.5, 1))
+    assert len(run_job(create_source(excluded_paths=[new_name]), location=None)) == 30
+    assert len(run_job(create_source(allow_repeated_rows=True), location=None)) > 50
+    assert len(run_job("index", location=None)) == 119 - first_index
+    assert len(run_job(training_source)) == 12  # It stays on its build.
+    assert {key[0] for key in run_job(training_source, restarts=True)} == set("abn")
+
+
+def test_subsets_of_a_resharded_corpus_are_refused():
+    create_web_index()
+    shutil.rmtree("data")
+    append_rows("data/all.jsonl", (list_keys("m", 40) + list_keys("n", 40))[::-1])
+    build_index("data", "index")
+    with pytest.raises(ConfigurationError, match="another subset"):
+        run_job(Source("index", subset=(0.5, 1)))
+
+
+def test_subsets_are_refused_if_an_upgrade_does_not_find_a_file(monkeypatch):
+    monkeypatch.setattr("exactstream.index.previous_build._MAX_LARGER_CANDIDATE_COUNT", 0)
+    shutil.copytree(STORED_CORPORA / "version_2/corpora/plain", "old")
+    append_rows(Path("old/data/unix.jsonl").rename("old/data/z.jsonl"), ["appended"])
+    build_index("old/data", "old/index")
+    with pytest.raises(ConfigurationError, match=r"another subset.*\['z.jsonl'\]"):
+        run_job(Source("old/index", subset=(0.5, 1)))
+
+
+def test_a_file_that_some_builds_omit_keeps_its_subset():
+    create_web_index()
+    expected = run_job(source := Source("index", subset=(0.5, 1)), location=None)
+    Path("data/m.jsonl").unlink()
+    for marker in "ab":
+        append_rows(f"data/{marker}.jsonl", list_keys(marker, 10))
+        build_index("data", "index")
+    append_rows("data/restored.jsonl", list_keys("m", 40) + list_keys("c", 9))
+    build_index("data", "index")
+    assert {key for key in run_job(source) if key[0] in "mn"} == expected.keys()
+
+
+def test_mismatching_files_do_not_hide_an_appended_one():
+    for name in "abcde":
+        append_rows(f"data/old/{name}.jsonl", ["header", *list_keys(name, 5)])
+    build_index("data/old", "index")
+    run_job({"old": Source("index", excluded_row_ids=range(1, 30, 6))}, 1)
+    shutil.rmtree("data/old")
+    for number, name in enumerate("vwxye"):
+        append_rows(f"data/new/{number}.jsonl", ["header", *list_keys(name, 9)])
+    build_index("data", "new-index")
+    with pytest.raises(ConfigurationError, match="would repeat"):
+        run_job({"new": Source("new-index")})
+    keys = run_job({"new": Source("new-index", allow_repeated_rows=True)})
+    assert (keys["e/0"], keys["e/1"], keys["v/0"]) == (0, 1, 1)
+
+
+def test_exclusions_in_an_edited_file_are_refused_in_another_source():
+    create_web_index()
+    run_job({"old": Source("index", excluded_row_ids=[30])}, 1)
+    append_rows("cleaned/x.jsonl", list_keys("m", 20) + list_keys("m", 21, 40))
+    build_index("cleaned", "new-index", previous_index="index")
+    with pytest.raises(ConfigurationError, match=r"edited.*\['x.jsonl'\]"):
+        run_job({"new": Source("new-index", allow_repeated_rows=True)})
+
+
+def test_exclusions_are_refused_if_the_search_for_their_file_stops():
+    shutil.copytree(STORED_CORPORA / "version_2/corpora/plain", "old")
+    run_job({"old": Source("old/index", excluded_row_ids=[3])}, 1)
+    for name in "abcde":
+        append_rows(f"data/{name}/unix.jsonl", [name])
+    build_index("data", "index")
+    with pytest.raises(ConfigurationError, match=r"too many files.*weight=0"):
+        run_job({"new": Source("index")})
+    assert run_job({"new": Source("index"), "old": Source("old/index", 0)}) == Counter("abcde")
+    assert not run_job({"new": Source("index")})
+
+
+@pytest.mark.parametrize("name", ["copied/copy.jsonl.zst", "compressed/seek-points.jsonl.gz"])
+def test_a_compressed_file_of_a_stored_index_is_found_in_an_unrelated_index(name):
+    corpus_name, path = name.split("/")
+    shutil.copytree(STORED_CORPORA / "version_2/corpora" / corpus_name, "old")
+    run_job({"old": Source("old/index")}, 1)
+    build_index("old/data", "index", paths=[path])
+    with pytest.raises(ConfigurationError, match="would repeat"):
+        run_job({"new": Source("index")})

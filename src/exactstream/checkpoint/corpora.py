@@ -26,13 +26,15 @@ class CorpusFiles(NamedTuple):
         encode_table: Reads the table from the index.
         describe_difference: Names the files in which the index differs from a stored table.
         find_shared_file: Takes the settings of this source and of another. Returns the path of a
-            file that has a row in the subsets of both.
+            file that may have a row in the subsets of both.
         pin_source: Takes the source's settings and a checkpoint's. Returns the former with the
             checkpoint's index, if a later build in the same location has replaced it.
         extend_exclusions: Takes the pinned settings and the job's exclusions. Returns the source's
             together with those of the loader's arguments.
         inherit_exclusions: Takes the same, and the job's exclusions when the source last ran.
             Returns the source's, with its rows that the other entries have gained since.
+        list_edited_paths: Takes the pinned settings. If they have a subset, returns the files whose
+            rows may have been in another one in an earlier build.
     """
 
     encode_table: Callable[[], bytes]
@@ -43,6 +45,7 @@ class CorpusFiles(NamedTuple):
     inherit_exclusions: Callable[
         [SourceSettings, JobExclusions, JobExclusions, FindTable], Exclusions
     ]
+    list_edited_paths: Callable[[SourceSettings], list[str]] = lambda _: []
 
 
 def pin_sources(
@@ -96,7 +99,7 @@ def check_corpora(
         for source, cursors in zip(state.phase.sources, state.cursors, strict=True)
         if any(source.pass_key) or any(cursors.cursors) or any(cursors.token_offsets)
     }
-    accepted_names = {*consumed, *(s.name for s in saved_settings.sources if _is_used(s))}
+    accepted_names = {*consumed, *(s.name for s in saved_settings.sources if s.is_used)}
     for source in settings.sources:
         previous, files = saved.get(source.name), corpora.get(source.name)
         if previous and previous.fingerprint != source.fingerprint:
@@ -108,16 +111,8 @@ def check_corpora(
                     f"{files.describe_difference(stored)}"
                 )
             continue
-        if (
-            _is_used(source)
-            and source.name not in accepted_names
-            and not source.allow_repeated_rows
-        ):
+        if source.is_used and source.name not in accepted_names and not source.allow_repeated_rows:
             _check_repeated_rows(source, list(consumed.values()), files, find_table)
-
-
-def _is_used(source: SourceSettings) -> bool:
-    return bool(source.weight or source.weight_changes)
 
 
 def find_file_table(store: Store | None, fingerprint: str) -> bytes | None:
@@ -143,7 +138,7 @@ def _check_repeated_rows(
                 continue
             relation = "is"
         elif files and (path := files.find_shared_file(source, other, find_table)):
-            relation = f"shares rows of files such as {path!r} with"
+            relation = f"has files such as {path!r} that match"
         else:
             continue
         raise ConfigurationError(

@@ -68,11 +68,11 @@ def extend_exclusions(
 
     Raises:
         ConfigurationError: A path or a row ID is not in its source's index, an exclusion cannot be
-            converted to a source's build, or a source has no row left.
+            converted to a source's build, a source has no row left, or a subset has edited files.
     """
     exclusions, find_table = dict(recorded), partial(find_file_table, store)
     saved_sources = manifest.settings_changes[-1].settings.sources if manifest else ()
-    settled = {source.name: manifest.state.exclusions for source in saved_sources if manifest}
+    saved = {source.name: manifest.state.exclusions for source in saved_sources if manifest}
     sources = list(settings.sources)
     try:
         for source in sources:
@@ -86,13 +86,24 @@ def extend_exclusions(
         for index, source in enumerate(sources):
             if (name := source.name) in corpora and requested:
                 inherit_exclusions = corpora[name].inherit_exclusions
-                entry = inherit_exclusions(source, requested, settled.get(name, {}), find_table)
+                entry = inherit_exclusions(source, requested, saved.get(name, {}), find_table)
                 if name in exclusions or entry != Exclusions(source.fingerprint):
                     exclusions[name] = entry
                     sources[index] = replace(source, exclusion_key=compute_exclusion_key(entry))
+            if name in corpora and name not in saved and not source.allow_repeated_rows:
+                _check_edited_paths(corpora[name].list_edited_paths(source), exclusions.get(name))
     except ConfigurationError as error:
         raise ConfigurationError(f"source {name!r}: {error}") from None
     return replace(settings, sources=tuple(sources)), dict(sorted(exclusions.items()))
+
+
+def _check_edited_paths(edited_paths: list[str], exclusions: Exclusions | None) -> None:
+    if paths := sorted(set(edited_paths).difference(exclusions.paths if exclusions else ())):
+        raise ConfigurationError(
+            f"{len(paths)} files were edited or rewritten after an earlier build of the index, so "
+            f"their rows may have been in another subset. Add {paths[:10]} to excluded_paths, or "
+            "pass Source(allow_repeated_rows=True) if the model has not used an earlier build"
+        )
 
 
 def _activate_build(exclusions: JobExclusions, source_name: str, fingerprint: str) -> None:

@@ -19,7 +19,7 @@ from exactstream.checkpoint.log import (
     write_hint,
 )
 from exactstream.checkpoint.manifest import add_manifest, read_settings_changes
-from exactstream.checkpoint.records import Checkpoint, CheckpointEntry, ForkRecord
+from exactstream.checkpoint.records import Checkpoint, ForkRecord
 from exactstream.checkpoint.skips import SkipStore
 from exactstream.errors import ConfigurationError
 from exactstream.storage import Location, StorageOptions, Store, open_store
@@ -58,11 +58,7 @@ def fork_checkpoint(
         closing(open_store(new_location, storage_options)) as target,
     ):
         if find_record(target, 1) is None and not _has_objects_of_a_run(target):
-            writer_id = secrets.token_hex(16)
-            entry = _copy_checkpoint(source, checkpoint_id, target, writer_id)
-            exclusions = read_exclusions(source, read_last_record(source))
-            reference = write_exclusions(target, None, exclusions)
-            record = ForkRecord(1, writer_id, time.time(), entry, exclusions=reference)
+            record = _copy_checkpoint(source, checkpoint_id, target)
             if append_record(target, record):
                 write_hint(target, record)
         first = find_record(target, 1)
@@ -82,10 +78,10 @@ def _has_objects_of_a_run(store: Store) -> bool:
     return has_manifest or bool(store.list_objects(names.LOG_DIRECTORY))
 
 
-def _copy_checkpoint(
-    source: Store, checkpoint_id: str, target: Store, writer_id: str
-) -> CheckpointEntry:
+def _copy_checkpoint(source: Store, checkpoint_id: str, target: Store) -> ForkRecord:
+    """Write the checkpoint's objects to `target`, and return the record that commits them."""
     entry, manifest = read_checkpoint(source, read_last_record(source), checkpoint_id)
+    writer_id = secrets.token_hex(16)
     object_id = names.create_checkpoint_id(entry.step, 0, 0, writer_id)
     objects, segment = PendingObjects(), None
     if entry.bad_row_count:
@@ -103,7 +99,7 @@ def _copy_checkpoint(
     for name in {*map(names.get_file_table_name, fingerprints), *skip_names}:
         with suppress(FileNotFoundError):
             target.write_object(name, source.read_object(name))
-    return replace(
+    entry = replace(
         entry,
         parent_id=None,
         run_number=1,  # The fork record's number.
@@ -111,3 +107,5 @@ def _copy_checkpoint(
         manifest=reference,
         bad_row_segment=segment,
     )
+    exclusion_reference = write_exclusions(target, None, exclusions)
+    return ForkRecord(1, writer_id, time.time(), entry, exclusions=exclusion_reference)

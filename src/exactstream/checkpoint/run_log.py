@@ -135,7 +135,7 @@ class RunLog:
             )
             if append_record(self.store, record):
                 break
-            self._pass_record(read_record(self.store, record.number), is_starting=True)
+            self._advance_to_record(read_record(self.store, record.number), is_starting=True)
             point = self._load_resume_point(is_starting=True)
         probed = self._last or record  # GCS allows one write per second to a name.
         check_conditional_create(self.store, get_record_name(probed.number), encode_object(probed))
@@ -296,7 +296,7 @@ class RunLog:
             f"this run was superseded by {cause} (record {record.number} of {self.store.location})"
         )
 
-    def _pass_record(self, record: LogRecord, *, is_starting: bool) -> None:
+    def _advance_to_record(self, record: LogRecord, *, is_starting: bool) -> None:
         # Clocks only choose which of two simultaneous launches survives; either choice is safe.
         if is_starting and isinstance(record, StartRecord) and record.time > self._run.launch_time:
             raise self._create_superseded_error(record)
@@ -310,7 +310,7 @@ class RunLog:
                 # A live run may have expired the checkpoint since its record was read.
                 if (record := find_record(self.store, self._next_number)) is None:
                     raise
-                self._pass_record(record, is_starting=is_starting)
+                self._advance_to_record(record, is_starting=is_starting)
             else:
                 return self._resume_manifest(entry, manifest)
         self._resumption = None

@@ -11,7 +11,7 @@ _MAX_SAMPLED_PATH_COUNT = 16
 
 
 def locate_data(root: Root, index_store: Store, options: StorageOptions | None) -> str:
-    """Return the data location, which follows a directory that held both data and index."""
+    """Return the recorded data location, or its new one if it was moved with the index."""
     if (index_location := index_store.location) == root.index_location:
         return root.data_location
     old_parent = root.index_location
@@ -43,4 +43,5 @@ def _sample_paths(root: Root, index_store: Store) -> Iterator[str]:
     """Yield the first path without I/O. That file may have been deleted, so others follow."""
     yield root.first_path
     files = read_file_table(index_store, root.fingerprint).files
-    yield from (file.path for file in files[: 0 : -1 - len(files) // _MAX_SAMPLED_PATH_COUNT])
+    stride = 1 + len(files) // _MAX_SAMPLED_PATH_COUNT
+    yield from (file.path for file in files[:0:-stride])

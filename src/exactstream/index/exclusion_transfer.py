@@ -45,21 +45,29 @@ class ExclusionTransfer:
         for index, file in enumerate(old.files):
             if not (range_row_counts[index] or (file.row_count and exclusions.compiled_lists)):
                 continue
-            if (new_index := matcher.find_match(index)) is not None:
-                new_file = new.files[new_index]
-            elif similar_file := matcher.find_similar_file(index, is_same_corpus=is_same_corpus):
-                new_file = similar_file
+            new_index = matcher.find_match(index)
+            if new_index is None:
+                new_files = matcher.list_edited_files(index, is_same_corpus=is_same_corpus)
             else:
-                continue
+                new_files = [new.files[new_index]]
+            if index in matcher.undecided_files:
+                raise ConfigurationError(
+                    f"the job excludes rows of {file.path!r} in the index "
+                    f"{exclusions.fingerprint}, which stores no digests to compare it "
+                    "with this source's files of that name or size. Build this source's index with "
+                    "previous_index. If the corpora are unrelated, add that index to the mixture "
+                    "with weight=0, or start in a new checkpoint_location"
+                )
             if file.path in old_paths:
-                self.paths.add(new_file.path)
-            elif not (rows := old_rows.read_rows(index)).row_count:
+                self.paths.update(new_file.path for new_file in new_files)
+            elif not (new_files and (rows := old_rows.read_rows(index)).row_count):
                 continue
             elif new_index is None:
-                self.edited_paths.add(new_file.path)
+                self.edited_paths.update(new_file.path for new_file in new_files)
             else:
+                start, stop = new.row_offsets[new_index : new_index + 2]
                 rows = rows.subtract_rows(new_rows.read_rows(new_index))
-                bounds = rows.slice_rows(0, new_file.row_count).bounds + new.row_offsets[new_index]
+                bounds = rows.slice_rows(0, stop - start).bounds + start
                 parts.append(RowRanges(bounds[::2], bounds[1::2]))
                 range_count += len(bounds) // 2
                 if exclusions.compiled_lists and range_count > MAX_UNCOMPILED_RANGE_COUNT:

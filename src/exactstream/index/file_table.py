@@ -36,6 +36,7 @@ class IndexedFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
         head_digests: See `RowHasher`.
         subset_parts: Empty unless an earlier build's subset values differ from the path's.
         version_key: See `DataFile.compute_version_key`.
+        is_edited: Whether it may hold rows that had other subset values in an earlier build.
     """
 
     path: str
@@ -48,6 +49,7 @@ class IndexedFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
     head_digests: tuple[int, ...] = ()
     subset_parts: SubsetParts = ()
     version_key: int = 0
+    is_edited: bool = False
 
 
 def compute_file_id(path: str, content_hash: int) -> int:
@@ -77,6 +79,8 @@ class FileTable(msgspec.Struct):
     options: ScanOptions
     files: list[IndexedFile]
     imported_fingerprint: str = ""  # Of the last `previous_index` of this build or its ancestors.
+    # The files of earlier builds that this one lacks, latest first. They may return.
+    absent_files: list[IndexedFile] = []
 
 
 class _HasFileTable(Protocol):

@@ -20,15 +20,13 @@ def check_original_files(index: Index) -> None:
     """
     if not index.has_copies:
         return
-    files = index.list_files()
+    files, selection = index.list_files(), index.selection
     offsets = compute_offsets(np.array([file.row_count for file in files]))
-    file_indices = np.diff(index.selection.list_candidates().count_rows_before(offsets)).nonzero()[
-        0
-    ]
+    file_indices = np.flatnonzero(np.diff(selection.list_candidates().count_rows_before(offsets)))
     sizes = _read_sizes(index.data_store, [files[i].path for i in file_indices])
     for file_index, size in zip(file_indices, sizes, strict=True):
         file, row_bounds = files[file_index], offsets[file_index : file_index + 2]
-        if size == file.size or not index.selection.filter_row_ids(np.arange(*row_bounds)):
+        if size == file.size or not selection.filter_row_ids(np.arange(*row_bounds)):
             continue
         problem = f"has changed: its size is {size} bytes, expected {file.size}"
         if size is None:

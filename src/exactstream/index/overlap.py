@@ -1,9 +1,10 @@
 """Finds the files and rows that two index builds have in common."""
 
 from collections import defaultdict, deque
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable
 from functools import cached_property
 from itertools import accumulate
+from operator import eq
 from posixpath import basename
 from typing import cast
 
@@ -11,13 +12,15 @@ import numpy as np
 from msgspec.structs import replace
 
 from exactstream.errors import DataError
+from exactstream.formats.registry import find_format_by_extension, remove_extension
 from exactstream.index.file_table import IndexedFile, ScanOptions, decode_file_table
 from exactstream.index.reader import Index
 from exactstream.index.subsets import select_subset
 from exactstream.order.row_ranges import RowRanges
 from exactstream.storage import Store
 
-# Shards of unrelated corpora can have equal names and sizes, and must not all be scanned.
+# Without digests, equal names or sizes are the only sign that a file has moved. The shards of
+# unrelated corpora can have those too, so scans stop after this many consecutive mismatches.
 _MAX_FAILED_SCAN_COUNT = 3
 
 
@@ -33,10 +36,12 @@ class BuildFiles:
         self.has_digests = any(file.digest for file in self.files)
 
     def get_url(self, file: IndexedFile) -> str | None:
-        return f"{self.data_store.location}/{file.path}" if self.data_store else None
+        """Return the URL without its extension, which a recompression or conversion changes."""
+        store = self.data_store
+        return f"{store.location}/{remove_extension(file.path)}" if store else None
 
     def find_files(self, key: Hashable) -> list[int]:
-        """Return file indices by URL, base name, head digest, or pair of size and row count."""
+        """Return file indices by `get_url`, `_get_stem`, head digest, or `(size, row_count)`."""
         return self._indices_by_key.get(key, []) if key else []
 
     def select_file_rows(self, paths: set[str]) -> RowRanges:
@@ -48,10 +53,14 @@ class BuildFiles:
     def _indices_by_key(self) -> dict[Hashable, list[int]]:
         indices = defaultdict(list)
         for index, f in enumerate(self.files):
-            keys: list[Hashable] = [self.get_url(f), basename(f.path), (f.size, f.row_count)]
+            keys: list[Hashable] = [self.get_url(f), _get_stem(f), (f.size, f.row_count)]
             for key in (*keys, *f.head_digests):
                 indices[key].append(index)
         return indices
+
+
+def _get_stem(file: IndexedFile) -> str:
+    return remove_extension(basename(file.path))
 
 
 # Each identifies a file, or is None. Among equal files, the path decides.
@@ -67,14 +76,19 @@ _MATCH_KEYS: list[Callable[[BuildFiles, IndexedFile], Hashable]] = [
 class FileMatcher:
     """Pairs the files of two builds one to one. Of each pair, one begins with the other's rows.
 
-    File IDs decide if one build descends from the other, and digests or checksums otherwise. Only
-    for unrelated builds, a file is scanned if it may have grown, or if one table lacks digests.
+    File IDs decide if one build descends from the other, and digests or checksums otherwise. A file
+    that these leave unmatched is scanned if it may have grown, or if one table lacks digests.
+
+    Attributes:
+        undecided_files: By old index, a file that `find_match` could neither match nor rule out.
+            The caller must not conclude that the new build lacks the old file.
     """
 
     def __init__(self, old: BuildFiles, new: BuildFiles) -> None:
         self._old, self._new = old, new
         self._matches: dict[int, int] = {}
         self._unmatched = {index: file for index, file in enumerate(new.files) if file.row_count}
+        self.undecided_files: dict[int, IndexedFile] = {}
         self._failed_scan_count = 0
         for get_key in _MATCH_KEYS:
             queues: defaultdict[Hashable, deque[int]] = defaultdict(deque)
@@ -87,61 +101,87 @@ class FileMatcher:
 
     def find_match(self, old_index: int) -> int | None:
         """Return the index of the new build's file that is the old build's file `old_index`."""
-        if old_index not in self._matches:
-            old_file = self._old.files[old_index]
-            for index in self._iterate_candidates(old_file):
-                if self._failed_scan_count == _MAX_FAILED_SCAN_COUNT:
-                    break
-                if self._compare_rows(old_file, self._new.files[index]):
-                    self._add_match(old_index, index)
-                    self._failed_scan_count = 0
-                    break
-                self._failed_scan_count += 1
-        return self._matches.get(old_index)
+        if old_index in self._matches:
+            return self._matches[old_index]
+        old_file = self._old.files[old_index]
+        likely, possible = self._list_candidates(old_file)
+        for index in dict.fromkeys(likely + possible):
+            if index not in likely and self._failed_scan_count == _MAX_FAILED_SCAN_COUNT:
+                self.undecided_files.setdefault(old_index, self._new.files[index])
+                break
+            if self._compare_rows(old_file, self._new.files[index]):
+                self._add_match(old_index, index)
+                self._failed_scan_count = 0
+                self.undecided_files.pop(old_index, None)
+                return index
+            if _is_scan_inconclusive(old_file, self._new.files[index]):
+                self.undecided_files[old_index] = self._new.files[index]
+            self._failed_scan_count += index not in likely
+        return None
 
-    def find_similar_file(self, old_index: int, *, is_same_corpus: bool) -> IndexedFile | None:
-        """Return a file without a match that may be an edited version of file `old_index`."""
+    def list_edited_files(self, old_index: int, *, is_same_corpus: bool) -> list[IndexedFile]:
+        """Return the unmatched files that have the URL or the first 16 rows of file `old_index`.
+
+        With `is_same_corpus`, an equal relative path suffices.
+        """
         old_file, new = self._old.files[old_index], self._new
-        indices = new.find_files(self._old.get_url(old_file))
+        files = self._select_unmatched(new.find_files(self._old.get_url(old_file)))
         if is_same_corpus:
-            namesakes = new.find_files(basename(old_file.path))
-            indices = [*indices, *(i for i in namesakes if new.files[i].path == old_file.path)]
-            indices += self.list_files_with_equal_head(old_index)
-        return next(filter(None, map(self._unmatched.get, indices)), None)
+            path = remove_extension(old_file.path)
+            equal_names = self._select_unmatched(new.find_files(_get_stem(old_file)))
+            files += [file for file in equal_names if remove_extension(file.path) == path]
+        return files + self.list_files_with_equal_head(old_index)
 
-    def list_files_with_equal_head(self, old_index: int) -> list[int]:
-        """Return the files without a match that have the first 16 rows of file `old_index`."""
-        digests = self._old.files[old_index].head_digests[1:2]
-        return [
-            i for digest in digests for i in self._new.find_files(digest) if i in self._unmatched
-        ]
+    def list_files_with_equal_head(self, old_index: int) -> list[IndexedFile]:
+        """Return the unmatched files that have the first 16 rows of file `old_index`."""
+        digests = self._old.files[old_index].head_digests
+        return self._select_unmatched(self._new.find_files(digests[1])) if digests[1:] else []
+
+    def _select_unmatched(self, new_indices: list[int]) -> list[IndexedFile]:
+        return [self._unmatched[index] for index in new_indices if index in self._unmatched]
 
     def _add_match(self, old_index: int, new_index: int) -> None:
         self._matches[old_index] = new_index
         del self._unmatched[new_index]
 
-    def _iterate_candidates(self, old_file: IndexedFile) -> Iterator[int]:
-        """Yield the files that the tables can neither match with `old_file` nor rule out."""
+    def _list_candidates(self, old_file: IndexedFile) -> tuple[list[int], list[int]]:
+        """Return the files that the tables can neither match with `old_file` nor rule out.
+
+        Those of the first list have its head digests or URL, and the others only its size or name.
+        """
         old, new = self._old, self._new
+
+        def find_files(key: Hashable) -> list[int]:
+            return [index for index in new.find_files(key) if index in self._unmatched]
+
         if old.has_digests and new.has_digests:
-            for index in new.find_files(old_file.head_digests[0]):
-                file = self._unmatched.get(index)
-                if file and file.row_count != old_file.row_count:
-                    pairs = zip(file.head_digests, old_file.head_digests, strict=False)
-                    yield from [index] * all(first == second for first, second in pairs)
-            return
-        url, namesakes = old.get_url(old_file), new.find_files(basename(old_file.path))
-        indices = new.find_files(url) if url else namesakes
-        if old.has_digests or new.has_digests or old.options != new.options:
-            equal_shapes = new.find_files((old_file.size, old_file.row_count))
-            indices = [*(sorted(set(namesakes) & set(equal_shapes)) or equal_shapes), *indices]
-        yield from (index for index in dict.fromkeys(indices) if index in self._unmatched)
+            return [
+                index
+                for index in find_files(old_file.head_digests[0])
+                if new.files[index].row_count != old_file.row_count
+                and all(map(eq, new.files[index].head_digests, old_file.head_digests))
+            ], []
+        equal_names, equal_sizes = find_files(_get_stem(old_file)), []
+        if old.has_digests or new.has_digests or old.options != new.options:  # Checksums differ.
+            equal_sizes = find_files((old_file.size, old_file.row_count))
+            equal_sizes = sorted(set(equal_names).intersection(equal_sizes)) + equal_sizes
+        url = old.get_url(old_file)
+        return find_files(url), equal_sizes + ([] if url else equal_names)
 
     def _compare_rows(self, old_file: IndexedFile, new_file: IndexedFile) -> bool:
         """Scan the file with more rows, and return whether it begins with those of the other."""
         if old_file.row_count > new_file.row_count:
             return _scan_for_prefix(self._old.data_store, old_file, new_file, self._new.options)
         return _scan_for_prefix(self._new.data_store, new_file, old_file, self._old.options)
+
+
+def _is_scan_inconclusive(first: IndexedFile, second: IndexedFile) -> bool:
+    """A checksum covers the file's recompressed copy, which depends on the library versions."""
+    return (
+        not (first.digest and second.digest)
+        and len({(basename(file.path), file.size, file.row_count) for file in (first, second)}) == 1
+        and find_format_by_extension(first.path) in ("jsonl_gzip", "jsonl_zstd", "parquet")
+    )
 
 
 class _PrefixStore:
@@ -187,7 +227,7 @@ def find_shared_file(
     new: BuildFiles,
     new_subset: tuple[float, float],
 ) -> str | None:
-    """Return the path in `new` of a file that has a row in both subsets, or None."""
+    """Return the path in `new` of a file that may have a row in both subsets, or None."""
     matcher = FileMatcher(old, new)
     old_rows, new_rows = select_subset(old.files, old_subset), select_subset(new.files, new_subset)
     unmatched_indices = []
@@ -199,6 +239,11 @@ def find_shared_file(
         other_rows = new_rows.slice_rows(*new.row_offsets[new_index : new_index + 2])
         if not rows.is_disjoint(other_rows):
             return new.files[new_index].path
-    # An edited file repeats rows too, and at unknown indices.
-    edited = (i for index in unmatched_indices for i in matcher.list_files_with_equal_head(index))
-    return next((new.files[index].path for index in edited), None)
+    for index in unmatched_indices:
+        # An edited or undecided file may repeat rows at unknown indices.
+        if files := matcher.list_files_with_equal_head(index):
+            return files[0].path
+        file = matcher.undecided_files.get(index)
+        if file and file.size == old.files[index].size:  # Most corpora have some equal names.
+            return file.path
+    return None

@@ -37,6 +37,7 @@ logger = logging.getLogger(__name__)
 
 _BLOCKS_PER_REQUEST = 16
 # Bounds the search for a file that was read in place, and has both another name and more rows.
+# If the search fails, all new files get `IndexedFile.is_edited`.
 _MAX_LARGER_CANDIDATE_COUNT = 64
 
 
@@ -190,4 +191,8 @@ def read_previous_files(
     if build is None:
         return PreviousFiles()
     files = list(iterate_task_results(digest_tasks, index_store, list[IndexedFile]))
-    return PreviousFiles(build.root.data_location, files or build.table.files)
+    return PreviousFiles(
+        build.root.data_location,
+        (files or build.table.files) + build.table.absent_files,
+        [file.file_id for file in files if not file.digest],
+    )

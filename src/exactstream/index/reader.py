@@ -172,6 +172,7 @@ class Index:
         self.copy_reader = CopyReader(root.copy, index_store, read_options) if root.copy else None
         self.row_map = self.copy_reader.row_map if self.copy_reader else IDENTITY_MAP
         self.selection = RowSelection(root.row_count, self.row_map)
+        self.edited_paths: list[str] = []  # Set with a subset. See `IndexedFile.is_edited`.
 
     @property
     def segment_row_offsets(self) -> IntArray:
@@ -222,6 +223,7 @@ class Index:
         """Limit `selection`, also in `find_build`. Call it first. It needs the file table."""
         if subset != WHOLE_SUBSET and self.row_count:
             files = decode_file_table(file_table or self.encode_file_table(), self.location).files
+            self.edited_paths = [file.path for file in files if file.is_edited]
             self.selection = RowSelection(
                 self.row_count, self.row_map, subset, select_subset(files, subset)
             )

@@ -33,6 +33,7 @@ def describe_corpora(
             partial(pin_source, index),
             corpus.extend_exclusions,
             corpus.inherit_exclusions,
+            corpus.list_edited_paths,
         )
     return corpora
 
@@ -52,6 +53,9 @@ class _Corpus:
             return None
         new = self._read_files(self._get_build(source))
         return find_shared_file(old, other.subset, new, source.subset)
+
+    def list_edited_paths(self, source: SourceSettings) -> list[str]:
+        return self._get_build(source).edited_paths
 
     def extend_exclusions(
         self, source: SourceSettings, exclusions: JobExclusions, find_table: FindTable
@@ -79,16 +83,17 @@ class _Corpus:
         self,
         source: SourceSettings,
         exclusions: JobExclusions,
-        settled: JobExclusions,
+        saved: JobExclusions,
         find_table: FindTable,
     ) -> Exclusions:
         own = result = exclusions.get(source.name) or Exclusions(source.fingerprint)
-        others = {k: e for k, e in exclusions.items() if k != source.name and e != settled.get(k)}
+        others = {k: e for k, e in exclusions.items() if k != source.name and e != saved.get(k)}
         if others:
             transfer = self._transfer_exclusions(source, own, others, find_table)
+            # What the source did not inherit up to its checkpoint stays with the other entries.
             if transfer.ranges.row_count or transfer.lists or transfer.edited_paths:
                 transfer.subtract_transfer(
-                    self._transfer_exclusions(source, own, settled, find_table)
+                    self._transfer_exclusions(source, own, saved, find_table)
                 )
             if (result := transfer.extend_target()) != own:
                 logger.warning(
@@ -97,8 +102,7 @@ class _Corpus:
                     source.name,
                 )
         rows = self._get_build(source).selection.rows
-        is_used = source.weight or source.weight_changes
-        if is_used and rows.is_subset(RowRanges.decode(result.row_ranges)):
+        if source.is_used and rows.is_subset(RowRanges.decode(result.row_ranges)):
             raise ConfigurationError(
                 "excluded_paths and excluded_row_ids leave no row; omit the source from the "
                 "mixture, or give it weight=0. Exclusions apply to all sources of a job"
@@ -149,10 +153,11 @@ class _Corpus:
             elif old := self._find_files(source, name, entry.fingerprint, find_table):
                 new = self._read_files(index)
                 transfer.add_other_build(entry, old, new, is_same_corpus=is_same_source)
-            elif is_same_source:
+            else:
                 raise ConfigurationError(
-                    f"the job excludes rows of the index {entry.fingerprint}, whose file table no "
-                    "longer exists; restore that index, or start in a new checkpoint_location"
+                    f"the job excludes rows of the index {entry.fingerprint}, whose file table "
+                    "was not found; restore that index or add it to the mixture with weight=0, or "
+                    "start in a new checkpoint_location"
                 )
         return transfer
 
