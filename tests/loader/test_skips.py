@@ -247,6 +247,21 @@ def test_skips_pin_the_build_of_a_source_that_the_checkpoint_lacks(tmp_path, arg
     assert list_row_ids(steps) == list_row_ids(original, range(6, 9))
 
 
+def test_a_run_can_omit_a_skipped_source_that_the_checkpoint_lacks(tmp_path, arguments):
+    sources = arguments["index_location"] = {"web": Source(arguments["index_location"])}
+    _, checkpoint = run_steps(arguments, 2)
+    expected = list_row_ids(run_steps(arguments)[0])
+    skip_steps(arguments, checkpoint, None)
+    other_sources = {
+        "code": Source(create_corpus(tmp_path / "code", 200, create_row=lambda _: {"a": 1}))
+    }
+    run_steps(arguments, index_location=other_sources)
+    skip_steps(arguments, checkpoint, range(4, 6))
+    run_steps(arguments, 0, index_location=other_sources)
+    skip_steps(arguments, checkpoint, None)
+    assert list_row_ids(run_steps(arguments, index_location=sources)[0]) == expected
+
+
 def test_missing_withheld_rows_are_reported(arguments):
     roll_back_finished_job(arguments, range(6, 9))
     run_steps(arguments, 1, global_batch_size=8)

@@ -28,7 +28,11 @@ class WithheldRowTable:
     def __init__(self, state: JobState, source_epochs: IntArray) -> None:
         """The caller updates `source_epochs` in place."""
         indices = {source.settings.name: i for i, source in enumerate(state.phase.sources)}
-        entries = {(indices[rows.source], rows.epoch): rows for rows in state.withheld_rows}
+        entries = {
+            (indices[rows.source], rows.epoch): rows
+            for rows in state.withheld_rows
+            if rows.source in indices
+        }
         self._source_epochs = source_epochs
         self._row_ids = {key: decode_ascending(rows.row_ids) for key, rows in entries.items()}
         self._token_ranges = {
