@@ -281,22 +281,28 @@ def test_subsets_of_an_edited_file_are_refused_until_it_is_excluded(new_name, fi
     assert {key[0] for key in run_job(training_source, restarts=True)} == set("abn")
 
 
-def test_subsets_of_a_resharded_corpus_are_refused():
+def test_subsets_and_exclusions_of_a_resharded_corpus_are_refused():
     create_web_index()
+    run_job(Source("index", excluded_row_ids=[3]), 0, "with-exclusions")
     shutil.rmtree("data")
     append_rows("data/all.jsonl", (list_keys("m", 40) + list_keys("n", 40))[::-1])
     build_index("data", "index")
     with pytest.raises(ConfigurationError, match="another subset"):
         run_job(Source("index", subset=(0.5, 1)))
+    with pytest.raises(ConfigurationError, match=r"edited.*\['all.jsonl'\]"):
+        run_job("index", location="with-exclusions")
 
 
-def test_subsets_are_refused_if_an_upgrade_does_not_find_a_file(monkeypatch):
+def test_subsets_and_exclusions_are_refused_if_an_upgrade_does_not_find_a_file(monkeypatch):
     monkeypatch.setattr("exactstream.index.previous_build._MAX_LARGER_CANDIDATE_COUNT", 0)
     shutil.copytree(STORED_CORPORA / "version_2/corpora/plain", "old")
+    run_job(Source("old/index", excluded_row_ids=[3]), 0, "with-exclusions")
     append_rows(Path("old/data/unix.jsonl").rename("old/data/z.jsonl"), ["appended"])
     build_index("old/data", "old/index")
     with pytest.raises(ConfigurationError, match=r"another subset.*\['z.jsonl'\]"):
         run_job(Source("old/index", subset=(0.5, 1)))
+    with pytest.raises(ConfigurationError, match=r"edited.*\['z.jsonl'\]"):
+        run_job("old/index", location="with-exclusions")
 
 
 def test_a_file_that_some_builds_omit_keeps_its_subset():
@@ -335,15 +341,21 @@ def test_exclusions_in_an_edited_file_are_refused_in_another_source():
         run_job({"new": Source("new-index", allow_repeated_rows=True)})
 
 
-def test_exclusions_are_refused_if_the_search_for_their_file_stops():
+@pytest.mark.parametrize("remedy", ["weight=0", "previous_index"])
+def test_exclusions_are_refused_if_the_search_for_their_file_stops(remedy):
     shutil.copytree(STORED_CORPORA / "version_2/corpora/plain", "old")
     run_job({"old": Source("old/index", excluded_row_ids=[3])}, 1)
     for name in "abcde":
         append_rows(f"data/{name}/unix.jsonl", [name])
     build_index("data", "index")
-    with pytest.raises(ConfigurationError, match=r"too many files.*weight=0"):
+    with pytest.raises(ConfigurationError, match=f"no digests.*{remedy}"):
         run_job({"new": Source("index")})
-    assert run_job({"new": Source("index"), "old": Source("old/index", 0)}) == Counter("abcde")
+    paused_sources = {"old": Source("old/index", 0)} if remedy == "weight=0" else {}
+    if remedy == "previous_index":
+        shutil.copy("old/data/windows.jsonl", "data/kept.jsonl")
+        build_index("data", "index", previous_index="old/index")
+    keys = run_job({"new": Source("index", allow_repeated_rows=True)} | paused_sources)
+    assert keys >= Counter("abcde")
     assert not run_job({"new": Source("index")})
 
 

@@ -40,7 +40,7 @@ class ExclusionTransfer:
         """
         matcher, parts, range_count = FileMatcher(old, new), [self.ranges], 0
         old_rows, new_rows = _FileRowReader(exclusions, old), _FileRowReader(self.target, new)
-        old_paths = set(exclusions.paths)
+        old_paths, may_be_rewritten = set(exclusions.paths), False
         range_row_counts = np.diff(old_rows.ranges.count_rows_before(np.array(old.row_offsets)))
         for index, file in enumerate(old.files):
             if not (range_row_counts[index] or (file.row_count and exclusions.compiled_lists)):
@@ -60,10 +60,14 @@ class ExclusionTransfer:
                 )
             if file.path in old_paths:
                 self.paths.update(new_file.path for new_file in new_files)
-            elif not (new_files and (rows := old_rows.read_rows(index)).row_count):
+            elif (
+                not (new_files or matcher.may_be_rewritten(index))
+                or not (rows := old_rows.read_rows(index)).row_count
+            ):
                 continue
             elif new_index is None:
                 self.edited_paths.update(new_file.path for new_file in new_files)
+                may_be_rewritten |= matcher.may_be_rewritten(index)
             else:
                 start, stop = new.row_offsets[new_index : new_index + 2]
                 rows = rows.subtract_rows(new_rows.read_rows(new_index))
@@ -72,6 +76,7 @@ class ExclusionTransfer:
                 range_count += len(bounds) // 2
                 if exclusions.compiled_lists and range_count > MAX_UNCOMPILED_RANGE_COUNT:
                     raise self._create_long_list_error(exclusions)
+        self.edited_paths.update(f.path for f in new.files if may_be_rewritten and f.is_edited)
         self.ranges = RowRanges.from_union([*parts, new.select_file_rows(self.paths)])
 
     def subtract_transfer(self, other: "ExclusionTransfer") -> None:

@@ -33,6 +33,7 @@ class BuildFiles:
         self.data_store = index.data_store if index else None
         self.has_previous_index = bool(table.imported_fingerprint)
         self.row_offsets = list(accumulate((file.row_count for file in self.files), initial=0))
+        self.absent_files = {file.file_id: file for file in table.absent_files}
         self.has_digests = any(file.digest for file in self.files)
 
     def get_url(self, file: IndexedFile) -> str | None:
@@ -76,8 +77,8 @@ _MATCH_KEYS: list[Callable[[BuildFiles, IndexedFile], Hashable]] = [
 class FileMatcher:
     """Pairs the files of two builds one to one. Of each pair, one begins with the other's rows.
 
-    File IDs decide if one build descends from the other, and digests or checksums otherwise. A file
-    that these leave unmatched is scanned if it may have grown, or if one table lacks digests.
+    File IDs decide if one build descends from the other, and digests or checksums otherwise. Only
+    for unrelated builds, a file is scanned if it may have grown, or if one table lacks digests.
 
     Attributes:
         undecided_files: By old index, a file that `find_match` could neither match nor rule out.
@@ -101,9 +102,9 @@ class FileMatcher:
 
     def find_match(self, old_index: int) -> int | None:
         """Return the index of the new build's file that is the old build's file `old_index`."""
-        if old_index in self._matches:
-            return self._matches[old_index]
         old_file = self._old.files[old_index]
+        if old_index in self._matches or old_file.file_id in self._new.absent_files:
+            return self._matches.get(old_index)
         likely, possible = self._list_candidates(old_file)
         for index in dict.fromkeys(likely + possible):
             if index not in likely and self._failed_scan_count == _MAX_FAILED_SCAN_COUNT:
@@ -131,6 +132,11 @@ class FileMatcher:
             equal_names = self._select_unmatched(new.find_files(_get_stem(old_file)))
             files += [file for file in equal_names if remove_extension(file.path) == path]
         return files + self.list_files_with_equal_head(old_index)
+
+    def may_be_rewritten(self, old_index: int) -> bool:
+        """Return whether a descendant build could not read file `old_index`, or has no old file."""
+        absent_file = self._new.absent_files.get(self._old.files[old_index].file_id)
+        return absent_file is not None and not (absent_file.digest and self._matches)
 
     def list_files_with_equal_head(self, old_index: int) -> list[IndexedFile]:
         """Return the unmatched files that have the first 16 rows of file `old_index`."""
