@@ -159,7 +159,8 @@ def roll_back(job, random):
         skip_steps = range(start, stop)
         skips = {step.number: step.get_original_tokens() for step in lineage.steps[start:stop]}
         lineage.skipped_numbers |= set(skip_steps)
-        replayed_steps = lineage.steps[state.step_count : stop]
+        replay_stop = max((n + 1 for n in skip_steps if n not in state.skips), default=0)
+        replayed_steps = lineage.steps[state.step_count : replay_stop]
         sources = (pair for step in replayed_steps for pair in step.settings.sources.items())
         states[-1] = state._replace(
             builds={name: source.build for name, source in sources} | dict(state.builds),
