@@ -13,7 +13,6 @@ from exactstream import Loader, LoaderOptions, PrefetchOptions, TransformOptions
 from exactstream.estimation import PlanRequest, compute_plan
 from exactstream.index import open_index, publish
 from exactstream.index.segment import LoadedPage
-from exactstream.reading import block_table
 from exactstream.reading.memory import estimate_object_bytes
 from tests.support.loader_jobs import create_corpus, wait_until
 
@@ -70,7 +69,6 @@ def test_parts_of_pages_and_blocks_give_the_same_rows(
         table = pa.Table.from_pylist(rows[start + 100 : start + 200])
         pq.write_table(table, tmp_path / f"data/{start:04d}.parquet", row_group_size=4)
     monkeypatch.setattr(publish, "MAX_SEGMENT_COUNT", max_segment_count)
-    monkeypatch.setattr(block_table, "_MIN_KEPT_BYTES", 0)
     build_index(
         tmp_path / "data",
         tmp_path / "index",

@@ -59,6 +59,7 @@ class SimulatedSource:
             SimpleNamespace(
                 path=row_ids[0] // 100,
                 row_ids=row_ids,
+                stored_position=row_ids[0],
                 row_count=len(row_ids),
                 stored_byte_count=_ROW_BYTES * len(row_ids),
                 decoded_byte_count=_ROW_BYTES * len(row_ids),

@@ -27,7 +27,7 @@ from exactstream.threads import map_requests
 from exactstream.validation import check_integer
 
 _SAMPLED_BLOCK_COUNT = 64
-_BYTES_PER_SEGMENT = 20  # In the block table and the layout of a source that the worker reads.
+_BYTES_PER_SEGMENT = 12  # In the layout, for the worker's own segments.
 _BYTES_PER_PAGE_BLOCK = 40  # Besides its record.
 _TOKEN_BYTES = 4  # Of a packed token, and of the text that one comes from.
 
@@ -250,14 +250,14 @@ def _describe_load(
         lane_row_count += block_count * index.row_count / index.block_count
         page_bytes += min(2 * lane_count, source.page_count) * source.loaded_page_bytes
         segment_count = index.block_count / index.blocks_per_segment
-        segment_bytes += _BYTES_PER_SEGMENT * segment_count * min(1, queue_count * rank_share)
+        segment_bytes += _BYTES_PER_SEGMENT * segment_count * rank_share
         item_count = source.item_count * index.row_count / index.selection.rows.row_count
         stored_bytes += source.share * index.stored_byte_count / item_count
         decoded_bytes += source.share * index.decoded_byte_count / item_count
     return WorkerLoad(
         lane_bytes,
         lane_row_count,
-        min(page_bytes, PAGE_SHARE * request.prefetch_max_bytes) + segment_bytes,
+        min(page_bytes, PAGE_SHARE / 2 * request.prefetch_max_bytes) + segment_bytes,
         step_item_count=request.max_batch_size * rank_share,
         round_item_count=owned_split_count,
         max_item_count=sum(source.item_count for source in sources) * rank_share,

@@ -5,6 +5,7 @@ from __future__ import annotations
 import re
 import threading
 from bisect import bisect_right
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from copy import copy
 from dataclasses import replace
@@ -40,8 +41,7 @@ from exactstream.order.shuffle import compute_offsets
 from exactstream.order.state import WHOLE_SUBSET, Exclusions
 from exactstream.storage import Location, ObjectChangedError, StorageOptions, Store, open_store
 
-# Up to this total size, pages stay in memory once read. A larger index rarely needs one twice.
-_MAX_CACHED_TABLE_BYTES = 8 << 20
+_CACHED_PAGE_BLOCK_COUNT = 1024  # For reads by row ID. A job's `BlockTable` holds its own pages.
 _REPLACED_ROOT_NAME = re.compile(layout.get_replaced_root_name("([0-9a-f]+)"))
 
 
@@ -166,7 +166,8 @@ class Index:
         self._open_data_store = open_data_store
         self._replaced_indexes: dict[str, Index] = {}
         self._replaced_indexes_lock = threading.Lock()
-        self._pages: dict[int, LoadedPage] = {}
+        page_length = max(1, root.blocks_per_segment * root.segments_per_page)
+        self._pages = deque[tuple[int, LoadedPage]]((), _CACHED_PAGE_BLOCK_COUNT // page_length)
         self._decoders = Decoders(read_options)
         self._fetcher = ExtentFetcher(data_store, index_store)
         self.copy_reader = CopyReader(root.copy, index_store, read_options) if root.copy else None
@@ -287,7 +288,7 @@ class Index:
         """
         if excluded := self.selection.unread_rows:
             excluded.load_pages(*self._page_positions[page_number : page_number + 2].tolist())
-        return self._pages.get(page_number) or self._read_page(page_number)
+        return dict(self._pages).get(page_number) or self._read_page(page_number)
 
     def read_segment(self, segment_id: int) -> Segment:
         """Return a segment's block table, with at most one ranged read."""
@@ -444,6 +445,5 @@ class Index:
         seed = layout.get_page_seed(root.fingerprint, page_number)
         first_row_id = self._page_positions.item(page_number)
         page = LoadedPage(layout.decode_object(data, layout.IndexPage, path, seed), first_row_id)
-        if root.table_byte_count <= _MAX_CACHED_TABLE_BYTES:
-            self._pages[page_number] = page
+        self._pages.append((page_number, page))
         return page

@@ -44,6 +44,9 @@ class Layout:
         segment_ids = self._segment_order[indices].astype(np.int64)
         return segment_ids, positions - self._segment_positions[indices]
 
+    def discard_other_positions(self, starts: IntArray, stops: IntArray) -> None:
+        """Free memory. `locate_rows` is then invalid, and so are positions outside these ranges."""
+
     def get_directions(self, positions: IntArray) -> IntArray | int:
         """Return 1 where a lane runs forward through its segment, -1 for backward, or else 0."""
         return 0 if self.permutes_blocks else 1

@@ -11,6 +11,7 @@ from itertools import count, islice
 import numpy as np
 
 from exactstream.order.layout_base import Layout
+from exactstream.order.ragged import expand_ranges
 from exactstream.order.shuffle import (
     IntArray,
     create_permutation,
@@ -64,6 +65,18 @@ class LayoutV2(Layout):
         if self.lane_count > 1:
             positions = self._follow_lanes(positions)[0]
         return super().locate_positions(positions)
+
+    def discard_other_positions(self, starts: IntArray, stops: IntArray) -> None:
+        if self.lane_count > 1:
+            starts = self._stripe_offsets[self._stripe_offsets.searchsorted(starts, "right") - 1]
+            stops = self._stripe_offsets[self._stripe_offsets.searchsorted(stops)]
+        positions, is_kept = self._segment_positions[:-1], np.zeros(len(self._segment_order), bool)
+        firsts = positions.searchsorted(starts, "right") - 1
+        is_kept[expand_ranges(firsts, positions.searchsorted(stops) - firsts)] = True
+        self._segment_order, self._segment_positions = (
+            self._segment_order[is_kept],
+            positions[is_kept],
+        )
 
     def get_directions(self, positions: IntArray) -> IntArray | int:
         if self.lane_count > 1 and self._is_mirrored:

@@ -106,6 +106,11 @@ class QueueTable:
         offsets += self._range_shifts[self._range_offsets[1:].searchsorted(offsets, "right")]
         return offsets
 
+    def list_ranges(self, source_index: int) -> IntArray:
+        """Return the starts and the stops of the positions that a source's queues have."""
+        tables = map(self._ranges.__getitem__, self.list_queues(source_index)[0].tolist())
+        return np.array(list(chain.from_iterable(tables)), np.int64).reshape(-1, 2).T
+
     def create_snapshot(self) -> CursorSnapshot:
         return CursorSnapshot(self._shape, self._cells, self.cursors.copy())
 

@@ -13,14 +13,14 @@ from exactstream.index.shuffled.reader import CopyReader
 from exactstream.order.layout import CorpusShape
 from exactstream.order.layout_base import Layout
 from exactstream.order.ragged import extend_array
-from exactstream.order.shuffle import IntArray
+from exactstream.order.shuffle import IntArray, compute_offsets
 
-MAX_WINDOWS_PER_LANE = 3
-_MIN_KEPT_BYTES = 1 << 20
+_MAX_WINDOWS_PER_LANE = 3
+_OFFSET_BITS = 40  # A row's *address* is its segment's ID, followed by its offset there.
 _MIN_WINDOW_BLOCK_COUNT = 8
-# The fields of a window: its stored positions, its first block's ID and index in `_row_offsets`,
-# and when it was last used, or 0.
-_START, _STOP, _BLOCK_ID, _OFFSET_INDEX, _USE_NUMBER = range(5)
+# The fields of a window: its addresses; its first block's stored position, ID and index in
+# `_row_offsets`; and when it was last used, or 0.
+_START, _STOP, _POSITION, _BLOCK_ID, _OFFSET_INDEX, _USE_NUMBER = range(6)
 
 
 class BlockSource(CorpusShape, Protocol):
@@ -78,51 +78,58 @@ class BlockTable:
         """`resume_blocks` has the records that a checkpoint saved, by block ID."""
         self.source = source
         self.byte_count = 0
-        self._segment_row_offsets = source.segment_row_offsets
         self._blocks_per_page = source.blocks_per_segment * source.segments_per_page
         # The first window is empty, and precedes all positions.
-        self._fields: IntArray = np.array([[-1, -1, -1, 0, 0]], np.int64).T
+        self._fields: IntArray = np.array([[-1, -1, -1, -1, 0, 0]], np.int64).T
         self._windows: Any = np.empty(1, object)
         self._added: list[tuple[Any, list[int]]] = []  # With their fields, until the next search.
         self._use_number = self._block_count = 0
         self._row_offsets: IntArray = np.zeros(1, np.int64)  # Of all windows' blocks, end to end.
         for block_id, block in resume_blocks.items():
-            self._add_window(_SavedBlock(block, [block.row_count]), block_id, block.stored_position)
+            segment_id = block_id // source.blocks_per_segment
+            start = (segment_id << _OFFSET_BITS) - source.segment_row_offsets.item(segment_id)
+            start += block.stored_position
+            fields = (start, start + block.row_count, block.stored_position, block_id)
+            self._add_window(_SavedBlock(block, [block.row_count]), fields)
 
     def find_missing_pages(
         self, segment_ids: IntArray, offsets: IntArray
     ) -> tuple[IntArray, IntArray, IntArray]:
-        """Return the indices of the located positions without a window, their pages and rows."""
-        positions = self._segment_row_offsets[segment_ids] + offsets
-        windows = self._find_windows(_START, positions)
-        indices = (positions >= self._fields[_STOP][windows]).nonzero()[0]
-        return indices, segment_ids[indices] // self.source.segments_per_page, positions[indices]
+        """Return the indices of the positions without a window, their pages and addresses."""
+        addresses = (segment_ids << _OFFSET_BITS) + offsets
+        windows = self._find_windows(_START, addresses)
+        indices = (addresses >= self._fields[_STOP][windows]).nonzero()[0]
+        return indices, segment_ids[indices] // self.source.segments_per_page, addresses[indices]
 
     def add_page(
-        self, page_id: int, page: LoadedPage, positions: IntArray, lane_count: int, max_bytes: float
+        self, page_id: int, page: LoadedPage, addresses: IntArray, lane_count: int, max_bytes: float
     ) -> None:
-        """Keep a page, or its parts around `positions` if the lanes' pages exceed `max_bytes`."""
-        block_id, window_count = page_id * self._blocks_per_page, MAX_WINDOWS_PER_LANE * lane_count
-        start = self._segment_row_offsets.item(page_id * self.source.segments_per_page)
-        block_bytes = page.byte_count / len(page.row_counts) + self._row_offsets.itemsize
+        """Keep a page, or its parts around `addresses` if the lanes' pages exceed `max_bytes`."""
+        length, window_count = len(page.row_counts), _MAX_WINDOWS_PER_LANE * lane_count
+        block_bytes = page.byte_count / length + self._row_offsets.itemsize
         block_count = min(self.source.block_count, window_count * self._blocks_per_page)
-        if block_count * block_bytes <= max_bytes:
-            self._add_window(page, block_id, start)
-            return
-        length = max(_MIN_WINDOW_BLOCK_COUNT, int(max_bytes / window_count / block_bytes))
-        starts = (start + np.cumsum(page.row_counts) - page.row_counts)[::length]
-        for number in set((starts.searchsorted(positions, "right") - 1).tolist()):
-            window = page.select_blocks(number * length, (number + 1) * length)
-            self._add_window(window, block_id + number * length, starts.item(number))
+        offsets, indices = compute_offsets(np.array(page.row_counts)), np.arange(length)
+        if block_count * block_bytes > max_bytes:
+            length = max(_MIN_WINDOW_BLOCK_COUNT, int(max_bytes / window_count / block_bytes))
+        block_id = page_id * self._blocks_per_page
+        segment_ids, block_indices = np.divmod(block_id + indices, self.source.blocks_per_segment)
+        shifts = (segment_ids << _OFFSET_BITS) - offsets[indices - block_indices]
+        starts, stops = shifts + offsets[:-1], shifts + offsets[1:]
+        for index in set(
+            ((starts.searchsorted(addresses, "right") - 1) // length * length).tolist()
+        ):
+            window = page.select_blocks(index, index + length) if length < len(indices) else page
+            bounds = (starts.item(index), stops[: index + length].item(-1))
+            self._add_window(
+                window, (*bounds, window.get_block(0).stored_position, block_id + index)
+            )
 
     def locate_rows(self, layout: Layout, segment_ids: IntArray, offsets: IntArray) -> LocatedRows:
         """Complete a non-empty result of `layout.locate_positions` that lacks no page."""
-        positions = self._segment_row_offsets[segment_ids]
         if layout.permutes_blocks:
-            locations = layout.locate_rows(segment_ids, offsets, self._get_row_counts)
-            offsets = locations.stored_positions - positions
-        block_ids, row_indices, row_counts = self.find_blocks(segment_ids, offsets)
-        positions += offsets - row_indices
+            located = layout.locate_rows(segment_ids, offsets, self._get_row_counts)
+            offsets = located.stored_positions - self.find_blocks(segment_ids, 0 * offsets)[3]
+        block_ids, row_indices, row_counts, positions = self.find_blocks(segment_ids, offsets)
         if not layout.permutes_blocks:
             block_indices = block_ids - segment_ids * self.source.blocks_per_segment
             row_indices = layout.permute_rows(
@@ -131,26 +138,20 @@ class BlockTable:
         return LocatedRows(block_ids, row_indices, positions + row_indices)
 
     def find_blocks(self, segment_ids: IntArray, offsets: IntArray) -> Sequence[IntArray]:
-        """Return the block ID, the index in the block and its row count for segments' `offsets`."""
-        positions = self._segment_row_offsets[segment_ids] + offsets
-        windows = self._find_windows(_START, positions)
-        fields, row_offsets = self._fields, self._row_offsets[: self._block_count + 1]
+        """Return each row's block ID and index there, and that block's row count and position."""
+        windows = self._find_windows(_START, addresses := (segment_ids << _OFFSET_BITS) + offsets)
         self._use_number += 1
-        fields[_USE_NUMBER][windows] = self._use_number
-        if self.source.blocks_per_segment == 1:
-            return (
-                segment_ids,
-                offsets,
-                self._segment_row_offsets[1:][segment_ids] - positions + offsets,
-            )
-        first_indices = fields[_OFFSET_INDEX][windows]
-        rows = row_offsets[first_indices] + positions - fields[_START][windows]
-        indices = row_offsets[1:].searchsorted(rows, "right")
-        starts, block_ids = (
-            row_offsets[indices],
-            fields[_BLOCK_ID][windows] + indices - first_indices,
-        )
-        return block_ids, rows - starts, row_offsets[1:][indices] - starts
+        self._fields[_USE_NUMBER][windows] = self._use_number
+        starts, _, positions, block_ids, firsts, _ = self._fields.take(windows, axis=1)
+        row_offsets = self._row_offsets[: self._block_count + 1]
+        indices = firsts + np.maximum(segment_ids * self.source.blocks_per_segment - block_ids, 0)
+        # A window can start inside the row's segment.
+        rows = row_offsets[indices] + np.minimum(offsets, addresses - starts)
+        if self.source.blocks_per_segment > 1:
+            indices = row_offsets[1:].searchsorted(rows, "right")
+        starts, stops = row_offsets[indices], row_offsets[1:][indices]
+        positions += starts - row_offsets[firsts]
+        return block_ids + indices - firsts, rows - starts, stops - starts, positions
 
     def list_blocks(self, block_ids: IntArray) -> list[Any]:
         """Return each block's record, or None if no window has it."""
@@ -173,10 +174,10 @@ class BlockTable:
             return block if start < stop else None
         return block
 
-    def evict_windows(self, lane_count: int) -> None:
+    def evict_windows(self, lane_count: int, max_bytes: float) -> None:
         """Forget the used windows that none of the rank's `lane_count` lanes is likely to be in."""
-        max_count, use_numbers = MAX_WINDOWS_PER_LANE * lane_count, self._fields[_USE_NUMBER]
-        if self.byte_count <= _MIN_KEPT_BYTES or np.count_nonzero(use_numbers) <= max_count:
+        max_count, use_numbers = _MAX_WINDOWS_PER_LANE * lane_count, self._fields[_USE_NUMBER]
+        if self.byte_count <= max_bytes / 4 or np.count_nonzero(use_numbers) <= max_count:
             return
         is_kept = (use_numbers == 0) | (use_numbers >= np.sort(use_numbers)[-2 * lane_count - 1])
         if 4 * np.count_nonzero(is_kept) > 3 * len(is_kept):
@@ -185,17 +186,16 @@ class BlockTable:
         self._windows, self._fields = windows[:1].copy(), fields[:, :1]
         self._block_count = self.byte_count = 0
         for window, values in zip(windows[1:], fields.T[1:].tolist(), strict=True):
-            self._add_window(window, values[_BLOCK_ID], values[_START], values[_USE_NUMBER])
+            self._add_window(window, values[:_OFFSET_INDEX], values[_USE_NUMBER])
 
-    def _add_window(self, window: Any, block_id: int, start: int, use_number: int = 0) -> None:
+    def _add_window(self, window: Any, fields: Sequence[int], use_number: int = 0) -> None:
         index, stop_index = self._block_count, self._block_count + len(window.row_counts)
         if stop_index >= len(self._row_offsets):
             self._row_offsets = extend_array(self._row_offsets, 3 * stop_index // 2 + 1)
         offsets = self._row_offsets[index : stop_index + 1]
         offsets[1:] = window.row_counts
         offsets.cumsum(out=offsets)
-        stop = start + offsets.item(-1) - offsets.item(0)
-        self._added.append((window, [start, stop, block_id, index, use_number]))
+        self._added.append((window, [*fields, index, use_number]))
         self._block_count = stop_index
         self.byte_count += window.byte_count + offsets.nbytes
 

@@ -7,7 +7,7 @@ from typing import Any, cast
 
 import numpy as np
 
-from exactstream.order.layout import LayoutCache
+from exactstream.order.layout import create_layout
 from exactstream.order.layout_base import Layout
 from exactstream.order.ragged import (
     EMPTY_INTEGERS,
@@ -16,6 +16,7 @@ from exactstream.order.ragged import (
     expand_ranges,
     extend_array,
 )
+from exactstream.order.row_ranges import RowRanges
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.shuffle import IntArray, group_indices
 from exactstream.order.state import BlockRecords, JobSettings
@@ -60,12 +61,14 @@ class RowPlan:
         self._max_idle_bytes = RESERVE_SHARE / 2 * max_bytes  # For blocks that no lane is in.
         self._max_page_bytes = PAGE_SHARE * max_bytes
         self._resume_blocks = resume_blocks
-        self._layouts = LayoutCache(settings)
+        self._settings = settings
+        # By source: its pass, its layout, and the positions that this covers, if not all.
+        self._layouts: dict[int, tuple[tuple[int, int], Layout, RowRanges | None]] = {}
         self.packing = settings.packing
         self._block_tables: dict[int, BlockTable] = {}
         self.reads = ReadQueue(self.cache, self._block_tables)
         self._awaited_pages = EMPTY_INTEGERS  # By queue, 1 + the page that it lacks, or 0.
-        self._awaited_positions = EMPTY_INTEGERS  # The stored position that needs that page.
+        self._awaited_addresses = EMPTY_INTEGERS  # The address of the row that needs that page.
         self._waiting_queues: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
         self._item_rates: Any = np.empty(0)
         self.change_phase(EMPTY_INTEGERS)
@@ -76,7 +79,7 @@ class RowPlan:
         self.table.set_queue_count(len(queues))
         self._awaited_pages = extend_array(self._awaited_pages, len(queues))
         self._awaited_pages[replaced_ids] = 0
-        self._awaited_positions = extend_array(self._awaited_positions, len(queues))
+        self._awaited_addresses = extend_array(self._awaited_addresses, len(queues))
         self.pending_counts = np.zeros(len(queues), np.int64)
         max_counts = queues.lengths - self.sequencer.buffer.get_stop_indices()
         max_counts[replaced_ids] = 0
@@ -124,10 +127,9 @@ class RowPlan:
             queue_ids, columns = queues.list_queues(index)
             if not (source.copy_reader and source.has_high_latency and counts[queue_ids].any()):
                 continue
-            layout = self._layouts.get_layout(sequencer.schedule.phase, index, source)
-            if layout.permutes_blocks:
-                continue
             positions = queues.list_positions(queue_ids, cursors[queue_ids], counts[queue_ids])
+            if (layout := self._get_layout(index, positions)).permutes_blocks:
+                continue
             table, located = self._get_block_table(index), layout.locate_positions(positions)
             split_ids = sequencer.split_ids[columns].repeat(counts[queue_ids])
             known = np.delete([split_ids, *located], table.find_missing_pages(*located)[0], axis=1)
@@ -168,13 +170,12 @@ class RowPlan:
         block_table = self._block_tables[source_index]
         queue_ids = np.array(self._waiting_queues.pop((source_index, page_id)))
         queue_ids = queue_ids[self._awaited_pages[queue_ids] == page_id + 1]
-        lane_count = max(1, self.lane_counts.item(source_index))
-        max_bytes = self._max_page_bytes * lane_count / max(1, self.lane_counts.sum())
+        lane_count, max_bytes = self._get_page_limits(source_index)
         if self.sequencer.schedule.phase.sources[source_index].stripes is None:
             max_bytes = math.inf  # Order version 1 permutes all blocks of a segment.
         self.page_byte_count -= block_table.byte_count
         block_table.add_page(
-            page_id, page, self._awaited_positions[queue_ids], lane_count, max_bytes
+            page_id, page, self._awaited_addresses[queue_ids], lane_count, max_bytes
         )
         self.page_byte_count += block_table.byte_count
         self.reads.finish_page(source_index, page_id)
@@ -185,6 +186,25 @@ class RowPlan:
         offsets = offsets + self.sequencer.buffer.row_counts[queue_ids]
         delays: IntArray = (offsets / np.maximum(self.row_rates[queue_ids], 1e-9)).astype(np.int64)
         return delays + self.sequencer.builder.assembled_item_count
+
+    def _get_layout(self, index: int, positions: IntArray) -> Layout:
+        """Return a source's layout. It covers only this rank's positions, until they change."""
+        phase = self.sequencer.schedule.phase
+        pass_key, entry = phase.sources[index].pass_key, self._layouts.get(index)
+        is_current = entry and entry[0] == pass_key
+        if entry and is_current and (entry[2] is None or entry[2].contains_rows(positions).all()):
+            return entry[1]
+        layout = create_layout(self._settings, phase, index, self.sources[index])
+        ranges = RowRanges(*(bounds := self.sequencer.queues.list_ranges(index)))
+        if is_partial := not is_current and ranges.contains_rows(positions).all():
+            layout.discard_other_positions(*bounds)
+        self._layouts[index] = (pass_key, layout, ranges if is_partial else None)
+        return layout
+
+    def _get_page_limits(self, index: int) -> tuple[int, float]:
+        """Return a source's lanes, and their share of the memory for block records."""
+        lane_count = max(1, self.lane_counts.item(index))
+        return lane_count, self._max_page_bytes * lane_count / max(1, self.lane_counts.sum())
 
     def _get_block_table(self, index: int) -> BlockTable:
         """Create a source's table on first use. A rank reads few sources of a large mixture."""
@@ -206,13 +226,15 @@ class RowPlan:
 
     def _plan_positions(self, queue_ids: IntArray, indices: IntArray, counts: IntArray) -> None:
         """Append `counts` records to queues of one source, or as many as its pages allow."""
-        queues, phase = self.sequencer.queues, self.sequencer.schedule.phase
+        queues = self.sequencer.queues
         source_index = queues.source_indices.item(queue_ids[0])
-        source, block_table = self.sources[source_index], self._get_block_table(source_index)
-        layout = self._layouts.get_layout(phase, source_index, source)
         positions = queues.list_positions(queue_ids, indices, counts)
+        layout, block_table = (
+            self._get_layout(source_index, positions),
+            self._get_block_table(source_index),
+        )
         segment_ids, offsets = layout.locate_positions(positions)
-        missing, page_ids, missing_positions = block_table.find_missing_pages(segment_ids, offsets)
+        missing, page_ids, addresses = block_table.find_missing_pages(segment_ids, offsets)
         waiting_ids = EMPTY_INTEGERS
         if len(missing):
             starts = counts.cumsum() - counts
@@ -220,7 +242,7 @@ class RowPlan:
             firsts, waiting_ids = run_lengths.cumsum() - run_lengths, queue_ids[groups]
             counts[groups] = missing[firsts] - starts[groups]
             self._awaited_pages[waiting_ids] = page_ids[firsts] + 1
-            self._awaited_positions[waiting_ids] = missing_positions[firsts]
+            self._awaited_addresses[waiting_ids] = addresses[firsts]
             for pair in zip(page_ids[firsts].tolist(), waiting_ids.tolist(), strict=True):
                 self._waiting_queues[source_index, pair[0]].append(pair[1])
             kept, groups = expand_ranges(starts, counts), counts.nonzero()[0]
@@ -230,7 +252,7 @@ class RowPlan:
             located = block_table.locate_rows(layout, segment_ids, offsets)
             self._plan_rows(queue_ids, indices, counts, layout, positions, located)
             self.page_byte_count -= block_table.byte_count
-            block_table.evict_windows(max(1, self.lane_counts.item(source_index)))
+            block_table.evict_windows(*self._get_page_limits(source_index))
             self.page_byte_count += block_table.byte_count
         if len(waiting_ids):
             self._queue_pages(waiting_ids, is_demanded=False)
