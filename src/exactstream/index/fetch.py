@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
+from functools import partial
 from itertools import chain
 from operator import attrgetter
 
@@ -31,37 +32,25 @@ class ExtentFetcher:
 
     def fetch_blocks(self, blocks: Sequence[Block], decoder: BlockDecoder) -> list[Payload]:
         """Read blocks of one file, with one request for adjacent bytes."""
-        if len(blocks) == 1:
-            return [self.fetch_extents(blocks[0].file, decoder.select_extents(blocks[0]))]
-        selections = list(map(decoder.select_extents, blocks))
-        extents = list(dict.fromkeys(chain.from_iterable(selections)))
-        # Copies let each block release its memory alone.
-        buffers = map(bytes, self.fetch_extents(blocks[0].file, extents))
-        buffer_by_extent = dict(zip(extents, buffers, strict=True))
-        return [[buffer_by_extent[extent] for extent in selection] for selection in selections]
-
-    def fetch_extents(self, file: FileRecord, extents: Sequence[Extent]) -> Payload:
-        """Return the bytes of each extent. Requests with high latency run concurrently."""
-        if len(extents) == 1:
-            return self._fetch_adjacent_extents(file, extents)
-        if not self.has_high_latency:
-            payload: Payload = []  # A local read costs less than sorting the extents to save one.
-            for group in _group_adjacent_extents(extents):
-                payload += self._fetch_adjacent_extents(file, group)
-            return payload
-        buffers: dict[Extent, bytes] = {}
-
-        def fetch_group(group: Sequence[Extent]) -> None:
-            buffers.update(zip(group, self._fetch_adjacent_extents(file, group), strict=True))
-
-        ordered = sorted(extents, key=attrgetter("is_in_sidecar", "start", "stop"))
-        map_requests(
+        file, selections = blocks[0].file, list(map(decoder.select_extents, blocks))
+        if len(blocks) == len(selections[0]) == 1:
+            return [self._fetch_adjacent_extents(file, selections[0])]
+        fetch_group, is_concurrent = (
+            partial(self._fetch_adjacent_extents, file),
+            self.has_high_latency,
+        )
+        if len(blocks) == 1 and not is_concurrent:  # Sorting costs more than a local read.
+            return [[*chain(*map(fetch_group, _group_adjacent_extents(selections[0])))]]
+        extents = sorted({*chain(*selections)}, key=attrgetter("is_in_sidecar", "start", "stop"))
+        payloads = map_requests(
             fetch_group,
-            _group_adjacent_extents(ordered),
-            is_concurrent=self.has_high_latency,
+            _group_adjacent_extents(extents),
+            is_concurrent=is_concurrent,
             max_thread_count=_MAX_CONCURRENT_READS,
         )
-        return [buffers[extent] for extent in extents]
+        # Copies let each block release its memory alone.
+        buffers = dict(zip(extents, map(bytes, chain(*payloads)), strict=True))
+        return [[buffers[extent] for extent in selection] for selection in selections]
 
     def _read_range(self, file: FileRecord, start: int, stop: int, is_in_sidecar: bool) -> bytes:
         try:

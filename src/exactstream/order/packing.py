@@ -96,7 +96,7 @@ def compute_token_checksum(row_id: int, tokens: TokenArray) -> int:
 
 
 class TokenBatch(Protocol):
-    """What packing needs of a row batch. See `pipeline.row_batch.TokenRows`."""
+    """What packing needs of a row batch. See `reading.row_batch.TokenRows`."""
 
     @property
     def lengths(self) -> IntArray: ...

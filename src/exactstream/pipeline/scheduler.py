@@ -64,11 +64,7 @@ class Scheduler:
         names = self.sequencer.source_names
         sources = {i: settings.indexes[n] for i, n in enumerate(names) if n in settings.indexes}
         self._plan = RowPlan(
-            settings.job,
-            self.sequencer,
-            sources,
-            settings.prefetch.max_bytes,
-            state.resume_blocks,
+            settings.job, self.sequencer, sources, settings.prefetch.max_bytes, state.resume_blocks
         )
         self.cache = self._plan.cache
         self._limits = PrefetchLimits(
@@ -177,14 +173,10 @@ class Scheduler:
         queued_step_count = self.sequencer.builder.step_count - depth.step_count
         demanded_deadline = plan.demand_deadline if self._has_untaken_demands else -1
         result_count = (self._result_item - self._consumed_item_count) * self._rank_share
-        free_bytes = (
-            settings.prefetch.max_bytes - plan.page_byte_count - self._limits.memory.reserve_bytes
-        )
+        memory, batch_size = self._limits.memory, self._get_batch_size()
+        free_bytes = settings.prefetch.max_bytes - plan.page_byte_count - memory.reserve_bytes
         free_bytes -= result_count * self.item_bytes
-        open_bytes, batch_size = (
-            min(self._limits.lane_bytes, self._limits.memory.block_bytes),
-            self._get_batch_size(),
-        )
+        open_bytes = min(self._limits.lane_bytes, memory.block_bytes)
         demand = ReadDemand(
             consumed_item_count=self._consumed_item_count,
             demanded_deadline=demanded_deadline,
@@ -193,7 +185,7 @@ class Scheduler:
             items_per_second=depth.steps_per_second * batch_size,
             item_bytes=self._limits.stored_item_bytes,
             free_bytes=free_bytes,
-            reserve_bytes=self._limits.memory.reserve_bytes,
+            reserve_bytes=memory.reserve_bytes,
             unopened_bytes=max(0, open_bytes - self.cache.byte_counts[[OPEN, EXTRACTED]].sum()),
             stored_bytes_per_lane=(free_bytes - open_bytes) / max(1, plan.lane_counts.sum()),
             is_read_ahead_allowed=self._limits.is_read_ahead_allowed,

@@ -18,21 +18,6 @@ from exactstream.storage.posix import keep_files_open
 # The states of an entry. An extracted block is closed, and only its planned rows are kept.
 FREE, ABSENT, REQUESTED, STORED, OPEN, EXTRACTED = range(6)
 _SOURCE_SHIFT = 44
-_INTEGER_FIELDS = (
-    "states",
-    "keys",
-    "planned_counts",
-    "stored_sizes",
-    "open_sizes",
-    "last_queue_ids",
-    "expiry_indices",
-    "lane_row_counts",
-    "_held_sizes",
-    "_unread_counts",
-    "_row_counts",
-    "_row_sizes",
-    "_is_separated",
-)
 _RETAINED_ROW_COUNT = 1 << 62  # The unread count of a block that stays after its last row.
 
 logger = logging.getLogger(__name__)
@@ -164,6 +149,7 @@ class BlockCache:
         if len(entry_ids := entry_ids[self._store.find_released(slots)]):
             self._store.remove_entries(entry_ids := np.unique(entry_ids))
             self._set_state(entry_ids, ABSENT, 0)
+            self._unread_counts[entry_ids] = self._row_counts[entry_ids]
 
     def open_blocks(
         self, entry_ids: IntArray, sources: Mapping[int, BlockSource], separates_rows: bool
@@ -275,10 +261,10 @@ class BlockCache:
         length = len(self.states) + added_count
         self._free_ids += range(len(self.states), length)
         self._store.set_entry_count(length)
-        for name in _INTEGER_FIELDS:
-            setattr(self, name, extend_array(getattr(self, name), length))
-        self.blocks = np.concatenate([self.blocks, np.empty(added_count, object)])
-        self._payloads = np.concatenate([self._payloads, np.empty(added_count, object)])
+        for name, values in vars(self).items():
+            if isinstance(values, np.ndarray) and values is not self.byte_counts:
+                setattr(self, name, extend_array(values, length))
+        self.blocks[-added_count:] = self._payloads[-added_count:] = None
 
     def _free_finished_entries(self) -> None:
         is_finished = (self.planned_counts == 0) & (self._unread_counts <= 0) & self._is_settled()

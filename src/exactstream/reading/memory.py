@@ -85,19 +85,14 @@ class MemoryPrediction(NamedTuple):
 
 def predict_memory(load: WorkerLoad, max_bytes: int, prefetch_rows: int | None) -> MemoryPrediction:
     """Predict the memory of blocks, index pages and rows once the scheduler's queues are full."""
-    limits, depth = (
-        divide_budget(max_bytes, load.lane_bytes, load.lane_row_count),
-        DepthController(load.has_transform),
-    )
+    limits = divide_budget(max_bytes, load.lane_bytes, load.lane_row_count)
+    depth = DepthController(load.has_transform)
     depth.step_count, depth.steps_per_second = sys.maxsize, load.steps_per_second
     result_count = depth.count_result_steps(load.has_high_latency) * load.step_item_count
     result_count = min(result_count, limits.result_bytes / load.result_item_bytes)
     result_count = max(result_count, load.round_item_count + 2 * load.step_item_count)
-    queue_count = (
-        count_read_ahead_steps(depth.step_count, load.steps_per_second)
-        * load.step_item_count
-        * load.has_high_latency
-    )
+    queue_count = count_read_ahead_steps(depth.step_count, load.steps_per_second)
+    queue_count *= load.step_item_count * load.has_high_latency
     if prefetch_rows is not None:
         queue_count = max(prefetch_rows, load.round_item_count, 2 * load.step_item_count)
         result_count = min(result_count, queue_count)

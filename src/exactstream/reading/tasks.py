@@ -101,7 +101,9 @@ def _limit_unopened_blocks(
     first_offsets = np.empty(len(cache.states), np.int64)
     first_offsets[entry_ids[offsets[::-1]]] = offsets[::-1]
     offsets = offsets[first_offsets[entry_ids[offsets]] == offsets]
-    free_bytes = max(_count_free_bytes(plan, limits), limits.reserve_bytes)
+    free_bytes = limits.reserve_bytes  # Separated rows are in memory twice until all are copied.
+    if not limits.separates_rows:
+        free_bytes = max(free_bytes, _count_free_bytes(plan, limits))
     count = int(cache.open_sizes[entry_ids[offsets]].cumsum().searchsorted(free_bytes)) or 1
     row_count = offsets.item(count) if count < len(offsets) else len(entry_ids)
     return row_count, entry_ids[offsets[:count]]
