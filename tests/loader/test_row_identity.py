@@ -293,10 +293,11 @@ def test_subsets_and_exclusions_of_a_resharded_corpus_are_refused():
         run_job("index", location="with-exclusions")
 
 
-def test_subsets_and_exclusions_are_refused_if_an_upgrade_does_not_find_a_file(monkeypatch):
+@pytest.mark.parametrize("options", [{"excluded_row_ids": [3]}, {"excluded_paths": ["unix.jsonl"]}])
+def test_subsets_and_exclusions_are_refused_if_an_upgrade_misses_a_file(monkeypatch, options):
     monkeypatch.setattr("exactstream.index.previous_build._MAX_LARGER_CANDIDATE_COUNT", 0)
     shutil.copytree(STORED_CORPORA / "version_2/corpora/plain", "old")
-    run_job(Source("old/index", excluded_row_ids=[3]), 0, "with-exclusions")
+    run_job(Source("old/index", **options), 0, "with-exclusions")
     append_rows(Path("old/data/unix.jsonl").rename("old/data/z.jsonl"), ["appended"])
     build_index("old/data", "old/index")
     with pytest.raises(ConfigurationError, match=r"another subset.*\['z.jsonl'\]"):

@@ -60,6 +60,9 @@ class ExclusionTransfer:
                 )
             if file.path in old_paths:
                 self.paths.update(new_file.path for new_file in new_files)
+                # An excluded file is usually deleted, so only an incomplete search leaves doubt.
+                if absent_file := new.absent_files.get(file.file_id):
+                    may_be_rewritten |= absent_file.is_edited and not absent_file.digest
             elif (
                 not (new_files or matcher.may_be_rewritten(index))
                 or not (rows := old_rows.read_rows(index)).row_count

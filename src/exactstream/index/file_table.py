@@ -36,7 +36,8 @@ class IndexedFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
         head_digests: See `RowHasher`.
         subset_parts: Empty unless an earlier build's subset values differ from the path's.
         version_key: See `DataFile.compute_version_key`.
-        is_edited: Whether it may hold rows that had other subset values in an earlier build.
+        is_edited: Whether it may hold rows that had other subset values in an earlier build. For
+            an absent file without a digest, whether the search for it was incomplete.
     """
 
     path: str

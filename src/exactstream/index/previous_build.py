@@ -37,7 +37,8 @@ logger = logging.getLogger(__name__)
 
 _BLOCKS_PER_REQUEST = 16
 # Bounds the search for a file that was read in place, and has both another name and more rows.
-# If the search fails, all new files get `IndexedFile.is_edited`.
+# If it stops there, that file and all new ones get `is_edited`, so that loaders refuse subsets of
+# the new files, and exclusions of the old one.
 _MAX_LARGER_CANDIDATE_COUNT = 64
 
 
@@ -113,7 +114,10 @@ class DigestTask(NamedTuple):
                 paths = self._iterate_candidate_paths(file)
                 candidates = chain([(old_index, file.path)], ((moved_index, p) for p in paths))
                 hashed = (_try_hashing_file(*pair, file, row_id) for pair in candidates)
-                results.append(next(filter(None, hashed), file))
+                last_files = self.added_files[-_MAX_LARGER_CANDIDATE_COUNT - 1 :]
+                larger_count = sum(added.size > file.size for added in last_files)
+                missing_file = replace(file, is_edited=larger_count > _MAX_LARGER_CANDIDATE_COUNT)
+                results.append(next(filter(None, hashed), missing_file))
                 row_id += file.row_count
                 context.report_bytes(file.size)
         return results
