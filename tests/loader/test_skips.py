@@ -217,6 +217,29 @@ def test_every_row_that_loses_unskipped_tokens_is_listed_once(tmp_path, argument
         assert (0 < counts[row_id] < length) <= listed[row_id] <= (counts[row_id] > 0)
 
 
+def test_a_row_with_other_tokens_in_two_skips_is_listed(tmp_path, arguments):
+    arguments |= {
+        "index_location": create_corpus(tmp_path / "small", 6),
+        "packing": PackingOptions(8, None),
+        "global_batch_size": 1,
+        "split_count": 1,
+        "accepted_transform_versions": ["1", "2"],
+    }
+    versions = {
+        n: {"transform": lambda _, n=n: [n] * 80, "transform_version": str(n)} for n in (1, 2)
+    }
+    _, checkpoint = run_steps(arguments, 10, **versions[1])
+    _, other_branch = run_steps(arguments, 5, **versions[2])
+    skip_steps(arguments, checkpoint, None)
+    (row_id,) = run_steps(arguments, 5, **versions[1])[0][12]
+    skip_steps(arguments, checkpoint, range(11, 12))
+    run_steps(arguments, 1, **versions[1])
+    skip_steps(arguments, other_branch, None)
+    skip_steps(arguments, checkpoint, range(13, 14))
+    assert row_id not in list_row_ids(run_steps(arguments, **versions[2])[0])
+    assert [row.row_id for row in iterate_bad_rows(arguments["checkpoint_location"])] == [row_id]
+
+
 def test_a_resume_stops_reading_the_rows_once_the_cursors_have_passed_them(arguments):
     original = roll_back_finished_job(arguments, range(6, 9))
     arguments["global_batch_size"] = 8

@@ -14,6 +14,7 @@ from exactstream.order.shuffle import IntArray
 from exactstream.order.splits import count_positions, slice_ranges
 from exactstream.order.state import JobState, WithheldRows
 from exactstream.order.steps import Step
+from exactstream.order.token_ranges import CHANGED_TOKENS_CHECKSUM
 
 # `SEQUENCE_OFFSET` is 0 for an item's first fragment. `CHECKSUM` can be 0 for a whole row.
 STEP, SPLIT_ID, EPOCH, SEQUENCE_OFFSET, ROW_ID, START, STOP, ROW_LENGTH, CHECKSUM = range(9)
@@ -52,8 +53,8 @@ def merge_fragments(source_name: str, matrix: IntArray) -> Iterator[WithheldRows
         row_ids, numbers = np.unique(fragments[:, ROW_ID], return_inverse=True)
         row_lengths, checksums = np.zeros((2, len(row_ids)), np.int64)
         row_lengths[numbers], checksums[numbers] = fragments[:, [ROW_LENGTH, CHECKSUM]].T
-        # A row that had other tokens in two skipped steps is withheld completely.
-        row_lengths[numbers[fragments[:, CHECKSUM] != checksums[numbers]]] = 0
+        # If a row had other tokens in two skipped steps, its ranges apply to neither version.
+        checksums[numbers[fragments[:, CHECKSUM] != checksums[numbers]]] = CHANGED_TOKENS_CHECKSUM
         bounds = fragments[:, [START, STOP]].T + (numbers << _TOKEN_BITS)
         bounds = RowRanges(*bounds).bounds.reshape(-1, 2).T
         (numbers, _), (starts, stops) = np.divmod(bounds, 1 << _TOKEN_BITS)
