@@ -1,10 +1,55 @@
-"""A worker's counters."""
+"""A worker's counters, and the cause of its job's stall."""
 
 import sys
 import threading
 import time
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from typing import Literal
+
+StallCause = Literal["store", "transform", "pipeline", "rank", "training"]
+
+
+@dataclass(frozen=True)
+class Stall:
+    """What a job is waiting for. `str()` gives one line.
+
+    Attributes:
+        cause: A read from the `store`; the `transform`; other work of the `pipeline`, such as
+            decoding or `collate`; another `rank`; or the `training` code between `next()` calls.
+        seconds: How long the stall had lasted at the worker's last heartbeat.
+        subject: The object that is read, the row that is transformed, what the other rank fails to
+            do, or the innermost stack frames of the training code.
+        read_seconds: With cause `store`, how long the read of `subject` had been running.
+        rank, host: Where the cause is. Of several ranks, the one that has been stalled longest.
+        rank_count: The number of ranks with this cause.
+    """
+
+    cause: StallCause
+    seconds: float
+    subject: str = ""
+    read_seconds: float | None = None
+    rank: int = 0
+    host: str = ""
+    rank_count: int = 1
+
+    @property
+    def is_in_pipeline(self) -> bool:
+        """Whether `rank` waits for its own data."""
+        return self.cause not in ("rank", "training")
+
+    def __str__(self) -> str:
+        rank = f"rank {self.rank}" + (f" on {self.host}" if self.host else "")
+        location, latency = f", at {self.subject}" if self.subject else "", self.read_seconds or 0
+        description = {
+            "store": f"the store: {rank} has been reading {self.subject} for {latency:.2f} s",
+            "transform": f"the transform of {rank}{location}",
+            "pipeline": f"decoding, packing or collate of {rank}",
+            "rank": f"{rank}, which {self.subject}",
+            "training": f"the training code of {rank}{location}",
+        }[self.cause]
+        suffix = f" (one of {self.rank_count} such ranks)" if self.rank_count > 1 else ""
+        return f"the job has been delayed for {self.seconds:.0f} s by {description}{suffix}"
 
 
 @dataclass(frozen=True)
@@ -20,7 +65,7 @@ class LoaderMetrics:
         bad_row_count: The bad rows that consumed steps have passed.
         filtered_row_count: The rows that they have passed because a `Source.filter` rejected them.
         startup_seconds: From construction to the first batch; None until then.
-        stall_seconds: The time spent in `next()` after the first batch.
+        stall_seconds: The time spent in `next()` after the first batch, including a running call.
         queued_batch_count: The batches that `next()` can return without waiting.
         prefetched_row_count: The undelivered rows (or sequences) in memory, transformed or not.
         prefetched_byte_count: Their estimated memory.
@@ -37,6 +82,8 @@ class LoaderMetrics:
         transform_seconds: The duration of all finished transform calls, wherever they ran.
         slow_transform_count: The transform calls that were seen running for over a second.
         reread_byte_count: The part of `bytes_read` that a larger `max_bytes` would have saved.
+        token_counts: With packing, the tokens of the consumed steps by source, without padding.
+        stall: What the whole job is waiting for, or None. It can be a few seconds old.
     """
 
     step: int = 0
@@ -60,6 +107,8 @@ class LoaderMetrics:
     transform_seconds: float = 0.0
     slow_transform_count: int = 0
     reread_byte_count: int = 0
+    token_counts: dict[str, int] = field(default_factory=dict, hash=False)
+    stall: Stall | None = None
 
 
 class ThreadTimer:

@@ -35,7 +35,7 @@ def test_scrapes_follow_the_loader(small_corpus, tmp_path, request):
         list(loader)
         loader.save_checkpoint().result()
         values = scrape_metrics(server.server_port)
-    assert len(values) == len(fields(LoaderMetrics))
+    assert len(values) == len(fields(LoaderMetrics)) - 2  # It neither packs tokens nor stalls.
     expected = {"step": 4, "rows_total": 49, "bad_rows_total": 1, "saved_checkpoints_total": 1}
     assert expected.items() <= values.items()
     assert values["read_bytes_total"] > 0

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from exactstream.checkpoint.encoding import encode_object, read_object
 from exactstream.checkpoint.names import STATUS_DIRECTORY
+from exactstream.metrics import Stall
 from exactstream.storage import Location, StorageOptions, Store, open_store
 
 
@@ -23,7 +24,7 @@ class RunStatus(Struct, frozen=True):
     world_size: int
     min_step: int
     max_step: int
-    slowest_ranks: list[int]  # At `min_step`, if others are ahead.
+    slowest_ranks: list[int]  # Stalled in the training code at `min_step`, if others are ahead.
     stalled_ranks: list[int]  # Waiting in `next()` for their own reads or transforms.
     awaited_ranks: list[int]  # Others wait in `next()` for the progress of these.
     disconnected_ranks: list[int]
@@ -31,6 +32,7 @@ class RunStatus(Struct, frozen=True):
     pending_checkpoints: list[PendingCheckpointStatus]
     error: str | None
     hosts: dict[int, str] = {}  # The host of rank 0, and of each rank that delays the job.
+    stall: Stall | None = None
 
     def list_delaying_ranks(self) -> list[int]:
         missing = [rank for pending in self.pending_checkpoints for rank in pending.missing_ranks]

@@ -1,7 +1,9 @@
-"""Show where a job is, when it last saved, and which ranks delay its step or its checkpoint."""
+"""Show where a job is, when it last saved, and what delays its step or its checkpoint."""
 
 import argparse
+import sys
 import time
+from contextlib import closing
 
 from exactstream.checkpoint.records import (
     Checkpoint,
@@ -21,8 +23,10 @@ from exactstream.cli.checkpoint_location import (
     open_location,
 )
 from exactstream.cli.job_description import describe_job, format_job
-from exactstream.cli.output import print_json, print_table
+from exactstream.cli.output import print_json, print_line, print_table
 from exactstream.coordination.messages import format_ranks
+from exactstream.coordination.transport.live_runs import request_run_status
+from exactstream.storage import open_store
 
 _UNRESPONSIVE_SECONDS = 30.0  # Six of the coordinator's status intervals.
 _MAX_LISTED_HOST_COUNT = 8
@@ -42,10 +46,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
+    location, options = arguments.checkpoint_location, create_storage_options(arguments)
+    with closing(open_store(location, options)) as store:
+        live_run = request_run_status(store)
+    if live_run and not arguments.json:
+        _print_stall(live_run)  # Before the other reads, since the store may be what is slow.
     with open_location(arguments) as (store, last_record):
         job = describe_job(store, last_record)
-        options = create_storage_options(arguments)
-        run = read_run_status(arguments.checkpoint_location, storage_options=options)
+    run = live_run or read_run_status(location, storage_options=options)
     if run and run.run_number < _get_min_run_number(last_record):
         run = None
     checkpoint = last_record.latest.to_checkpoint() if last_record.latest else None
@@ -54,11 +62,18 @@ def run_command(arguments: argparse.Namespace) -> int:
         latest = convert_checkpoint(checkpoint) if checkpoint else None
         print_json({"state": state, "run": run, "latest_checkpoint": latest, **vars(job)})
         return 0
+    if run and not live_run and state == "running":
+        _print_stall(run)
     rows = [("State", _STATE_DESCRIPTIONS[state])]
     rows += _describe_run(run) if run else []
     rows += _describe_checkpoint(checkpoint) if checkpoint else [("Latest checkpoint", "none")]
     print_table([], rows + format_job(job))
     return 0
+
+
+def _print_stall(run: RunStatus) -> None:
+    print_line(f"Stall: {run.stall or 'none'}")
+    sys.stdout.flush()
 
 
 def _get_min_run_number(last_record: LogRecord) -> int:

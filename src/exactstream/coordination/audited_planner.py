@@ -1,11 +1,15 @@
 """The planner of a live run, whose phase changes wait for the checks of the transform."""
 
+import logging
 from collections.abc import Callable
 
 from exactstream.coordination.auditor import TransformAuditor
 from exactstream.order.events import AuditEvent, PlannerEvent, SequencerEvent
 from exactstream.order.planner import Planner
 from exactstream.order.state import JobSettings, JobState
+from exactstream.order.transitions import Transition
+
+logger = logging.getLogger(__name__)
 
 
 class AuditedPlanner(Planner):
@@ -32,6 +36,19 @@ class AuditedPlanner(Planner):
         if super()._can_rebalance():
             return self.auditor.list_awaited_workers()
         return super().list_awaited_workers()
+
+    def _change_phase(self, transition: Transition) -> None:
+        active_indices = self._schedule.shares
+        super()._change_phase(transition)
+        sources = transition.phase.sources
+        for index in (index for index in active_indices if sources[index].is_finished):
+            logger.log(
+                logging.INFO if self.is_finished else logging.WARNING,
+                "Source %r runs out (epoch_count=%s). After the prefetched steps, the job %s",
+                sources[index].settings.name,
+                sources[index].settings.epoch_count,
+                "ends" if self.is_finished else "continues without it",
+            )
 
     def _can_rebalance(self) -> bool:
         return super()._can_rebalance() and self.auditor.is_idle

@@ -10,6 +10,7 @@ from exactstream.errors import CoordinationError
 from exactstream.options import TimeoutOptions
 
 _MAX_HEARTBEAT_SECONDS = 4.0
+_HEARTBEAT_MARGIN_SECONDS = 2.0
 _SILENT_HEARTBEAT_COUNT = 5
 
 
@@ -45,6 +46,11 @@ def encode_frame(envelope: Envelope) -> bytes:
 def get_heartbeat_seconds(timeouts: TimeoutOptions) -> float:
     shortest = min(timeouts.join_seconds, timeouts.checkpoint_seconds, timeouts.peer_seconds)
     return min(_MAX_HEARTBEAT_SECONDS, shortest / (2 * _SILENT_HEARTBEAT_COUNT))
+
+
+def get_overdue_seconds(timeouts: TimeoutOptions) -> float:
+    """Return the time without a frame after which a stall is attributed to the peer."""
+    return get_heartbeat_seconds(timeouts) + _HEARTBEAT_MARGIN_SECONDS
 
 
 def get_idle_timeout_seconds(timeouts: TimeoutOptions) -> float:

@@ -8,7 +8,7 @@ from typing import Any
 
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.run_log import ResumePoint, RunLog
-from exactstream.checkpoint.status import write_run_status
+from exactstream.checkpoint.status import RunStatus, write_run_status
 from exactstream.coordination.audited_planner import AuditedPlanner
 from exactstream.coordination.channel import (
     Connection,
@@ -16,6 +16,7 @@ from exactstream.coordination.channel import (
     decode_frame,
     encode_frame,
     get_idle_timeout_seconds,
+    get_overdue_seconds,
 )
 from exactstream.coordination.collector import CheckpointCollector
 from exactstream.coordination.departures import Departures
@@ -26,25 +27,28 @@ from exactstream.coordination.messages import (
     Assignment,
     CheckpointKey,
     CursorReport,
-    Dismissal,
     ErrorDescription,
     Heartbeat,
     HeartbeatReply,
     Join,
     Leave,
     Liveness,
-    Probe,
-    ProbeReply,
+    LivenessReply,
+    LivenessRequest,
     Reassignment,
     ReassignmentReply,
     Reconnection,
     Rejection,
     ReplayReport,
     RunSettings,
+    Shutdown,
+    StatusReply,
+    StatusRequest,
     StopProposal,
 )
 from exactstream.coordination.replay_collector import ReplayCollector
 from exactstream.coordination.run_status import create_run_status
+from exactstream.coordination.stalls import StallCollector
 from exactstream.coordination.stopping import StopCollector
 from exactstream.errors import (
     CheckpointLocationLostError,
@@ -113,8 +117,9 @@ class Coordinator:
         self._liveness_check = LivenessCheck(self.membership, self._check_fence)
         self._unfinished_commit_count = 0
         self._stop_collector = StopCollector(settings, self.membership, timeouts.checkpoint_seconds)
+        self._stall_collector = StallCollector(settings, self.membership)
         self._awaited: str | None = None  # Cached between timer checks: it takes a pass over all.
-        self._is_dismissed = False
+        self._is_shut_down = False
         self._status_time: float | None = None
         self._unfinished_status_count = 0  # Status writes and fence checks.
         if settings.constructor_error:
@@ -139,8 +144,8 @@ class Coordinator:
             envelope = decode_frame(frame)
             member = self.membership.find_member(connection)
             if member is None:
-                if isinstance(envelope.message, Probe):
-                    self._answer_probe(connection, envelope.message, now)
+                if isinstance(envelope.message, LivenessRequest | StatusRequest):
+                    self._answer_request(connection, envelope.message, now)
                     return
                 if not isinstance(envelope.message, Join):
                     raise CoordinationError("the first message must be Join")
@@ -165,7 +170,7 @@ class Coordinator:
         self.membership.remove_idle_connections(now - get_idle_timeout_seconds(self._timeouts))
         self._awaited = None
         self._allow_prefetch(now)
-        if self.error or self._is_dismissed or not (self._collector and self._departures):
+        if self.error or self._is_shut_down or not (self._collector and self._departures):
             return
         self._collector.check_timeouts(now)
         if timeout_error := self._stop_collector.find_timeout(now):
@@ -173,6 +178,9 @@ class Coordinator:
         self.remove_exited_workers(now, is_urgent=False)
         self._departures.check_confirmation()
         self._advance_run()
+        if self._planner:
+            overdue_seconds = get_overdue_seconds(self._timeouts)
+            self._stall_collector.update_stall(self._planner, now, overdue_seconds)
         if self._status_time is None or now - self._status_time >= _STATUS_SECONDS:
             self._status_time = now
             if not self._unfinished_status_count:
@@ -191,18 +199,18 @@ class Coordinator:
                 self.reject_connection(member.channel.connection, "a newer launch is starting")
 
     def remove_exited_workers(self, now: float, *, is_urgent: bool) -> None:
-        if self._departures and self.membership.hangup_times and not self._is_dismissed:
+        if self._departures and self.membership.hangup_times and not self._is_shut_down:
             seconds = _URGENT_EXIT_SECONDS if is_urgent else self._timeouts.reconnect_seconds
             self._departures.remove_exited_workers(now - seconds)
             self._advance_run()
 
-    def dismiss_workers(self) -> None:
+    def shut_down_run(self) -> None:
         """End the run without an error. Workers raise only if they need the coordinator again."""
         if self._is_committing:
             self.abort_run(CoordinationError("rank 0 closed during a commit"))
-        self._is_dismissed = True
+        self._is_shut_down = True
         for worker in self.membership.members:
-            self.membership.send_message(worker, Dismissal("rank 0 closed"))
+            self.membership.send_message(worker, Shutdown("rank 0 closed"))
 
     def abort_run(self, error: BaseException) -> None:
         """Make every worker raise `error`, including those that join later."""
@@ -213,16 +221,7 @@ class Coordinator:
                 self.membership.send_message(worker, Abort(self.error, self._is_committing))
 
     def publish_status(self, now: float) -> None:
-        if self._run_log and self._planner and self._collector:
-            status = create_run_status(
-                self._settings,
-                self._run_log.run_number,
-                self.membership.members.values(),
-                self._planner,
-                self._collector.list_pending(now),
-                self.error,
-                now - get_idle_timeout_seconds(self._timeouts),
-            )
+        if self._run_log and (status := self._create_status(now)):
             self._unfinished_status_count += 1
             task = partial(write_run_status, self._run_log.store, status)
             self._submit_maintenance(task, self._finish_status)
@@ -231,13 +230,34 @@ class Coordinator:
         name = self._settings.describe_workers([worker])
         self.abort_run(LaunchError(f"the Loader constructor of {name} raised {error}"))
 
-    def _answer_probe(self, connection: Connection, probe: Probe, now: float) -> None:
-        self.membership.check_token(probe.token)
-        connection.send_frame(encode_frame(Envelope(0, 0, ProbeReply(self._get_liveness(now)))))
+    def _create_status(self, now: float) -> RunStatus | None:
+        if not (self._run_log and self._planner and self._collector):
+            return None
+        return create_run_status(
+            self._settings,
+            self._run_log.run_number,
+            self.membership.members.values(),
+            self._planner,
+            self._collector.list_pending(now),
+            self.error,
+            now - get_idle_timeout_seconds(self._timeouts),
+            self._stall_collector.stall,
+        )
+
+    def _answer_request(
+        self, connection: Connection, request: LivenessRequest | StatusRequest, now: float
+    ) -> None:
+        self.membership.check_token(request.token)
+        reply = (
+            LivenessReply(self._get_liveness(now))
+            if isinstance(request, LivenessRequest)
+            else StatusReply(None if self.error else self._create_status(now))
+        )
+        connection.send_frame(encode_frame(Envelope(0, 0, reply)))
         connection.close()
 
     def _get_liveness(self, now: float) -> Liveness:
-        if self.error or self._is_dismissed or self._run_log is None:
+        if self.error or self._is_shut_down or self._run_log is None:
             return Liveness.ENDED
         if self._departures is None:
             return Liveness.STARTING
@@ -262,7 +282,7 @@ class Coordinator:
             self._handle_heartbeat(member, message, now)
         elif isinstance(message, Reconnection) and member.channel.connection:
             self.membership.remove_connection(member.channel.connection)
-        elif self.error or self._is_dismissed or member.has_exited:
+        elif self.error or self._is_shut_down or member.has_exited:
             return
         elif isinstance(message, Leave) and self._replay_collector:
             name = self._settings.describe_workers([member.worker])
@@ -326,7 +346,7 @@ class Coordinator:
             if self._awaited is None:
                 self._awaited = self._describe_awaited_workers()
             awaited = self._awaited
-        member.channel.send_unnumbered(HeartbeatReply(awaited))
+        member.channel.send_unnumbered(HeartbeatReply(awaited, self._stall_collector.stall))
 
     def _describe_awaited_workers(self) -> str:
         if self._replay_collector and self._replay_collector.reports:
@@ -419,7 +439,7 @@ class Coordinator:
     def _reassign_workers(self, has_kept_steps: bool, future: Future[ResumePoint]) -> None:
         if error := future.exception():
             self.abort_run(error)
-        if self.error or self._is_dismissed or not self._planner:
+        if self.error or self._is_shut_down or not self._planner:
             return
         point, self._replay_collector = future.result(), None
         keeps_steps = has_kept_steps and not point.replay and point.state == self._planner.start

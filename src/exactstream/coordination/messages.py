@@ -10,6 +10,8 @@ from exactstream import errors
 from exactstream.checkpoint.bad_rows import BadRowChunk
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.skip_replay import ReplayTask
+from exactstream.checkpoint.status import RunStatus
+from exactstream.metrics import Stall
 from exactstream.order.events import Message, PlannerEvent, SequencerEvent
 from exactstream.order.state import BlockRecords, JobSettings, JobState, SourceCursors
 
@@ -92,6 +94,7 @@ class Heartbeat(Message, frozen=True):
     wait_seconds: float = 0.0  # Of the current `next()` call.
     is_waiting_for_peers: bool = False
     is_failing: bool = False  # The worker is closing during an exception.
+    stall: Stall | None = None  # What this worker observes. It has no rank or host.
 
 
 class Reconnection(Message, frozen=True):
@@ -161,6 +164,7 @@ class Reassignment(Message, frozen=True):
 
 class HeartbeatReply(Message, frozen=True):
     awaited: str  # What the start of the run, or the next confirmation, waits for.
+    stall: Stall | None = None  # That of the job.
 
 
 class CheckpointOutcome(Message, frozen=True):
@@ -188,7 +192,7 @@ class HeartbeatRequest(Message, frozen=True):
     """Asks for a `Heartbeat` at once."""
 
 
-class Dismissal(Message, frozen=True):
+class Shutdown(Message, frozen=True):
     """The coordinator exits without an error. It has sent every confirmation and outcome."""
 
     reason: str
@@ -201,19 +205,30 @@ class Liveness(Enum):
     ENDED = "ended"  # It will never commit again.
 
 
-class Probe(Message, frozen=True):
-    """The only message from another launch, which asks whether this run is live."""
+class LivenessRequest(Message, frozen=True, tag="Probe"):
+    """Another launch asks whether this run is live. All releases share its tag and the reply's."""
 
     token: str
 
 
-class ProbeReply(Message, frozen=True):
+class LivenessReply(Message, frozen=True, tag="ProbeReply"):
     state: Liveness
+
+
+class StatusRequest(Message, frozen=True):
+    """The only message from `exactstream status`."""
+
+    token: str
+
+
+class StatusReply(Message, frozen=True):
+    status: RunStatus | None  # None unless the run has started and has not failed.
 
 
 WorkerMessage = (
     Join
-    | Probe
+    | LivenessRequest
+    | StatusRequest
     | Heartbeat
     | Reconnection
     | CursorReport
@@ -227,14 +242,15 @@ CoordinatorMessage = (
     Rejection
     | Assignment
     | Reassignment
-    | ProbeReply
+    | LivenessReply
+    | StatusReply
     | HeartbeatRequest
     | HeartbeatReply
     | CheckpointOutcome
     | ConfirmationEnd
     | Abort
     | Release
-    | Dismissal
+    | Shutdown
     | StopQuery
     | StopDecision
     | PlannerEvent

@@ -9,9 +9,8 @@ from msgspec.structs import replace
 from exactstream.checkpoint.status import PendingCheckpointStatus, RunStatus
 from exactstream.coordination.membership import Member
 from exactstream.coordination.messages import ErrorDescription, RunSettings
+from exactstream.metrics import Stall
 from exactstream.order.planner import Planner
-
-_STALL_SECONDS = 1.0
 
 
 def create_run_status(
@@ -22,15 +21,12 @@ def create_run_status(
     pending_checkpoints: list[PendingCheckpointStatus],
     error: ErrorDescription | None,
     idle_cutoff_time: float,
+    stall: Stall | None,
 ) -> RunStatus:
     """A member from which nothing has arrived since `idle_cutoff_time` counts as disconnected."""
 
     def select_ranks(predicate: Callable[[Member], object]) -> list[int]:
         return settings.get_ranks(member.worker for member in members if predicate(member))
-
-    def is_stalled(member: Member) -> bool:
-        heartbeat = member.heartbeat
-        return heartbeat.wait_seconds > _STALL_SECONDS and not heartbeat.is_waiting_for_peers
 
     def is_disconnected(member: Member) -> bool:
         is_idle = member.receive_time < idle_cutoff_time
@@ -38,20 +34,31 @@ def create_run_status(
 
     steps = [max(planner.start.step, member.heartbeat.step) for member in members]
     min_step, max_step = min(steps), max(steps)
-    is_waiting = any(member.heartbeat.is_waiting_for_peers for member in members)
+    stalls = {m.worker: m.heartbeat.stall for m in members if m.heartbeat.stall and not m.leave}
+    if error or not (stall and stalls):
+        stall, stalls = None, {}
+    is_waiting = any(own_stall.cause == "rank" for own_stall in stalls.values())
+    is_in_training = stall is not None and stall.cause == "training"
+
+    def is_behind(member: Member) -> bool:
+        """Steps from heartbeats of different times are comparable only while they stand still."""
+        is_stalled = is_in_training and member.worker in stalls
+        return is_stalled and member.heartbeat.step <= min_step < max_step
+
     status = RunStatus(
         run_number=run_number,
         time=time.time(),
         world_size=settings.world_size,
         min_step=min_step,
         max_step=max_step,
-        slowest_ranks=select_ranks(lambda member: member.heartbeat.step <= min_step < max_step),
-        stalled_ranks=select_ranks(is_stalled),
+        slowest_ranks=select_ranks(is_behind),
+        stalled_ranks=settings.get_ranks(w for w in stalls if stalls[w].is_in_pipeline),
         awaited_ranks=settings.get_ranks(planner.list_awaited_workers() if is_waiting else []),
         disconnected_ranks=select_ranks(lambda m: m.has_exited or is_disconnected(m)),
         closed_ranks=select_ranks(lambda member: member.leave and not member.has_exited),
         pending_checkpoints=pending_checkpoints,
         error=error.message if error else None,
+        stall=stall,
     )
     ranks = {0, *status.list_delaying_ranks()}
     hosts: defaultdict[int, set[str]] = defaultdict(set)  # A rank's replicas can be on several.

@@ -13,6 +13,7 @@ from exactstream.coordination.channel import (
     decode_frame,
     get_heartbeat_seconds,
     get_idle_timeout_seconds,
+    get_overdue_seconds,
 )
 from exactstream.coordination.messages import (
     PROTOCOL_VERSION,
@@ -22,7 +23,6 @@ from exactstream.coordination.messages import (
     CheckpointOutcome,
     ConfirmationEnd,
     CursorReport,
-    Dismissal,
     Heartbeat,
     HeartbeatReply,
     HeartbeatRequest,
@@ -35,6 +35,7 @@ from exactstream.coordination.messages import (
     Release,
     ReplayReport,
     RunSettings,
+    Shutdown,
     StopDecision,
     StopQuery,
 )
@@ -47,6 +48,7 @@ from exactstream.errors import (
     TooManyBadRowsError,
     TransformError,
 )
+from exactstream.metrics import Stall
 from exactstream.options import TimeoutOptions
 from exactstream.order.events import Confirmation, Message, PlannerEvent, SequencerEvent
 from exactstream.order.state import JobSettings, JobState
@@ -111,6 +113,8 @@ class WorkerSession:
         self.replay_count = 0  # The finished ones. It is the same on all workers.
         self.token = ""  # The secret of the attached coordinator, which identifies its run.
         self.connection_problem = "it has published no address"
+        self.stall: Stall | None = None  # That of the job.
+        self._reported_cause: str | None = None
         self._settings = settings
         self._worker = worker
         self._nonce = nonce
@@ -205,9 +209,16 @@ class WorkerSession:
         self._timer_time = now
         self._listener.check_timers(now)
         heartbeat, receive_idle_seconds = self._get_heartbeat(), now - self._receive_time
-        if now - self._heartbeat_time >= get_heartbeat_seconds(self._timeouts):
-            self._heartbeat_time = now
+        cause = heartbeat.stall.cause if heartbeat.stall else None
+        is_due = now - self._heartbeat_time >= get_heartbeat_seconds(self._timeouts)
+        if is_due or cause != self._reported_cause:
+            self._heartbeat_time, self._reported_cause = now, cause
             self.send_heartbeat()
+        if receive_idle_seconds > get_overdue_seconds(self._timeouts):
+            is_awaited = cause and not self._final_error
+            self.stall = (
+                Stall("rank", receive_idle_seconds, "does not answer") if is_awaited else None
+            )
         idle_seconds = min(receive_idle_seconds, now - self._attach_time)
         if self.channel.connection and idle_seconds > get_idle_timeout_seconds(self._timeouts):
             self.detach_connection("it does not answer")
@@ -249,7 +260,7 @@ class WorkerSession:
         elif isinstance(message, Reassignment):
             self._handle_reassignment(message)
         elif isinstance(message, HeartbeatReply):
-            self._awaited = message.awaited
+            self._awaited, self.stall = message.awaited, message.stall
         elif isinstance(message, ConfirmationEnd):
             self._confirmation_end = message.reason
         elif isinstance(message, CheckpointOutcome) and message.key in self._report_times:
@@ -273,7 +284,7 @@ class WorkerSession:
             self.finish_session(None)
         elif isinstance(message, HeartbeatRequest):
             self.send_heartbeat()
-        elif isinstance(message, Dismissal):
+        elif isinstance(message, Shutdown):
             self._continue_alone(message.reason)
 
     def _continue_alone(self, reason: str) -> None:

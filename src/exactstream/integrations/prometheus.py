@@ -33,6 +33,11 @@ _GAUGES = (
     ("prefetched_byte_count", "prefetched_bytes", "Estimated size of the prefetched rows."),
     ("last_checkpoint_seconds", "last_checkpoint_seconds", "Latency of the last saved checkpoint."),
 )
+# Fields of `Stall`. They are exported only while the job is stalled.
+_STALL_GAUGES = (
+    ("seconds", "job_stall_seconds", "Duration of the job's current stall."),
+    ("read_seconds", "job_stall_read_seconds", "Duration so far of the read that stalls the job."),
+)
 
 
 class LoaderCollector(Collector):
@@ -58,3 +63,18 @@ class LoaderCollector(Collector):
                 if (value := getattr(metrics, field_name)) is not None:
                     family.add_metric(list(labels.values()), value)
                 yield family
+        tokens = CounterMetricFamily(
+            "exactstream_tokens", "Packed tokens, without padding.", labels=[*labels, "source"]
+        )
+        for source_name, token_count in metrics.token_counts.items():
+            tokens.add_metric([*labels.values(), source_name], token_count)
+        yield tokens
+        for field_name, name, help_text in _STALL_GAUGES:
+            names = [*labels, "cause", "cause_rank", "cause_host", "subject"]
+            gauge = GaugeMetricFamily(f"exactstream_{name}", help_text, labels=names)
+            if (stall := metrics.stall) and (value := getattr(stall, field_name)) is not None:
+                # Each subject is a new time series, so only one rank exports it.
+                subject = stall.subject if stall.rank == self._loader.rank else ""
+                values = [*labels.values(), stall.cause, str(stall.rank), stall.host, subject]
+                gauge.add_metric(values, value)
+            yield gauge

@@ -5,6 +5,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from queue import SimpleQueue
 from typing import Any
@@ -30,6 +31,7 @@ _DEPTH_SECONDS = 4.0
 _MIN_DEPTH = 10
 _MAX_DEPTH = 256
 _MAX_BYTES = 4 << 20  # Pickled. A list of token IDs takes about 13 times as much in memory.
+_REPLY_SECONDS = 0.2  # A paused pipeline process must not delay the report of its stall.
 
 
 class PipelineClient(StepQueue):
@@ -77,6 +79,12 @@ class PipelineClient(StepQueue):
 
     def describe_main_cause(self) -> str | None:
         return self._main_cause
+
+    def find_blocking_read(self) -> tuple[float, str] | None:
+        read: tuple[float, str] | None = None
+        with suppress(TimeoutError):
+            read = self._handle.link.start_call("find_blocking_read").result(_REPLY_SECONDS)
+        return read
 
     def close(self) -> None:
         self._is_closed = True

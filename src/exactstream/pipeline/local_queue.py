@@ -29,6 +29,9 @@ class LocalStepQueue(StepQueue):
     def describe_main_cause(self) -> str | None:
         return self._pipeline.describe_main_cause()
 
+    def find_blocking_read(self) -> tuple[float, str] | None:
+        return self._pipeline.find_blocking_read()
+
     def close(self) -> None:
         self._pipeline.close()
         super().close()

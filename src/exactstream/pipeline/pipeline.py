@@ -22,6 +22,7 @@ from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import PipelineStatus, PrefetchedStep
 from exactstream.reading.memory import release_free_memory
 from exactstream.reading.read_queue import ReadRequest
+from exactstream.storage.retry import find_blocking_read
 from exactstream.threads import DaemonThreadPool
 from exactstream.transform.bad_rows import BadRowRecorder
 from exactstream.transform.executor import TransformPool
@@ -109,6 +110,10 @@ class Pipeline:
 
     def handle_event(self, event: PlannerEvent) -> None:
         self._inbox.put(event)
+
+    def find_blocking_read(self) -> tuple[float, str] | None:
+        indexes = self.settings.indexes.values()
+        return find_blocking_read(store for index in indexes for store in index.stores)
 
     def close(self) -> None:
         """Stop the thread and release its memory. A running transform call finishes first."""

@@ -175,6 +175,9 @@ class _PipelineServer:
         if self._pool:
             self._pool.handle_reply(task_id, reply)
 
+    def find_blocking_read(self) -> tuple[float, str] | None:
+        return self._pipeline.find_blocking_read() if self._pipeline else None
+
     # The methods of `PipelineOutput`.
 
     def add_step(self, entry: PrefetchedStep) -> None:

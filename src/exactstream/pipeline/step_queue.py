@@ -5,9 +5,12 @@ from collections.abc import Callable
 from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from exactstream.order.events import PlannerEvent, ProbeRequest
+from exactstream.order.packing import PackedSequences
 from exactstream.order.state import JobSettings
-from exactstream.order.steps import Step, StepBoundary, compute_release_round
+from exactstream.order.steps import SOURCE_INDEX, Step, StepBoundary, compute_release_round
 
 REQUIRED_STEP_COUNT = 2  # Built whatever the limits, so that no rank can block another.
 _REFILL_SHARE = 1 / 5  # Of the queued steps. Their consumption wakes the pipeline.
@@ -19,6 +22,7 @@ class PrefetchedStep(NamedTuple):
     byte_count: int
     item_count: int = 0
     assembled_round: int = 0  # Of the sequencer, when it built the step.
+    token_counts: Any = None  # With packing: by source index, the total up to this step.
 
 
 class PipelineStatus(NamedTuple):
@@ -72,6 +76,9 @@ class StepQueue(ABC):
         self._entries: SimpleQueue[PrefetchedStep | BaseException | None] = SimpleQueue()
         self._added_step_count = self._taken_step_count = 0
         self._taken_item_count = self._taken_byte_count = 0
+        self._source_names: tuple[str, ...] = ()
+        self._added_token_counts: Any = 0
+        self._taken_token_counts: Any = None
         self._assembled_round = self._event_count = 0
         self._refill_step_count = 1.0  # The value of `_taken_step_count` that requests a refill.
 
@@ -92,7 +99,15 @@ class StepQueue(ABC):
     def byte_count(self) -> int:
         return max(0, self.get_status().byte_count - self._taken_byte_count)
 
+    def get_token_counts(self) -> dict[str, int]:
+        """Return the tokens of the taken steps by source name, without padding."""
+        if (counts := self._taken_token_counts) is None:
+            return {}
+        return dict(zip(self._source_names, map(int, counts), strict=True))
+
     def add_step(self, entry: PrefetchedStep) -> None:
+        if self._job.packing:
+            entry = entry._replace(token_counts=self._add_token_counts(entry.step))
         if self._collate_step:
             entry = entry._replace(collated=self._collate_step(entry.step))
         self._added_step_count += 1
@@ -117,6 +132,7 @@ class StepQueue(ABC):
             raise entry
         self.boundary = entry.step.boundary
         self._assembled_round = entry.assembled_round
+        self._taken_token_counts = entry.token_counts
         self._taken_step_count += 1
         self._taken_item_count += entry.item_count
         self._taken_byte_count += entry.byte_count
@@ -145,11 +161,23 @@ class StepQueue(ABC):
         """Return an example of this rank's most frequent kind of bad row, if it has seen one."""
 
     @abstractmethod
+    def find_blocking_read(self) -> tuple[float, str] | None:
+        """See `storage.retry.find_blocking_read`. This can wait for the pipeline process."""
+
+    @abstractmethod
     def _forward_event(self, event: PlannerEvent) -> None: ...
 
     @abstractmethod
     def _request_refill(self) -> None:
         """Have `Pipeline.release_steps` called, and `_refill_step_count` advanced."""
+
+    def _add_token_counts(self, step: Step) -> Any:
+        self._source_names, rows, lengths = step.all_source_names, step.rows, None
+        if isinstance(rows, PackedSequences):  # Otherwise, this rank has no sequence in the step.
+            lengths = rows.fragments[rows.fragment_offsets[1:] - 1, 2]
+        counts = np.bincount(step.ids[SOURCE_INDEX], lengths, len(self._source_names))
+        self._added_token_counts = self._added_token_counts + counts
+        return self._added_token_counts
 
     def _choose_refill_interval(self) -> float:
         """Return the steps until the next refill, whose wake-up is the largest cost of `next()`.

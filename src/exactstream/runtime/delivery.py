@@ -1,12 +1,14 @@
 """Passes a run's steps to the consumer, and records what it has consumed."""
 
 import logging
+import threading
 import time
 from collections import deque
 from contextlib import suppress
 from queue import Empty
 
 from exactstream.coordination.messages import Heartbeat
+from exactstream.metrics import Stall
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.step_queue import PrefetchedStep, StepQueue
 from exactstream.runtime.lifecycle import RunLifecycle, RunState
@@ -21,7 +23,11 @@ logger = logging.getLogger(__name__)
 
 
 class StepDelivery:
-    """The network thread calls `set_step_queue` and `get_heartbeat`, the consumer's all others."""
+    """The network thread calls `set_step_queue` and `get_heartbeat`, the consumer's all others.
+
+    Attributes:
+        training_start_time: When `take_step` last returned a step. None during the next call.
+    """
 
     step_queue: StepQueue  # Set before the run starts.
     _consumed_boundary: StepBoundary
@@ -29,7 +35,8 @@ class StepDelivery:
     def __init__(
         self, lifecycle: RunLifecycle, saver: CheckpointSaver, *, saves_checkpoints: bool
     ) -> None:
-        self.stall_seconds = 0.0
+        self.training_start_time: float | None = None
+        self.consumer_thread_id = 0
         self.startup_seconds: float | None = None
         self.row_count = 0
         self.bad_row_count = 0
@@ -41,7 +48,29 @@ class StepDelivery:
         self._saves_checkpoints = saves_checkpoints
         self._replayed_steps: deque[PrefetchedStep] | None = None  # They precede `step_queue`.
         self._create_time = time.monotonic()
-        self._wait_start_time: float | None = None
+        # The finished waits' duration and the current one's start. Other threads read both at once.
+        self._waits: tuple[float, float | None] = (0.0, None)
+        self._call_count = 0
+
+    @property
+    def current_wait_seconds(self) -> float:
+        start_time = self._waits[1]
+        return time.monotonic() - start_time if start_time else 0.0
+
+    @property
+    def stall_seconds(self) -> float:
+        has_iterated, (seconds, start_time) = self.has_iterated, self._waits
+        return seconds + (time.monotonic() - start_time if start_time and has_iterated else 0.0)
+
+    @property
+    def mean_training_seconds(self) -> float | None:
+        """The mean time between two calls of `take_step`, if known and none is running."""
+        if not (
+            self.startup_seconds and self._call_count > 1 and (end := self.training_start_time)
+        ):
+            return None
+        seconds = end - self._create_time - self.startup_seconds - self._waits[0]
+        return seconds / (self._call_count - 1)
 
     @property
     def has_iterated(self) -> bool:
@@ -67,7 +96,8 @@ class StepDelivery:
 
     def take_step(self) -> PrefetchedStep | None:
         """Return the next step to deliver, or None after the last."""
-        self._wait_start_time = start_time = time.monotonic()
+        stall_seconds, start_time = self._waits = self._waits[0], time.monotonic()
+        entry = self.training_start_time = None
         try:
             if self._lifecycle.is_running and self.skip_filter.is_unused:
                 while (entry := self._take_prefetched_step()) and not entry.step.global_item_count:
@@ -84,30 +114,32 @@ class StepDelivery:
                     self.check_usable()
             return entry
         finally:
-            self._wait_start_time = None
+            now = time.monotonic()
             if self.startup_seconds is None:
-                self.startup_seconds = time.monotonic() - self._create_time
+                self._waits, self.consumer_thread_id = (0.0, None), threading.get_ident()
+                self.startup_seconds = now - self._create_time
             else:
-                self.stall_seconds += time.monotonic() - start_time
+                self._waits = (stall_seconds + (now - start_time), None)
+            self._call_count += 1
+            self.training_start_time = now if entry else None
 
     def replay_steps(self, replay: SkipReplay) -> None:
         """Pass steps to `replay` instead of the consumer, until it is complete or the run ends."""
-        self._wait_start_time = time.monotonic()
+        self._waits = (0.0, time.monotonic())
         while replay.needs_step and self._lifecycle.state is RunState.STARTING:
             with suppress(Empty):
                 if (entry := self.step_queue.take_step(_POLL_SECONDS)) is None:
                     break
                 replay.add_step(entry)
-                self._wait_start_time = time.monotonic()
-        self._wait_start_time, self._replayed_steps = None, replay.kept_steps
+                self._waits = (0.0, time.monotonic())
+        self._waits, self._replayed_steps = (0.0, None), replay.kept_steps
 
-    def get_heartbeat(self) -> Heartbeat:
-        step_queue, start_time = self.step_queue, self._wait_start_time
+    def get_heartbeat(self, stall: Stall | None) -> Heartbeat:
+        step_queue, wait_seconds = self.step_queue, self.current_wait_seconds
         step = (self._consumed_boundary if self._lifecycle.is_started else step_queue.boundary).step
-        if start_time is None or step_queue.step_count:
-            return Heartbeat(step)
-        wait_seconds = time.monotonic() - start_time
-        return Heartbeat(step, wait_seconds, step_queue.is_waiting_for_peers)
+        if not wait_seconds or step_queue.step_count:
+            return Heartbeat(step, stall=stall)
+        return Heartbeat(step, wait_seconds, step_queue.is_waiting_for_peers, stall=stall)
 
     def _take_prefetched_step(self) -> PrefetchedStep | None:
         while True:

@@ -33,4 +33,6 @@ def collect_metrics(run: Run, settings: PipelineSettings) -> LoaderMetrics:
         pipeline_cpu_seconds=status.cpu_nanoseconds / 1e9,
         transform_seconds=sum(monitor.table.sum_call_seconds() for monitor in run.call_monitors),
         slow_transform_count=sum(monitor.slow_call_count for monitor in run.call_monitors),
+        token_counts=step_queue.get_token_counts(),
+        stall=run.get_stall(),
     )

@@ -12,7 +12,7 @@ from exactstream.coordination.messages import CheckpointKey, CursorReport, Heart
 from exactstream.coordination.transport.network import NetworkThread
 from exactstream.errors import DataError, LaunchError, TooManyBadRowsError
 from exactstream.ipc.child_process import ChildProcess
-from exactstream.metrics import ThreadTimer
+from exactstream.metrics import Stall, ThreadTimer
 from exactstream.order.events import PlannerEvent, SequencerEvent
 from exactstream.order.state import JobSettings, JobState, OmittedSteps, ResumeBlocks
 from exactstream.runtime.configuration import warn_about_balance
@@ -29,6 +29,7 @@ from exactstream.runtime.resources import LoaderResources
 from exactstream.runtime.saver import CheckpointSaver
 from exactstream.runtime.skip_filter import SkipFilter
 from exactstream.runtime.skip_replay import SkipReplay, create_replay_pipeline, explain_data_error
+from exactstream.runtime.stall_monitor import StallMonitor
 from exactstream.transform.call_monitor import CallMonitor
 
 _KEPT_STEP_SHARE = 1 / 8  # Of `max_bytes`, for replayed steps that the run then delivers.
@@ -64,6 +65,7 @@ class Run:
             self.lifecycle, self.saver, saves_checkpoints=resources.saves_checkpoints
         )
         self._resources = resources
+        self._stall_monitor = StallMonitor(self.delivery, self.lifecycle)
         self._omitted_steps: tuple[OmittedSteps, ...] = ()
         self._has_earlier_settings = False  # Whether the pipeline replays another order.
         self._close_lock = threading.Lock()
@@ -97,6 +99,9 @@ class Run:
     def should_stop(self, step: int) -> bool:
         self.delivery.check_usable()
         return self._network.session.stop_participant.should_stop(step)
+
+    def get_stall(self) -> Stall | None:
+        return self._network.session.stall if self.lifecycle.is_running else None
 
     def close(self, error: BaseException | None = None, *, is_exiting: bool = False) -> None:
         """Wait for pending checkpoints and leave the run.
@@ -244,6 +249,8 @@ class Run:
     def check_timers(self, now: float) -> None:
         for monitor in self.call_monitors:
             monitor.check_calls(now)
+        self._stall_monitor.update_stall(self.call_monitors)
 
     def get_heartbeat(self) -> Heartbeat:
-        return self.delivery.get_heartbeat() if self.split_count else Heartbeat()
+        stall = self._stall_monitor.stall
+        return self.delivery.get_heartbeat(stall) if self.split_count else Heartbeat()

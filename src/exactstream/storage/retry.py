@@ -4,7 +4,7 @@ import os
 import threading
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import TypeVar
 
 from exactstream.errors import ConfigurationError, ExactStreamError, StorageError
@@ -15,6 +15,7 @@ from exactstream.storage.base import (
     StorageStatistics,
     Store,
 )
+from exactstream.storage.priority import ReadPriority, current_priority
 
 Result = TypeVar("Result")
 
@@ -32,6 +33,7 @@ class RetryingStore(ABC):
 
     def __init__(self, location: str, options: StorageOptions) -> None:
         self.location = location
+        self.running_reads: set[tuple[float, str, ReadPriority]] = set()  # Start times and names.
         self._options = options
         self._process_id = os.getpid()
         self._closed = threading.Event()
@@ -56,7 +58,13 @@ class RetryingStore(ABC):
     ) -> bytes:
         if not 0 <= start <= stop:
             raise ConfigurationError(f"expected 0 <= start <= stop, got start={start}, stop={stop}")
-        return self._read_range(name, int(start), int(stop), object_size) if start < stop else b""
+        if start == stop:
+            return b""
+        self.running_reads.add(read := (time.monotonic(), name, current_priority.get()))
+        try:
+            return self._read_range(name, int(start), int(stop), object_size)
+        finally:
+            self.running_reads.discard(read)
 
     def create_object(self, name: str, data: bytes) -> bool:
         def create_or_compare() -> bool:
@@ -162,6 +170,18 @@ class RetryingStore(ABC):
     def _count_bytes_read(self, byte_count: int) -> None:
         with self._lock:
             self._bytes_read += byte_count
+
+
+def find_blocking_read(stores: Iterable[Store]) -> tuple[float, str] | None:
+    """Return the seconds so far and the URL of the oldest `read_range` that a step waits for."""
+    reads = (
+        (time.monotonic() - start_time, f"{store.location}/{name}")
+        for store in stores
+        if isinstance(store, RetryingStore)
+        for start_time, name, priority in store.running_reads.copy()
+        if priority.is_blocking
+    )
+    return max(reads, default=None)
 
 
 def check_conditional_create(store: Store, name: str, data: bytes) -> None:

@@ -1,4 +1,4 @@
-"""Asks the coordinators of earlier launches whether their runs can still commit.
+"""Asks the coordinators of other launches for their status, or whether they can still commit.
 
 The answers only delay a start or refuse it. The start record fences a run whatever it answered.
 """
@@ -8,18 +8,28 @@ import socket
 import time
 from dataclasses import dataclass
 
+from exactstream.checkpoint.status import RunStatus
 from exactstream.coordination.channel import Envelope, decode_frame, encode_frame
-from exactstream.coordination.messages import Liveness, Probe, ProbeReply
+from exactstream.coordination.messages import (
+    Liveness,
+    LivenessReply,
+    LivenessRequest,
+    StatusReply,
+    StatusRequest,
+)
 from exactstream.coordination.transport.address import Address
 from exactstream.coordination.transport.framing import HEADER_BYTES, add_frame_header
+from exactstream.coordination.transport.rendezvous import WRITER_KEY_PREFIX, StoreRendezvous
 from exactstream.errors import CoordinationError
+from exactstream.order.events import Message
+from exactstream.storage import Store
 from exactstream.threads import map_requests
 
 # A machine that lost power or is cut off answers nothing. The second attempt covers a lost packet.
 _CONNECT_SECONDS = (0.2, 0.4)
 # The kernel of a paused process still accepts connections.
 _REPLY_SECONDS = 1.5
-_MAX_REPLY_BYTES = 1024
+_MAX_REPLY_BYTES = 4 << 20  # A status can name the host of every rank.
 # How long a run may take to hear from its workers and its store: at first, and once it was live.
 _FIRST_CONFIRMATION_SECONDS = 3.0
 _LATER_CONFIRMATION_SECONDS = 15.0
@@ -29,25 +39,42 @@ logger = logging.getLogger(__name__)
 
 def probe_coordinator(address: Address) -> Liveness | None:
     """Return the coordinator's answer, `ENDED` if it has exited, or None if nothing answers."""
+    if (reply := _send_request(address, LivenessRequest(address.token))) is None:
+        return None
+    return reply.state if isinstance(reply, LivenessReply) else Liveness.ENDED
+
+
+def request_run_status(store: Store) -> RunStatus | None:
+    """Ask the newest run that commits to `store` for its status. This needs only one listing."""
+
+    def request_status(address: Address) -> RunStatus | None:
+        reply = _send_request(address, StatusRequest(address.token))
+        return reply.status if isinstance(reply, StatusReply) else None
+
+    entries = StoreRendezvous(store, WRITER_KEY_PREFIX).list_entries()
+    addresses = [entry.address for entry in entries if entry.key.startswith(WRITER_KEY_PREFIX)]
+    statuses = filter(None, map_requests(request_status, addresses, is_concurrent=True))
+    return max(statuses, key=lambda status: status.run_number, default=None)
+
+
+def _send_request(address: Address, request: LivenessRequest | StatusRequest) -> Message | None:
     for connect_seconds in _CONNECT_SECONDS:
         try:
             connection = socket.create_connection((address.hosts[0], address.port), connect_seconds)
         except ConnectionRefusedError:
-            return Liveness.ENDED
+            return LivenessReply(Liveness.ENDED)
         except (OSError, UnicodeError):
             continue
         try:
             with connection, connection.makefile("rb") as stream:
                 connection.settimeout(_REPLY_SECONDS)
-                request = encode_frame(Envelope(0, 0, Probe(address.token)))
-                connection.sendall(add_frame_header(request))
+                connection.sendall(add_frame_header(encode_frame(Envelope(0, 0, request))))
                 size = min(int.from_bytes(stream.read(HEADER_BYTES)), _MAX_REPLY_BYTES)
-                reply = decode_frame(stream.read(size)).message
+                return decode_frame(stream.read(size)).message
         except TimeoutError:
             return None
         except (OSError, CoordinationError):
             continue
-        return reply.state if isinstance(reply, ProbeReply) else Liveness.ENDED
     return None
 
 

@@ -68,7 +68,7 @@ class CoordinatorServer:
         self._is_direct = asyncio.Event()  # Whether this process accepts connections itself.
         # The accept time of each connection that has sent no complete frame, oldest first.
         self._new_connections: dict[Connection, float] = {}
-        self._dismissal_time = 0.0
+        self._shutdown_time = 0.0
         self._commit_thread = DaemonThreadPool(1, "commit")
         self._maintenance_thread = DaemonThreadPool(1, "maintenance")
         self._last_tasks: dict[DaemonThreadPool, asyncio.Future[Any]] = {}
@@ -116,7 +116,7 @@ class CoordinatorServer:
             lambda: bool(coordinator.error) or membership.is_complete, self._timeouts.peer_seconds
         )
         if not coordinator.error:
-            await self._dismiss_workers(release_seconds)
+            await self._shut_down_run(release_seconds)
         await self._wait_until(lambda: not coordinator.awaits_late_workers, late_worker_seconds)
         coordinator.publish_status(self._clock.get_time())
         if coordinator.error:
@@ -145,7 +145,7 @@ class CoordinatorServer:
         self._commit_thread.close()
         self._maintenance_thread.close()
 
-    async def _dismiss_workers(self, release_seconds: float) -> None:
+    async def _shut_down_run(self, release_seconds: float) -> None:
         coordinator, membership = self.coordinator, self.coordinator.membership
         members = membership.members
 
@@ -167,8 +167,8 @@ class CoordinatorServer:
             lambda: all(m.worker in membership.unanswered_workers for m in list_open_members()),
             _LINGER_SECONDS,
         )
-        self._dismissal_time = self._clock.get_time()
-        coordinator.dismiss_workers()
+        self._shutdown_time = self._clock.get_time()
+        coordinator.shut_down_run()
         await self._wait_until(lambda: not self.has_unfinished_workers(), 10 * _POLL_SECONDS)
 
     def _is_recently_heard(self, member: Member) -> bool:
@@ -179,10 +179,10 @@ class CoordinatorServer:
     def _may_reconnect(self, member: Member) -> bool:
         if not member.has_hung_up:
             return self._is_recently_heard(member)
-        # A hangup before the dismissal can be a reset that the worker has yet to notice.
+        # A hangup before the shutdown can be a reset that the worker has yet to notice.
         hangup_time = self.coordinator.membership.hangup_times.get(member.worker, math.inf)
         min_time = self._clock.get_time() - self._timeouts.reconnect_seconds
-        return not member.leave and min_time < hangup_time < self._dismissal_time
+        return not member.leave and min_time < hangup_time < self._shutdown_time
 
     async def _wait_until(self, predicate: Callable[[], bool], timeout_seconds: float) -> None:
         start_time = self._clock.get_time()

@@ -1,0 +1,89 @@
+"""Derives the cause of a job's stall from its workers' heartbeats. See journal/stall-causes.md."""
+
+import logging
+from collections import Counter
+from dataclasses import replace
+
+from exactstream.coordination.membership import Membership
+from exactstream.coordination.messages import RunSettings
+from exactstream.metrics import Stall
+from exactstream.order.planner import Planner
+
+# The time in which all live workers report a stall, or its end, and answer a `HeartbeatRequest`.
+_CONFIRMATION_SECONDS = 1.9
+
+logger = logging.getLogger(__name__)
+
+
+class StallCollector:
+    """Logs one line for each stall, and another if its cause changes.
+
+    Attributes:
+        stall: Set once the same kind of cause has lasted for `_CONFIRMATION_SECONDS`.
+    """
+
+    def __init__(self, settings: RunSettings, membership: Membership) -> None:
+        self.stall: Stall | None = None
+        self._settings = settings
+        self._membership = membership
+        self._kind: str | None = None
+        self._start_time = self._kind_time = 0.0
+        self._logged_causes: set[str] = set()
+
+    def update_stall(self, planner: Planner, now: float, overdue_seconds: float) -> None:
+        """A worker from which nothing has arrived for `overdue_seconds` counts as unresponsive."""
+        members = [member for member in self._membership.members.values() if not member.leave]
+        stalls = {m.worker: m.heartbeat.stall for m in members if m.heartbeat.stall}
+        if not stalls:
+            self.stall = self._kind = None
+            self._logged_causes.clear()
+            return
+        if self._kind is None:
+            self._start_time = now
+            self._membership.request_heartbeats()
+        cutoff_time = max(self._start_time, now - overdue_seconds)
+        silent = [member.worker for member in members if member.receive_time < cutoff_time]
+        seconds = max(stall.seconds for stall in stalls.values())
+        if silent and self._kind:
+            stalls = dict.fromkeys(silent, Stall("rank", seconds, "does not answer"))
+        elif not (stalls := self._select_causes(stalls, planner, seconds)):
+            self.stall = None
+            return
+        stall = self._summarize_stalls(stalls)
+        if (kind := "own data" if stall.is_in_pipeline else stall.cause) != self._kind:
+            self._kind, self._kind_time = kind, now
+        self.stall = stall if now - self._kind_time >= _CONFIRMATION_SECONDS else None
+        if self.stall and stall.cause not in self._logged_causes:
+            self._logged_causes.add(stall.cause)
+            # All ranks together also leave the training loop to evaluate or to save a model.
+            is_ordinary = stall.cause == "training" and len(stalls) == len(members)
+            logger.log(logging.INFO if is_ordinary else logging.WARNING, "Stall: %s", stall)
+
+    def _select_causes(
+        self, stalls: dict[int, Stall], planner: Planner, seconds: float
+    ) -> dict[int, Stall]:
+        """Return the stalls, by worker, that are not the effect of another worker's."""
+        if in_pipeline := {w: stall for w, stall in stalls.items() if stall.is_in_pipeline}:
+            return in_pipeline
+        members = self._membership.members
+        min_step = min(members[worker].heartbeat.step for worker in stalls)
+        stalls = {w: stall for w, stall in stalls.items() if members[w].heartbeat.step == min_step}
+        if any(stall.cause == "rank" for stall in stalls.values()):
+            stall = Stall("rank", seconds, "has not prefetched the next step")
+            return dict.fromkeys(planner.list_awaited_workers(), stall)
+        # In lock-step, the healthy ranks all wait in the same collective call.
+        counts = Counter(stall.subject for stall in stalls.values())
+        min_count = min(counts.values())
+        return {w: stall for w, stall in stalls.items() if counts[stall.subject] == min_count}
+
+    def _summarize_stalls(self, stalls: dict[int, Stall]) -> Stall:
+        """Return the longest of `stalls`, with its rank and host."""
+        worker = max(stalls, key=lambda worker: stalls[worker].seconds)
+        workers = (other for other in stalls if stalls[other].cause == stalls[worker].cause)
+        member = self._membership.members.get(worker)  # An awaited worker may not have joined.
+        return replace(
+            stalls[worker],
+            rank=worker % self._settings.world_size,
+            host=member.host_name if member else "",
+            rank_count=len(self._settings.get_ranks(workers)),
+        )

@@ -1,0 +1,120 @@
+"""Finds out what delays this worker's steps. See journal/stall-causes.md."""
+
+import sys
+import threading
+import time
+import traceback
+from collections import Counter, deque
+from collections.abc import Sequence
+from itertools import islice
+from typing import NamedTuple
+
+from exactstream.metrics import Stall, StallCause
+from exactstream.runtime.delivery import StepDelivery
+from exactstream.runtime.lifecycle import RunLifecycle
+from exactstream.transform.call_monitor import CallMonitor
+
+# A worker is stalled once it has spent `_MIN_WAIT_SECONDS` of the last `_WINDOW_SECONDS` in next().
+_MIN_WAIT_SECONDS = 1.0
+_WINDOW_SECONDS = 4.0
+# The training code is stalled once a step has taken twice the mean duration plus this margin.
+_TRAINING_MARGIN_SECONDS = 2.5
+_STARTUP_SECONDS = 60.0  # Allowed for imports before the first batch, and for compilation after it.
+_SAMPLE_COUNT = 9
+_SAMPLE_INTERVAL_SECONDS = 0.08
+_STACK_FRAME_COUNT = 3
+
+
+class _Sample(NamedTuple):
+    time: float
+    cause: StallCause
+    read: tuple[float, str] | None = None
+
+
+class StallMonitor:
+    """Compares counters at each timer check. Only during a stall does it sample the pipeline.
+
+    Attributes:
+        stall: This worker's own observation, from which the coordinator derives the job's.
+    """
+
+    def __init__(self, delivery: StepDelivery, lifecycle: RunLifecycle) -> None:
+        self.stall: Stall | None = None
+        self._delivery = delivery
+        self._lifecycle = lifecycle
+        self._wait_history: deque[tuple[float, float]] = deque()  # Times, with the total wait.
+        self._wait_start_time: float | None = None
+        self._sampler: threading.Thread | None = None
+        self._samples: list[_Sample] = []
+        self._last_rows = ""  # Those that the transform was last seen at.
+        self._sampled_stall: Stall | None = None
+
+    def update_stall(self, monitors: Sequence[CallMonitor]) -> None:
+        """The network thread calls this periodically. It never blocks."""
+        delivery, history, now = self._delivery, self._wait_history, time.monotonic()
+        history.append((now, delivery.stall_seconds))
+        while history[0][0] < now - _WINDOW_SECONDS:
+            history.popleft()
+        wait_seconds = max(history[-1][1] - history[0][1], delivery.current_wait_seconds)
+        if wait_seconds < _MIN_WAIT_SECONDS or not self._lifecycle.is_running:
+            self._wait_start_time = self._sampled_stall = None
+            self._last_rows = ""
+        elif not (self._sampler and self._sampler.is_alive()):
+            self._wait_start_time = self._wait_start_time or now - wait_seconds
+            self._sampler = threading.Thread(
+                target=self._sample_pipeline,
+                args=(monitors, self._wait_start_time),
+                name="exactstream-stall",
+                daemon=True,
+            )
+            self._sampler.start()
+        self.stall = self._find_training_stall(now) or self._sampled_stall
+
+    def _find_training_stall(self, now: float) -> Stall | None:
+        delivery = self._delivery
+        if not (self._lifecycle.is_running and (start_time := delivery.training_start_time)):
+            return None
+        mean_seconds = delivery.mean_training_seconds
+        limit = 2 * mean_seconds + _TRAINING_MARGIN_SECONDS if mean_seconds else _STARTUP_SECONDS
+        if now - start_time < limit:
+            return None
+        frame = sys._current_frames().get(delivery.consumer_thread_id)
+        frames = islice(traceback.walk_stack(frame), _STACK_FRAME_COUNT) if frame else ()
+        lines = (f"{f.f_code.co_filename}:{line} ({f.f_code.co_name})" for f, line in frames)
+        return Stall("training", now - start_time, ", called from ".join(lines))
+
+    def _sample_pipeline(self, monitors: Sequence[CallMonitor], start_time: float) -> None:
+        """Add samples, and set `_sampled_stall` to the most frequent cause in the window."""
+        for _ in range(_SAMPLE_COUNT):
+            time.sleep(_SAMPLE_INTERVAL_SECONDS)
+            if sample := self._take_sample(monitors):
+                self._samples.append(sample)
+        now = time.monotonic()
+        self._samples = [s for s in self._samples if s.time > now - _WINDOW_SECONDS]
+        if not self._samples:
+            return
+        cause = Counter(sample.cause for sample in self._samples).most_common(1)[0][0]
+        subject, read_seconds = "", None
+        if cause == "store":
+            read_seconds, subject = max(sample.read for sample in self._samples if sample.read)
+        elif cause == "transform":
+            rows = " or ".join(filter(None, (monitor.describe_calls() for monitor in monitors)))
+            subject = self._last_rows = rows or self._last_rows
+        self._sampled_stall = Stall(cause, now - start_time, subject, read_seconds)
+
+    def _take_sample(self, monitors: Sequence[CallMonitor]) -> _Sample | None:
+        """Return what a running `next()` call is waiting for."""
+        delivery, now = self._delivery, time.monotonic()
+        if not (self._lifecycle.is_running and (wait_seconds := delivery.current_wait_seconds)):
+            return None
+        step_queue = delivery.step_queue
+        is_collating = step_queue.step_count > 0
+        is_waiting_for_peers = not is_collating and step_queue.is_waiting_for_peers
+        if not (is_collating or is_waiting_for_peers):
+            if any(record.get_call() for monitor in monitors for record in monitor.table.records):
+                return _Sample(now, "transform")
+            if read := step_queue.find_blocking_read():
+                return _Sample(now, "store", read)
+        if not delivery.has_iterated and wait_seconds < _STARTUP_SECONDS:
+            return None
+        return _Sample(now, "rank" if is_waiting_for_peers else "pipeline")
