@@ -29,3 +29,17 @@ latency and one request in 200 delayed by 5 s. The first step took 3.09 s and 2,
 
 Its slowest commit took 5.0 s. A commit's write is the only request of its client, so no later answer ever triggered a hedge.
 Conditional writes are now hedged by a plain timer. Only the coordinator writes, so that cannot double a burst.
+
+## Request sizes
+
+At first every request after the first step had 1 MiB. The simulated drop to a fifth of the bandwidth passed, but it came at step 20.
+On real stores it came 10 s after the launch, near step 12, and the job stalled for 29% (one machine) and 48% (a cluster): all 2,048 second
+requests, 2 GB in all, fell due within 13 s. A request now covers 20 steps plus those that remain until its deadline.
+
+| Step of the drop | Simulated wait with 1 MiB, s | With growing requests, s |
+|---|---|---|
+| 4 | 11.6 | 0 |
+| 10 | 4.0 | 0 |
+| 20 | 0 | 0 |
+
+A commit takes about 7 s in each of these runs, because read-ahead at ten times the consumption exceeds the reduced bandwidth.

@@ -19,9 +19,10 @@ def test_only_the_first_step_waits(world_size, is_resume):
     assert max(job.commit_seconds) < 0.5
 
 
-def test_no_step_waits_when_the_bandwidth_falls_to_a_fifth():
+@pytest.mark.parametrize("step", [10, 20])
+def test_no_step_waits_when_the_bandwidth_falls_to_a_fifth(step):
     job = SimulatedJob(8, SPLIT_COUNT)
-    job.run_until_step(20)
+    job.run_until_step(step)
     job.store.bytes_per_second /= 5
     job.run_until_step(240)
     assert sum(job.waits[1:]) == 0

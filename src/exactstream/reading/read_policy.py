@@ -1,7 +1,7 @@
 """Decides when a rank's reads start, and how large they are. See journal/read-policy.md.
 
-1. Until all ranks have taken their first step, a request covers `FIRST_STEP_COUNT` steps of its
-   lane. Later ones are as large as memory allows, up to `MAX_REQUEST_BYTES`.
+1. A request covers `FIRST_STEP_COUNT` steps of its queue, plus as many as remain until its
+   deadline, up to `MAX_REQUEST_BYTES`. A store that falls behind thus gets smaller requests.
 2. A read that a step needs within `_URGENT_SECONDS` is *urgent*. It starts at once, and is hedged.
 3. All other reads are *read-ahead*. They start in the order of their deadlines, evenly spaced, so
    that they form no queue in the store that urgent reads and commits would wait in.
@@ -121,8 +121,9 @@ class ReadPolicy:
             return None
         if not self._has_memory(demand, deadline):
             return None
-        max_item_count = math.inf if demand.is_read_ahead_allowed else FIRST_STEP_COUNT
-        limits = (demand.stored_bytes_per_lane / 2, max_item_count * demand.batch_size)
+        item_count: float = FIRST_STEP_COUNT * demand.batch_size
+        item_count += max(0, deadline - demand.consumed_item_count)
+        limits = (demand.stored_bytes_per_lane / 2, item_count)
         if deadline <= urgent_deadline or not demand.has_high_latency:
             return self._reads.take_request(*limits)
         if not demand.is_read_ahead_allowed or 2 * len(self._running) >= self._request_count:

@@ -101,8 +101,7 @@ class ReadQueue:
         lane_count = self.lane_counts.item(queue_id)
         max_block_bytes = min(max_bytes, MAX_REQUEST_BYTES)
         max_bytes = min(max_bytes, max(_MIN_LANE_REQUEST_BYTES, MAX_REQUEST_BYTES / lane_count))
-        if max_item_count < math.inf:
-            max_bytes = min(max_bytes, max_item_count * self.byte_rates.item(queue_id) / lane_count)
+        max_bytes = min(max_bytes, max_item_count * self.byte_rates.item(queue_id))
         entry_ids = np.array(self._list_adjacent_entries(entry_id, max_bytes, max_block_bytes))
         byte_count, source_index = cache.request_blocks(entry_ids), cache.get_source_index(entry_id)
         source, blocks = self._block_tables[source_index].source, cache.blocks[entry_ids].tolist()
