@@ -12,6 +12,7 @@ from collections import defaultdict, deque
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
+from itertools import pairwise
 from operator import attrgetter, call
 from typing import NamedTuple
 
@@ -24,8 +25,10 @@ from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.records import CheckpointEntry, Skip
 from exactstream.checkpoint.skips import RunOrder, SkipStore, list_withheld_skips
-from exactstream.errors import CheckpointError, ConfigurationError, TransformError
+from exactstream.errors import CheckpointError, ConfigurationError, DataError, TransformError
 from exactstream.index import Index
+from exactstream.index.exclusions import ExclusionRequest
+from exactstream.index.shuffled.tombstones import locate_file_rows, read_tombstones
 from exactstream.options import PrefetchOptions
 from exactstream.order import step_rows
 from exactstream.order.buffers import RowResults, SkippedRows
@@ -34,9 +37,11 @@ from exactstream.order.layout import LayoutCache
 from exactstream.order.layout_base import Layout
 from exactstream.order.packing import PackedSequence
 from exactstream.order.planner import Planner
+from exactstream.order.queues import CURSOR
 from exactstream.order.resume import create_initial_state
+from exactstream.order.row_ranges import RowRanges
 from exactstream.order.sequencer import Sequencer
-from exactstream.order.shuffle import IntArray
+from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.order.state import BadRow, JobSettings, JobState
 from exactstream.order.steps import Step, StepBoundary
 from exactstream.order.transitions import PhaseTables
@@ -54,7 +59,11 @@ _LISTED_BAD_ROW = BadRow("", 0, 0, 0, "", "", "")  # A buffer needs a value, and
 
 
 class StepItem(msgspec.Struct, omit_defaults=True):
-    """A row. For a packed sequence, `row_id` is the first of `packed_row_ids`."""
+    """A row. For a packed sequence, `row_id` is the first of `packed_row_ids`.
+
+    If the item depends on a row that a takedown has erased, its rows are among `candidate_row_ids`,
+    of which `row_id` is the first, and the packed rows and the token offsets are unknown.
+    """
 
     source: str
     source_epoch: int
@@ -65,6 +74,7 @@ class StepItem(msgspec.Struct, omit_defaults=True):
     packed_row_ids: list[int] | None = None
     first_token_offset: int | None = None
     token_offsets: list[int] | None = None
+    candidate_row_ids: list[int] | None = None
 
 
 class ReplayedStep(msgspec.Struct):
@@ -86,6 +96,13 @@ class _Interval(NamedTuple):
 
     def select_steps(self, steps: range) -> range:
         return range(steps.start, min(steps.stop, self.stop.step)) if self.stop else steps
+
+
+class _InexactQueue(NamedTuple):
+    """A queue's rows from the start of an interval, and the index of the first erased one."""
+
+    row_ids: list[int]
+    erased_index: int
 
 
 class StepReplayer:
@@ -138,14 +155,13 @@ class StepReplayer:
             if reads_data:
                 found = replay.replay_from_data(transform_pool)
             else:
-                found = self._replay_from_list(replay)
+                found = list(map(_describe_step, self._replay_from_list(replay)))
             if not found:
                 raise ConfigurationError(f"the job ends before step {steps.start}")
             for step in found:
-                is_skipped = any(step.step in skipped_steps for skipped_steps in skipped)
-                yield ReplayedStep(
-                    step.step, step.epoch, is_skipped, _locate_items(_list_items(step), builds)
-                )
+                step.is_skipped = any(step.step in skipped_steps for skipped_steps in skipped)
+                _locate_items(step.items, builds)
+                yield step
             steps = steps[len(found) :]
 
     def _read_omitted_steps(
@@ -229,13 +245,62 @@ class _IntervalReplay:
         except TransformError:
             return None  # The interval starts in a tail that has a bad row outside the list.
 
-    def replay_from_data(self, transform_pool: TransformPool | None) -> list[Step]:
-        found = self._replay_interval(_DecodedJob(self.interval, self.indexes, transform_pool))
+    def replay_from_data(self, pool: TransformPool | None) -> list[ReplayedStep]:
+        if erased := _find_unexcluded_tombstones(self.indexes):
+            found = self._replay_without_rows(erased, pool)
+        else:
+            steps = self._replay_interval(_DecodedJob(self.interval, self.indexes, pool))
+            found = None if steps is None else list(map(_describe_step, steps))
         if found is None:
             raise ConfigurationError(
                 f"replaying step {self.steps.start} does not reproduce the next checkpoint: the "
                 "transform differs from the job's"
             )
+        return found
+
+    def _replay_without_rows(
+        self, erased: Mapping[str, RowRanges], pool: TransformPool | None
+    ) -> list[ReplayedStep] | None:
+        """Like `_replay_interval`, as if the `erased` rows had given no items.
+
+        Within a phase, queues are independent. Each is exact up to its first erased row, and from
+        there on at least as far as in the job. Only the exact ones are compared with `stop`.
+        """
+        start, stop, indexes = self.interval.start, self.interval.stop, dict(self.indexes)
+        for name, rows in erased.items():
+            request, recorded = ExclusionRequest(row_ranges=rows), start.exclusions.get(name)
+            indexes[name] = indexes[name].exclude_rows(
+                request.extend_exclusions(indexes[name], recorded, ())
+            )
+        job, found = _DecodedJob(self.interval, indexes, pool), []
+        listed_job, boundary = _ListedJob(self.interval, self.indexes, {}), job.sequencer.start
+        for step in job.iterate_steps(stop.step if stop else self.steps.stop):
+            if not job.is_in_first_phase(step.boundary):
+                break
+            boundary = step.boundary
+            if step.step in self.steps:
+                found.append(_describe_step(step))
+                _mark_unknown_items(
+                    found[-1].items, listed_job.find_inexact_queues(boundary, erased)
+                )
+        if not found:
+            raise DataError(
+                f"step {self.steps.start} cannot be replayed: since the checkpoint at step "
+                f"{start.step}, rows have moved between splits or the job has ended, and that "
+                "depends on rows that a takedown has erased"
+            )
+        if stop and (boundary.step, start.phase) == (stop.step, stop.phase):
+            inexact_queues = listed_job.find_inexact_queues(boundary, erased)
+            sources = zip(
+                start.phase.sources, boundary.cursors.list_cursors(), stop.cursors, strict=True
+            )
+            for source, replayed, saved in sources:
+                is_equal = np.equal(
+                    [replayed.cursors, replayed.token_offsets], [saved.cursors, saved.token_offsets]
+                )
+                split_ids = np.flatnonzero(~is_equal.all(axis=0)).tolist()
+                if any((source.settings.name, i) not in inexact_queues for i in split_ids):
+                    return None
         return found
 
     def _replay_interval(self, job: "_SingleRankJob") -> list[Step] | None:
@@ -284,6 +349,10 @@ class _SingleRankJob(ABC):
                 return
             else:
                 self._advance_rounds(stop_step - next_step)
+
+    def is_in_first_phase(self, boundary: StepBoundary) -> bool:
+        phase_index = self._planner.find_phase_index(boundary.slot, boundary.phase_index)
+        return phase_index in (None, 0)
 
     def matches_state(self, boundary: StepBoundary, state: JobState) -> bool:
         phase_index = self._planner.find_phase_index(boundary.slot, boundary.phase_index)
@@ -356,25 +425,53 @@ class _ListedJob(_SingleRankJob):
         self._layouts = LayoutCache(self._settings)
         self.sequencer = Sequencer(self._settings, self._start, 0, 1, self._send_event)
 
-    def _handle_event(self, event: PlannerEvent) -> None:
-        self.sequencer.handle_event(event)
+    def find_inexact_queues(
+        self, boundary: StepBoundary, erased: Mapping[str, RowRanges]
+    ) -> dict[tuple[str, int], _InexactQueue]:
+        """Return the queues that reach an `erased` row by `boundary`, by source name and split ID.
 
-    def _advance_rounds(self, step_count: int) -> None:
+        This job must be at its start, and `boundary` in the same phase.
+        """
+        sequencer, queues = self.sequencer, {}
+        snapshot, stop_cursors = sequencer.start.cursors, boundary.cursors.list_cursors()
+        stops = [np.add(c.cursors, np.sign(c.token_offsets)) for c in stop_cursors]
+        demands = np.concatenate(stops)[snapshot.cells] - snapshot.values[:, CURSOR]
+        for name, _, queue_ids, counts, row_ids in self._list_demanded_rows(demands):
+            is_erased = erased.get(name, RowRanges()).contains_rows(row_ids)
+            if excluded := self._indexes[name].selection.excluded:
+                is_erased &= ~excluded.contains_rows(row_ids)
+            for queue_id, (i, j) in zip(queue_ids, pairwise(compute_offsets(counts)), strict=True):
+                if is_erased[i:j].any():
+                    queue = _InexactQueue(row_ids[i:j].tolist(), int(is_erased[i:j].argmax()))
+                    queues[name, snapshot.cells.item(queue_id) % sequencer.split_count] = queue
+        return queues
+
+    def _list_demanded_rows(
+        self, demands: IntArray
+    ) -> Iterator[tuple[str, int, IntArray, IntArray, IntArray]]:
+        """Yield each source's name and epoch, its queues' IDs and demands, and the row IDs."""
         sequencer, queue_sources = self.sequencer, self.sequencer.queues.source_indices
-        item_count = (step_count - 1) * min(self._settings.batch_sizes)
-        stop_slot = sequencer.get_required_slot() + min(item_count, _MAX_LISTED_ITEM_COUNT)
-        demands = sequencer.get_demands(stop_slot)
         for source in np.unique(queue_sources[demands > 0]).tolist():
             name, epoch = sequencer.source_names[source], sequencer.source_epochs.item(source)
             source_demands, index = demands * (queue_sources == source), self._indexes[name]
             queue_ids, counts, positions = sequencer.list_next_positions(source_demands)
             layout = self._layouts.get_layout(sequencer.schedule.phase, source, index)
-            row_ids = _locate_row_ids(index, layout, positions)
+            yield name, epoch, queue_ids, counts, _locate_row_ids(index, layout, positions)
+
+    def _handle_event(self, event: PlannerEvent) -> None:
+        self.sequencer.handle_event(event)
+
+    def _advance_rounds(self, step_count: int) -> None:
+        sequencer = self.sequencer
+        item_count = (step_count - 1) * min(self._settings.batch_sizes)
+        stop_slot = sequencer.get_required_slot() + min(item_count, _MAX_LISTED_ITEM_COUNT)
+        demands = sequencer.get_demands(stop_slot)
+        for name, epoch, queue_ids, counts, row_ids in self._list_demanded_rows(demands):
             is_bad = np.isin(row_ids, list(self._bad_row_ids.get((name, epoch), ())))
             bad_rows = dict.fromkeys(is_bad.nonzero()[0].tolist(), _LISTED_BAD_ROW)
             values = ObjectRows(np.empty(len(row_ids), object))
             results = RowResults(queue_ids, counts, row_ids, values, bad_rows)
-            if excluded := index.selection.excluded:
+            if excluded := self._indexes[name].selection.excluded:
                 offsets = excluded.contains_rows(row_ids).nonzero()[0]
                 results = results._replace(skipped=SkippedRows(offsets))
             sequencer.buffer.add_rows(results)
@@ -390,6 +487,30 @@ def _select_builds(indexes: Mapping[str, Index], state: JobState) -> dict[str, I
         )
         for name, index in indexes.items()
     }
+
+
+def _find_unexcluded_tombstones(indexes: Mapping[str, Index]) -> dict[str, RowRanges]:
+    """Return the erased rows of each source that does not exclude all of them."""
+    erased = {}
+    for name, index in indexes.items():
+        if tombstones := read_tombstones(index.stores[0]):
+            rows = locate_file_rows(index.list_files(), tombstones)
+            if index.selection.filter_row_ids(rows.find_row_ids(np.arange(rows.row_count))):
+                erased[name] = rows
+    return erased
+
+
+def _mark_unknown_items(
+    items: Sequence[StepItem], queues: Mapping[tuple[str, int], _InexactQueue]
+) -> None:
+    for item in items:
+        if queue := queues.get((item.source, item.split_id)):
+            row_ids = item.packed_row_ids or [item.row_id]
+            first, last = map(queue.row_ids.index, (row_ids[0], row_ids[-1]))
+            if last > queue.erased_index:
+                item.candidate_row_ids = queue.row_ids[min(first, queue.erased_index) : last + 1]
+                item.row_id = item.candidate_row_ids[0]
+                item.packed_row_ids = item.first_token_offset = item.token_offsets = None
 
 
 def _locate_row_ids(index: Index, layout: Layout, positions: IntArray) -> IntArray:
@@ -416,13 +537,13 @@ def _group_fragments(source_name: str, matrix: IntArray, is_packed: bool) -> Ite
         yield item
 
 
-def _list_items(step: Step) -> list[StepItem]:
+def _describe_step(step: Step) -> ReplayedStep:
     items = list(map(StepItem, step.source_names, step.source_epochs, step.split_ids, step.row_ids))
     for item, value in zip(items, step.items, strict=True):
         if isinstance(value, PackedSequence):
             item.packed_row_ids, item.first_token_offset = value.row_ids, value.first_token_offset
             item.token_offsets = value.token_offsets
-    return items
+    return ReplayedStep(step.step, step.epoch, False, items)
 
 
 def _locate_items(items: list[StepItem], indexes: Mapping[str, Index]) -> list[StepItem]:

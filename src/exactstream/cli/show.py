@@ -191,14 +191,21 @@ def _replay_steps(
 
 
 def _print_step(step: ReplayedStep) -> None:
-    is_packed = step.items[0].packed_row_ids is not None
+    known_items = [item for item in step.items if item.candidate_row_ids is None]
+    is_packed = any(item.packed_row_ids for item in known_items)
+    unit = "sequences" if is_packed else "rows" if known_items else "items"
     print_line(
         f"Step {step.step}, epoch {step.epoch}: {len(step.items):,} "
-        f"{'sequences' if is_packed else 'rows'}{', skipped by a rollback' * step.is_skipped}"
+        f"{unit}{', skipped by a rollback' * step.is_skipped}"
     )
     headers = ["split", "source", "row ID", "path", "row index", "token offsets", "all row IDs"]
     headers = headers if is_packed else headers[:-2]
     get_cells = attrgetter(
         "split_id", "source", "row_id", "path", "row_index", "token_offsets", "packed_row_ids"
     )
-    print_table(headers, [get_cells(item)[: len(headers)] for item in step.items])
+    if known_items:
+        print_table(headers, [get_cells(item)[: len(headers)] for item in known_items])
+    if unknown_items := [item for item in step.items if item.candidate_row_ids]:
+        print_line(f"{len(unknown_items):,} of them depend on rows that a takedown has erased:")
+        get_cells = attrgetter("split_id", "source", "candidate_row_ids")
+        print_table(["split", "source", "candidate row IDs"], map(get_cells, unknown_items))
