@@ -5,7 +5,7 @@ import os
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 from exactstream.cli.arguments import (
@@ -15,12 +15,21 @@ from exactstream.cli.arguments import (
     parse_count,
     parse_number,
 )
-from exactstream.cli.output import add_json_option, format_bytes, print_json, print_line
+from exactstream.cli.output import (
+    add_json_option,
+    format_bytes,
+    print_json,
+    print_line,
+    print_table,
+)
 from exactstream.cli.token_arguments import add_token_options, create_token_options
-from exactstream.index.build import IndexSummary, build_index
+from exactstream.estimation.index_cost import IndexEstimate, estimate_index
+from exactstream.index.build import IndexSummary, build_index, choose_scan_options
 from exactstream.index.builder import ReportProgress
+from exactstream.index.listing import list_data_files
+from exactstream.index.selection import SelectionRequest
 from exactstream.runtime.environment import detect_rank
-from exactstream.storage import StorageOptions
+from exactstream.storage import StorageOptions, open_store
 
 _MAX_LISTED_IGNORED_PATHS = 10
 _LOG_INTERVAL_SECONDS = 30.0
@@ -96,6 +105,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="SECONDS",
         help="how long a rank waits while no other rank finishes a file (default: %(default)g)",
     )
+    parser.add_argument(
+        "--dry-run",
+        action="store_true",
+        help="estimate a first build's size and CPU time from a sample; writes only to TMPDIR",
+    )
     add_token_options(parser)
     add_storage_options(parser, StorageOptions().retry_timeout_seconds)
     add_json_option(parser)
@@ -106,6 +120,10 @@ def run_command(arguments: argparse.Namespace) -> int:
     paths = None
     if arguments.paths_from:
         paths = _read_paths(arguments.paths_from, arguments.data_location)
+    if arguments.dry_run:
+        if rank == 0:
+            (print_json if arguments.json else _print_estimate)(_estimate_index(arguments, paths))
+        return 0
     with _show_progress() as report_progress:
         summary = build_index(
             arguments.data_location,
@@ -130,6 +148,44 @@ def run_command(arguments: argparse.Namespace) -> int:
     if rank == 0:
         (print_json if arguments.json else _print_summary)(summary)
     return 0
+
+
+def _estimate_index(arguments: argparse.Namespace, paths: list[str] | None) -> IndexEstimate:
+    storage, token_files = create_storage_options(arguments), create_token_options(arguments)
+    with (
+        closing(open_store(arguments.data_location, storage)) as data_store,
+        closing(open_store(arguments.index_location, storage)) as index_store,
+    ):
+        globs = arguments.pattern or [], arguments.exclude or []
+        request = SelectionRequest(*globs, index_store.location, storage, token_files)
+        files, _ = list_data_files(data_store, request, paths)
+        options = choose_scan_options(
+            files,
+            arguments.block_bytes,
+            arguments.always_copy,
+            arguments.prefer_in_place,
+            token_files,
+            arguments.columns,
+        )
+        return estimate_index(
+            data_store, index_store, files, options, arguments.allow_damaged, storage
+        )
+
+
+def _print_estimate(estimate: IndexEstimate) -> None:
+    print_line(
+        f"Sampled {estimate.sampled_file_count:,} of {estimate.file_count:,} files "
+        f"({format_bytes(estimate.sampled_byte_count)} of "
+        f"{format_bytes(estimate.data_byte_count)}). A first build would have about:"
+    )
+    copy_label = "Shuffled copy" if estimate.has_shuffled_copy else "Seekable copies"
+    rows = [
+        ("Rows", f"{estimate.row_count:,}"),
+        ("Index", format_bytes(estimate.table_byte_count)),
+        (copy_label, format_bytes(estimate.sidecar_byte_count)),
+        ("CPU time", f"{estimate.cpu_seconds:,.0f} s ({estimate.cpu_seconds / 3600:,.2f} hours)"),
+    ]
+    print_table([], rows)
 
 
 def _read_paths(list_path: Path, data_location: str) -> list[str]:

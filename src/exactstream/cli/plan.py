@@ -2,11 +2,15 @@
 
 Several indexes form a mixture. Memory excludes the interpreters, their libraries and the
 transform's own state. With packing, a token is taken to come from four decoded bytes of text.
+Lost time is that of a resume, without a transform's time. It needs the limits of the store.
 A batch size or a weight may be a schedule, such as 0:512,1000:2048.
 """
 
 import argparse
+import subprocess
+import sys
 from contextlib import ExitStack
+from dataclasses import replace
 
 from exactstream.cli.arguments import (
     add_storage_options,
@@ -28,6 +32,7 @@ from exactstream.cli.output import (
 )
 from exactstream.estimation import JobPlan, PlanRequest, compute_plan
 from exactstream.estimation.forecast import JobForecast
+from exactstream.estimation.store_limits import StoreLimits, measure_store_limits
 from exactstream.options import LoaderOptions
 from exactstream.runtime.configuration import MAX_SPLIT_COUNT, open_sources
 from exactstream.validation import check_number, check_optional_count
@@ -64,6 +69,27 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         default=PlanRequest.prefetch_max_bytes,
         metavar="COUNT",
     )
+    add(
+        "--startup-seconds",
+        type=parse_number,
+        metavar="SECONDS",
+        help="a worker's time for imports (default: that of the loader alone, on this machine)",
+    )
+    add = parser.add_mutually_exclusive_group().add_argument
+    add(
+        "--measure-store",
+        type=parse_number,
+        nargs="?",
+        const=5.0,
+        metavar="SECONDS",
+        help="saturate the store with reads, in three phases of this duration (default: 5)",
+    )
+    add(
+        "--store-limits",
+        type=parse_number,
+        nargs=3,
+        metavar=("REQUESTS_PER_SECOND", "BYTES_PER_SECOND", "LATENCY_SECONDS"),
+    )
     add_json_option(parser)
     add_storage_options(parser)
 
@@ -91,13 +117,51 @@ def run_command(arguments: argparse.Namespace) -> int:
     options = LoaderOptions(storage=create_storage_options(arguments))
     sources = {str(i): s for i, s in enumerate(request.create_sources(arguments.index_location))}
     with ExitStack() as stack:
-        indexes = map(stack.enter_context, open_sources(sources, options).values())
-        plan = compute_plan(list(indexes), request)
+        indexes = list(map(stack.enter_context, open_sources(sources, options).values()))
+        limits = arguments.store_limits and StoreLimits(*arguments.store_limits)
+        if (seconds := arguments.measure_store) is not None:
+            limits = measure_store_limits(indexes, check_number("--measure-store", seconds, 0.1))
+        if (startup_seconds := arguments.startup_seconds) is None:
+            startup_seconds = _measure_import_seconds() if limits else 0.0
+        check_number("startup_seconds", startup_seconds, 0)
+        request = replace(request, store_limits=limits, startup_seconds=startup_seconds)
+        plan = compute_plan(indexes, request)
     if arguments.json:
         print_json(plan)
     else:
         _print_plan(plan, arguments.index_location)
     return 0
+
+
+def _measure_import_seconds() -> float:
+    """Use the main thread's CPU time, which other load on this machine affects least."""
+    code = "import exactstream.loader, exactstream.storage.remote, time; print(time.thread_time())"
+    return float(subprocess.check_output([sys.executable, "-c", code]).split()[-1])
+
+
+def _print_store_load(plan: JobPlan) -> None:
+    rows = [
+        (
+            world.world_size,
+            f"{world.requests_per_second:,.1f}",
+            f"{format_bytes(world.bytes_per_second)}/s",
+            f"{world.epoch_request_count:,}",
+            f"{world.resume_request_count:,}",
+            "-" if world.resume_lost_seconds is None else f"{world.resume_lost_seconds:.1f} s",
+        )
+        for world in plan.worlds
+    ]
+    print_table(
+        ["workers", "requests/s", "bandwidth", "per epoch", "per resume", "lost time"], rows
+    )
+    if limits := plan.store_limits:
+        print_line(
+            f"Store: {limits.requests_per_second:,.0f} requests/s, "
+            f"{format_bytes(limits.bytes_per_second)}/s, {1000 * limits.latency_seconds:.1f} ms. "
+            f"Lost time includes {plan.startup_seconds:.1f} s for imports"
+        )
+    else:
+        print_line("Pass --measure-store or --store-limits for the lost time of a resume")
 
 
 def _print_forecast(forecast: JobForecast | None, locations: list[str]) -> None:
@@ -140,5 +204,7 @@ def _print_plan(plan: JobPlan, locations: list[str]) -> None:
     print_table(
         ["workers", "rows per rank", "utilization", "memory per worker", "read per resume"], rows
     )
+    print_line()
+    _print_store_load(plan)
     for warning in plan.warnings:
         print_line(f"Warning: {warning}")

@@ -1,8 +1,9 @@
 """Estimates what a job will need from its indexes, without running it."""
 
 import math
+import sys
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from statistics import fmean
 
 import msgspec
@@ -10,6 +11,8 @@ import numpy as np
 
 from exactstream.errors import ConfigurationError
 from exactstream.estimation.forecast import JobForecast, count_steps, forecast_epochs, forecast_job
+from exactstream.estimation.store_limits import StoreLimits, sample_blocks
+from exactstream.estimation.store_load import SourceReads, StoreLoad, predict_store_load
 from exactstream.formats.token_options import TokenFileOptions
 from exactstream.index import Index
 from exactstream.index.layout import ROOT_NAME
@@ -20,13 +23,12 @@ from exactstream.order.balance import MIN_UTILIZATION, compute_balance
 from exactstream.order.changes import check_weights
 from exactstream.order.defaults import choose_lane_counts, choose_split_count
 from exactstream.order.state import JobSettings, PackingSettings
-from exactstream.reading.memory import PAGE_SHARE, WorkerLoad, predict_memory
+from exactstream.reading.memory import PAGE_SHARE, WorkerLoad, divide_budget, predict_memory
+from exactstream.reading.read_policy import count_read_ahead_steps
 from exactstream.reading.row_store import OPEN_ROW_OVERHEAD_BYTES
 from exactstream.runtime.configuration import describe_batch_sizes, describe_source
-from exactstream.threads import map_requests
 from exactstream.validation import check_integer
 
-_SAMPLED_BLOCK_COUNT = 64
 _BYTES_PER_SEGMENT = 12  # In the layout, for the worker's own segments.
 _BYTES_PER_PAGE_BLOCK = 40  # Besides its record.
 _TOKEN_BYTES = 4  # Of a packed token, and of the text that one comes from.
@@ -46,6 +48,8 @@ class PlanRequest:
         sequence_length: That of `PackingOptions`, or None without packing.
         result_bytes: The memory of one transformed row, or None without a transform.
         step_seconds: The duration of a training step, which sets the default prefetch depth.
+        startup_seconds: What a worker takes to start Python and import its libraries.
+        store_limits: Without them, the plan has no lost time.
     """
 
     global_batch_size: int | Mapping[int, int]
@@ -62,6 +66,8 @@ class PlanRequest:
     sequence_length: int | None = None
     result_bytes: int | None = None
     step_seconds: float = 0.5
+    startup_seconds: float = 0.0
+    store_limits: StoreLimits | None = None
     prefetch_rows: int | None = None
     prefetch_max_bytes: int = PrefetchOptions.max_bytes
 
@@ -93,14 +99,13 @@ class PlanRequest:
 
 
 @dataclass(frozen=True)
-class WorldPlan:
+class WorldPlan(StoreLoad):
     """One worker count. Row counts are exact for full steps, and byte counts are estimates.
 
     Attributes:
         utilization: The mean rows per rank, over the mean rows of each step's largest batch.
         memory_bytes: The index, open blocks and full prefetch queue of the rank with most splits.
         read_amplification: The reads per block. Above 1, open blocks exceed the memory budget.
-        resume_bytes: What all workers read before the first step.
     """
 
     world_size: int
@@ -110,7 +115,6 @@ class WorldPlan:
     utilization: float
     memory_bytes: int
     read_amplification: float
-    resume_bytes: int
 
 
 @dataclass(frozen=True)
@@ -124,6 +128,8 @@ class JobPlan:
     split_count: int
     steps_per_epoch: int
     forecast: JobForecast | None
+    startup_seconds: float
+    store_limits: StoreLimits | None
     worlds: list[WorldPlan]
     warnings: list[str]
 
@@ -155,7 +161,9 @@ def compute_plan(index: Index | Sequence[Index], request: PlanRequest) -> JobPla
     split_count, forecast = job.default_split_count, _forecast_job(job, sources, request)
     item_count = sum(source.item_count for source in sources) * (1 - request.bad_row_fraction)
     step_count = count_steps(job, round(item_count))
-    worlds = [_plan_world(sources, request, split_count, w) for w in request.world_sizes]
+    worlds = [
+        _plan_world(sources, request, split_count, step_count, w) for w in request.world_sizes
+    ]
     warnings = [] if step_count else ["an epoch yields no step, so the loader raises"]
     last_change = max((step for s in job.sources for step, _ in s.weight_changes), default=0)
     if forecast and request.stop_step is None and 0 < forecast.step_count <= last_change:
@@ -179,6 +187,14 @@ def compute_plan(index: Index | Sequence[Index], request: PlanRequest) -> JobPla
                 f"with {world.world_size} workers, blocks are read {world.read_amplification:.1f} "
                 f"times, because they exceed max_bytes={request.prefetch_max_bytes}"
             )
+        if (limits := request.store_limits) and (
+            world.requests_per_second > limits.requests_per_second
+            or world.bytes_per_second > limits.bytes_per_second
+        ):
+            warnings.append(
+                f"with {world.world_size} workers, the store cannot sustain "
+                f"step_seconds={request.step_seconds:g}"
+            )
     row_count = sum(index.row_count for index in indexes)
     return JobPlan(
         row_count=row_count,
@@ -188,6 +204,8 @@ def compute_plan(index: Index | Sequence[Index], request: PlanRequest) -> JobPla
         split_count=split_count,
         steps_per_epoch=step_count,
         forecast=forecast,
+        startup_seconds=request.startup_seconds,
+        store_limits=request.store_limits,
         worlds=worlds,
         warnings=warnings,
     )
@@ -203,25 +221,32 @@ def _forecast_job(
 
 
 def _plan_world(
-    sources: list[_SourceSizes], request: PlanRequest, split_count: int, world_size: int
+    sources: list[_SourceSizes],
+    request: PlanRequest,
+    split_count: int,
+    step_count: int,
+    world_size: int,
 ) -> WorldPlan:
     batch_size = request.max_batch_size
     min_row_count, max_row_count, utilization = compute_balance(batch_size, split_count, world_size)
     load = _describe_load(sources, request, split_count, math.ceil(split_count / world_size))
     memory = predict_memory(load, request.prefetch_max_bytes, request.prefetch_rows)
-    resume_bytes = 0.0
-    for source in sources:
-        index, queue_count = source.index, source.share * split_count
-        row_count = (
-            math.ceil(batch_size / split_count) * index.selection.rows.row_count / source.item_count
-        )
-        lane_count = min(math.ceil(row_count), source.lane_count)
-        block_count = (
-            lane_count + max(0, row_count - lane_count) * index.block_count / index.row_count
-        )
-        page_count = min(queue_count * lane_count, world_size * source.page_count)
-        resume_bytes += world_size * source.root_bytes + page_count * source.stored_page_bytes
-        resume_bytes += queue_count * block_count * source.stored_block_bytes
+    budget = divide_budget(request.prefetch_max_bytes, load.lane_bytes, load.lane_row_count)
+    free_bytes = request.prefetch_max_bytes - budget.result_bytes
+    free_bytes -= min(load.lane_bytes, budget.block_bytes)
+    lane_count = load.round_item_count * sum(s.share * s.lane_count for s in sources)
+    store_load = predict_store_load(
+        [
+            _describe_reads(source, request, split_count, world_size, free_bytes / lane_count / 2)
+            for source in sources
+        ],
+        world_size=world_size,
+        read_amplification=memory.read_amplification,
+        epoch_step_count=step_count,
+        step_seconds=request.step_seconds,
+        startup_seconds=request.startup_seconds,
+        limits=request.store_limits,
+    )
     return WorldPlan(
         world_size=world_size,
         idle_rank_count=max(0, world_size - split_count),
@@ -230,7 +255,40 @@ def _plan_world(
         utilization=utilization,
         memory_bytes=round(memory.byte_count),
         read_amplification=memory.read_amplification,
-        resume_bytes=round(resume_bytes),
+        **asdict(store_load),
+    )
+
+
+def _describe_reads(
+    source: _SourceSizes,
+    request: PlanRequest,
+    split_count: int,
+    world_size: int,
+    max_request_bytes: float,
+) -> SourceReads:
+    index, table_bytes = source.index, source.page_count * source.loaded_page_bytes
+    item_row_count = index.selection.rows.row_count / source.item_count
+    # See `BlockTable.evict_windows`. The pages of a small index are in its root.
+    keeps_pages = table_bytes <= source.share * request.prefetch_max_bytes * PAGE_SHARE / 4
+    max_page_read_count = world_size * source.page_count if keeps_pages else math.inf
+    step_count = count_read_ahead_steps(sys.maxsize, 1 / request.step_seconds)
+    if request.prefetch_rows is not None:
+        step_count = request.prefetch_rows * world_size / request.max_batch_size
+    return SourceReads(
+        queue_count=source.share * split_count,
+        lane_count=source.lane_count,
+        step_row_count=source.share * request.max_batch_size * item_row_count,
+        first_row_count=math.ceil(request.max_batch_size / split_count) * item_row_count,
+        read_ahead_step_count=step_count,
+        block_row_count=index.row_count / index.block_count,
+        block_bytes=index.stored_byte_count / index.block_count,
+        segment_block_count=index.blocks_per_segment,
+        max_request_bytes=max_request_bytes,
+        root_bytes=source.root_bytes,
+        page_count=source.page_count,
+        page_bytes=source.stored_page_bytes,
+        max_page_read_count=max_page_read_count if source.stored_page_bytes else 0,
+        has_cursor_blocks=index.copy_reader is not None,
     )
 
 
@@ -317,11 +375,7 @@ def _estimate_row_tokens(index: Index) -> float:
 
 
 def _measure_source(index: Index, share: float, lane_count: int, item_count: float) -> _SourceSizes:
-    """Sample by row, not by block, because a cursor is equally likely to be at any row."""
-    positions = np.random.default_rng(0).integers(index.row_count, size=_SAMPLED_BLOCK_COUNT)
-    blocks = map_requests(
-        index.find_stored_block, positions.tolist(), is_concurrent=index.has_high_latency
-    )
+    blocks = sample_blocks(index)
     root = read_root(index.stores[0])
     page_count = math.ceil(len(index.segment_row_counts) / root.segments_per_page)
     table_bytes = root.table_byte_count + _BYTES_PER_PAGE_BLOCK * index.block_count

@@ -150,14 +150,9 @@ def build_index(
     Example:
         build_index("s3://corpus/web", "s3://corpus/web-index", pattern="**/*.jsonl.zst")
     """
-    block_bytes = check_optional_count("block_bytes", block_bytes, _BLOCK_BYTES_LIMIT)
     check_optional_count("process_count", process_count)
     check_rank(rank, check_integer("world_size", world_size, 1))
     check_number("timeout_seconds", timeout_seconds, 0)
-    columns = ReadOptions(columns).columns
-    if prefer_in_place and (always_copy or columns):
-        other = "always_copy=True" if always_copy else "columns"
-        raise ConfigurationError(f"set only one of prefer_in_place=True and {other}")
     if token_files is not None:
         check_type("token_files", token_files, TokenFileOptions)
     inputs = TaskInputs(data_location, index_location, storage_options, {})
@@ -175,11 +170,11 @@ def build_index(
         files, ignored_files = list_data_files(data_store, request, paths)
         if rank == 0:
             _log_ignored_files(ignored_files)
-        scan_options = _choose_scan_options(
-            files, block_bytes, always_copy or bool(columns), prefer_in_place, token_files
+        options = choose_scan_options(
+            files, block_bytes, always_copy, prefer_in_place, token_files, columns
         )
         # A scan does not depend on `columns`, so a build with a misspelled one keeps its results.
-        options = msgspec.structs.replace(scan_options, columns=columns)
+        scan_options = msgspec.structs.replace(options, columns=None)
         # Rank 0 deletes results after publishing, so a late rank lists them before anything else.
         finished_names = distributed.list_finished_tasks(index_store)
         replaced_key = distributed.read_published_key(index_store)
@@ -235,13 +230,20 @@ def _check_globs(name: str, value: str | Sequence[str] | None) -> Sequence[str]:
     return globs
 
 
-def _choose_scan_options(
+def choose_scan_options(
     files: Sequence[DataFile],
     block_bytes: int | None,
     always_copy: bool,
     prefer_in_place: bool,
     token_files: TokenFileOptions | None,
+    columns: Sequence[str] | None,
 ) -> ScanOptions:
+    """Check those arguments of `build_index`, and choose the block sizes for `files`."""
+    block_bytes = check_optional_count("block_bytes", block_bytes, _BLOCK_BYTES_LIMIT)
+    columns = ReadOptions(columns).columns
+    if prefer_in_place and (always_copy or columns):
+        other = "always_copy=True" if always_copy else "columns"
+        raise ConfigurationError(f"set only one of prefer_in_place=True and {other}")
     decoded_size = sum(
         file.size * _TYPICAL_COMPRESSION_RATIOS.get(find_format_by_extension(file.path) or "", 1)
         for file in files
@@ -258,10 +260,11 @@ def _choose_scan_options(
     return ScanOptions(
         block_bytes,
         max_block_bytes,
-        always_copy,
+        always_copy or bool(columns),
         token_files,
         prefer_in_place,
         max_copy_block_bytes,
+        tuple(columns) if columns else None,
     )
 
 

@@ -19,6 +19,11 @@ _MIN_LANE_REQUEST_BYTES = 256 << 10
 _BLOCK = -1  # Takes the place of a page's source index in a heap entry.
 
 
+def limit_request_bytes(max_bytes: float, lane_count: int) -> float:
+    """Return what a request of a queue with `lane_count` lanes reads beyond its first block."""
+    return min(max_bytes, max(_MIN_LANE_REQUEST_BYTES, MAX_REQUEST_BYTES / lane_count))
+
+
 @dataclass(slots=True, eq=False)
 class ReadRequest:
     """One page of a source's index, or else adjacent blocks of one file in ascending order."""
@@ -100,7 +105,7 @@ class ReadQueue:
         queue_id = cache.last_queue_ids.item(entry_id)
         lane_count = self.lane_counts.item(queue_id)
         max_block_bytes = min(max_bytes, MAX_REQUEST_BYTES)
-        max_bytes = min(max_bytes, max(_MIN_LANE_REQUEST_BYTES, MAX_REQUEST_BYTES / lane_count))
+        max_bytes = limit_request_bytes(max_bytes, lane_count)
         max_bytes = min(max_bytes, max_item_count * self.byte_rates.item(queue_id))
         entry_ids = np.array(self._list_adjacent_entries(entry_id, max_bytes, max_block_bytes))
         byte_count, source_index = cache.request_blocks(entry_ids), cache.get_source_index(entry_id)
