@@ -19,7 +19,6 @@ _LAZY_MODULES = {
     "formats.token_options": ("TokenFileOptions",),
     "index.build": ("build_index",),
     "index.exclusions": ("compile_excluded_row_ids",),
-    "index.takedown": ("remove_file_copies",),
     "loader": ("Loader",),
     "metrics": ("LoaderMetrics",),
     "options": (
@@ -35,6 +34,7 @@ _LAZY_MODULES = {
     "packed_collator": ("PackedCollator",),
     "preemption": ("PreemptionMonitor",),
     "storage": ("StorageOptions",),
+    "takedown": ("remove_copies", "remove_file_copies"),
     "transform.caller": ("RowContext",),
     "transform.factory": ("TransformFactory",),
 }
@@ -51,7 +51,6 @@ if TYPE_CHECKING:
     from exactstream.formats.token_options import TokenFileOptions
     from exactstream.index.build import build_index
     from exactstream.index.exclusions import compile_excluded_row_ids
-    from exactstream.index.takedown import remove_file_copies
     from exactstream.loader import Loader
     from exactstream.metrics import LoaderMetrics
     from exactstream.options import (
@@ -67,6 +66,7 @@ if TYPE_CHECKING:
     from exactstream.packed_collator import PackedCollator
     from exactstream.preemption import PreemptionMonitor
     from exactstream.storage import StorageOptions
+    from exactstream.takedown import remove_copies, remove_file_copies
     from exactstream.transform.caller import RowContext
     from exactstream.transform.factory import TransformFactory
 else:
@@ -111,6 +111,7 @@ __all__ = [
     "fork_checkpoint",
     "iterate_bad_rows",
     "list_checkpoints",
+    "remove_copies",
     "remove_file_copies",
     "roll_back_to_checkpoint",
 ]

@@ -2,10 +2,9 @@
 
 import json
 import random
-import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing
 from itertools import islice
 
 import numpy as np
@@ -19,15 +18,15 @@ from exactstream import (
     Source,
     TokenFileOptions,
     build_index,
+    remove_copies,
     remove_file_copies,
 )
 from exactstream.errors import ConfigurationError, CoordinationError, DataError, StorageError
 from exactstream.index import builder, open_index
 from exactstream.index.shuffled import groups
-from exactstream.index.takedown import erase_rows
-from exactstream.order.row_ranges import RowRanges
 from exactstream.storage import open_store
 from exactstream.storage.posix import PosixStore
+from tests.support.marker_search import find_markers
 
 ROW_COUNT = 300  # Per file.
 PATH = "b.jsonl.zst"
@@ -60,16 +59,7 @@ class Corpus:
             return [(batch.row_ids, batch.rows) for batch in loader]
 
     def find_markers(self):
-        """Return the files' markers in all objects, and in all zstd frames at any offset."""
-        markers = set()
-        for name, _ in self.index.list_objects():
-            parts = [data := self.index.read_object(name)]
-            for match in re.finditer(re.escape(zstandard.FRAME_HEADER), data):
-                with suppress(zstandard.ZstdError):
-                    decompressor = zstandard.ZstdDecompressor().decompressobj()
-                    parts.append(decompressor.decompress(data[match.start() :]))
-            markers.update(re.findall(rb"<<(\w)>> ", b"".join(parts)))
-        return b"".join(sorted(markers)).decode()
+        return "".join(sorted(find_markers(self.index.location)))
 
 
 @pytest.fixture
@@ -247,14 +237,12 @@ def test_takedown_during_the_upload_of_a_build(corpus, monkeypatch):
 def test_single_rows_in_blocks_that_erasure_enlarges(corpus):
     """Equal rows compress to almost nothing, and their scattered tombstones do not."""
     corpus.data.write_object("tokens.bin", np.ones(2000, "<u2").tobytes())
-    corpus.build_index(
+    summary = corpus.build_index(
         pattern="*.bin", token_files=TokenFileOptions("uint16", row_length=2), always_copy=True
     )
     sizes, erased_ids = dict(corpus.index.list_objects("copies")), np.empty(0, np.int64)
     for row_ids in np.split(np.random.default_rng(0).permutation(1000)[:990], [300, 500]):
-        with open_index(corpus.index.location) as index:
-            (file,) = index.list_files()
-        names = erase_rows(corpus.index, {file.file_id: RowRanges(row_ids, row_ids + 1)})
+        names = remove_copies(corpus.index.location, row_ids=row_ids).removed_objects
         assert any(corpus.index.get_object_size(name) > sizes[name] for name in names)
         erased_ids = np.append(erased_ids, row_ids)
         source = Source(corpus.index.location, excluded_row_ids=erased_ids)
@@ -265,4 +253,4 @@ def test_single_rows_in_blocks_that_erasure_enlarges(corpus):
         assert sorted(rows) == np.setdiff1d(range(1000), erased_ids).tolist()
         assert all(row["token_ids"].tolist() == [1, 1] for row in rows.values())
     data = b"".join(map(corpus.index.read_object, names))
-    assert data.count(zstandard.FRAME_HEADER) == index.block_count  # No old frame remains.
+    assert data.count(zstandard.FRAME_HEADER) == summary.block_count  # No old frame remains.

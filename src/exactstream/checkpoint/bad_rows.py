@@ -3,12 +3,15 @@
 import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from itertools import chain
 
 import msgspec
 
-from exactstream.checkpoint.encoding import ObjectReference, read_referenced_object
+from exactstream.checkpoint.encoding import ObjectReference, read_object, read_referenced_object
+from exactstream.checkpoint.names import REDACTED_PREFIX
 from exactstream.checkpoint.records import CheckpointEntry
+from exactstream.errors import DamagedCheckpointError
 from exactstream.order.state import DROPPED_STAGE, BadRow
 from exactstream.storage import Store
 from exactstream.threads import iterate_requests
@@ -20,6 +23,13 @@ class BadRowChunk(msgspec.Struct, frozen=True):
     row_count: int  # Without the dropped rows, to which no limit applies.
     data: bytes  # A zlib-compressed JSON array of `BadRow`.
     dropped_row_count: int = 0
+
+
+class RedactedSegment(msgspec.Struct, frozen=True):
+    """Replaces the segment with `original_checksum`, which a takedown has deleted."""
+
+    original_checksum: str
+    chunks: list[BadRowChunk]
 
 
 def encode_bad_rows(bad_rows: Iterable[BadRow]) -> list[BadRowChunk]:
@@ -36,7 +46,11 @@ def encode_bad_rows(bad_rows: Iterable[BadRow]) -> list[BadRowChunk]:
 
 def iterate_segments(store: Store, entries: Iterable[CheckpointEntry]) -> Iterator[BadRow]:
     """Yield the bad rows that each of `entries` added."""
-    for chunk in iterate_chunks(store, entries):
+    return decode_bad_rows(iterate_chunks(store, entries))
+
+
+def decode_bad_rows(chunks: Iterable[BadRowChunk]) -> Iterator[BadRow]:
+    for chunk in chunks:
         yield from msgspec.json.decode(zlib.decompress(chunk.data), type=list[BadRow])
 
 
@@ -45,7 +59,14 @@ def iterate_chunks(store: Store, entries: Iterable[CheckpointEntry]) -> Iterator
     segments = (entry.bad_row_segment for entry in entries if entry.bad_row_segment)
 
     def read_chunks(segment: ObjectReference) -> list[BadRowChunk]:
-        return read_referenced_object(store, segment, list[BadRowChunk])
+        try:
+            return read_referenced_object(store, segment, list[BadRowChunk])
+        except DamagedCheckpointError:
+            with suppress(FileNotFoundError):
+                redacted = read_object(store, REDACTED_PREFIX + segment.name, RedactedSegment)
+                if redacted.original_checksum == segment.checksum:
+                    return redacted.chunks
+            raise
 
     chunk_lists = (
         iterate_requests(read_chunks, segments)

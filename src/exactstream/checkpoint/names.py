@@ -6,6 +6,7 @@ LOG_DIRECTORY = "log"
 MANIFEST_DIRECTORY = "manifests"
 ROW_CACHE_DIRECTORY = "row-cache"  # Only checkpoint format 2 wrote to it.
 BAD_ROW_DIRECTORY = "bad-rows"
+REDACTED_PREFIX = "redacted/"  # Precedes a bad-row segment's name in that of its replacement.
 SETTINGS_DIRECTORY = "settings"
 FILE_TABLE_DIRECTORY = "corpora"
 EXCLUSION_DIRECTORY = "exclusions"

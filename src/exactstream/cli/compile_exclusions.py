@@ -33,7 +33,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     row_count = compile_excluded_row_ids(
         arguments.index_location,
-        _read_row_ids(arguments.row_id_file),
+        read_row_ids(arguments.row_id_file),
         arguments.output_location,
         fingerprint=arguments.fingerprint,
         storage_options=create_storage_options(arguments),
@@ -45,7 +45,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def _read_row_ids(path: Path) -> Any:
+def read_row_ids(path: Path) -> Any:
     try:
         if path.suffix.lower() == ".npy":
             return np.load(path, mmap_mode="r")

@@ -55,7 +55,7 @@ class AwsProfile:
         self.ca_bundle: str = settings.get("ca_bundle", "")
         services: dict[str, Any] = {}
         if "s3" in settings or "services" in settings:
-            session = _create_botocore_session(name)
+            session = create_botocore_session(name)
             settings = session.get_scoped_config()
             services = session.full_config.get("services", {}).get(settings.get("services"), {})
         self.region: str = settings.get("region", "")
@@ -104,7 +104,7 @@ class ProfileCredentialProvider:
         if self._profile.has_literal_keys:
             self._fetch_credential = partial(_read_literal_credential, name)
         elif self._fetch_credential is None:
-            session = _create_botocore_session(name if self._profile.exists else None, self._region)
+            session = create_botocore_session(name if self._profile.exists else None, self._region)
             self._fetch_credential = partial(_fetch_botocore_credential, session)
         try:
             # botocore sets no timeout for credential_process.
@@ -122,7 +122,7 @@ class ProfileCredentialProvider:
             ) from None
 
 
-def _create_botocore_session(profile_name: str | None, region: str = "") -> Any:
+def create_botocore_session(profile_name: str | None, region: str = "") -> Any:
     from botocore.session import Session
 
     session = Session(profile=profile_name)

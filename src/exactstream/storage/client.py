@@ -49,6 +49,7 @@ class Client:
         backend: Sends each request once. `renew_credentials` replaces it.
         multi_request_backend: Retries each request itself, so that a failure does not restart a
             multipart upload or a listing.
+        s3_settings: None for another service.
         has_succeeded: Set by a store once the server has accepted a request. From then on, the
             endpoint and the credential source are known to be configured correctly.
     """
@@ -62,7 +63,7 @@ class Client:
             for name, value in (*options.config.items(), *self._environment)
             if isinstance(value, str) and value and re.search(_SECRET_NAME_PATTERN, name)
         ]
-        self._s3_settings: S3Settings | None = None
+        self.s3_settings: S3Settings | None = None
         self._next_renewal_time = 0.0
         self.has_succeeded = False
         self.hedge_policy = HedgePolicy()
@@ -83,8 +84,8 @@ class Client:
         """Return whether a request that raised `error` should be retried."""
         if client_errors.is_transient_error(error):
             return True
-        if self._s3_settings and client_errors.is_expired_credential_error(error):
-            return not self._s3_settings.has_fixed_keys
+        if self.s3_settings and client_errors.is_expired_credential_error(error):
+            return not self.s3_settings.has_fixed_keys
         return self.has_succeeded and (
             client_errors.is_credential_source_error(error, self._url.bucket)
             or (self._url.service != "http" and client_errors.is_rejected_credential_error(error))
@@ -98,7 +99,7 @@ class Client:
         description = client_errors.describe_error(error, self._secrets)
         if client_errors.is_credential_source_error(error, self._url.bucket):
             return f"fetching credentials failed: {description}"
-        has_fixed_keys = self._s3_settings and self._s3_settings.has_fixed_keys
+        has_fixed_keys = self.s3_settings and self.s3_settings.has_fixed_keys
         if has_fixed_keys and client_errors.is_expired_credential_error(error):
             return (
                 f"{description}; keys in the environment or in config cannot be renewed: "
@@ -111,7 +112,7 @@ class Client:
         if time.monotonic() < self._next_renewal_time:
             return
         self._next_renewal_time = time.monotonic() + _MIN_RENEWAL_INTERVAL_SECONDS
-        provider = self._s3_settings and self._s3_settings.credential_provider
+        provider = self.s3_settings and self.s3_settings.credential_provider
         if isinstance(provider, ProfileCredentialProvider):
             provider.discard_credentials()
         elif _get_environment() == self._environment:  # Other variables may name another server.
@@ -147,7 +148,7 @@ class Client:
         # obstore's from_url constructors panic on HTTP client settings in `config`.
         if url.service == "s3":
             settings = S3Settings(url.bucket, config, self._options.request_timeout_seconds)
-            self._s3_settings = settings
+            self.s3_settings = settings
             constructor = partial(
                 S3Store,
                 url.bucket,

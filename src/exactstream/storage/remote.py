@@ -48,10 +48,11 @@ class RemoteStore(RetryingStore):
     has_high_latency = True
 
     def __init__(self, url: str, options: StorageOptions) -> None:
-        self._url = parse_url(url)
-        options = select_location_options(self._url, options)
-        super().__init__(self._url.location, options)
-        self._client = get_client(self._url, options)
+        self.url = parse_url(url)
+        options = select_location_options(self.url, options)
+        super().__init__(self.url.location, options)
+        self._client = get_client(self.url, options)
+        self.s3_settings = self._client.s3_settings
         self._multipart_timeout_multiplier = 1
         self._runner = RequestRunner(
             self._client.thread_pool,
@@ -111,7 +112,7 @@ class RemoteStore(RetryingStore):
 
     def list_object_versions(self, prefix: str = "") -> list[ObjectVersion]:
         prefix = prefix.removesuffix("/")
-        directory_key = f"{self._get_key(prefix)}/" if prefix else self._url.key_prefix
+        directory_key = f"{self._get_key(prefix)}/" if prefix else self.url.key_prefix
 
         def request_listing() -> list[ObjectVersion]:
             pages = self._client.multi_request_backend.list(
@@ -119,7 +120,7 @@ class RemoteStore(RetryingStore):
             )
             return [
                 ObjectVersion(
-                    entry["path"].removeprefix(self._url.key_prefix),
+                    entry["path"].removeprefix(self.url.key_prefix),
                     entry["size"],
                     entry["e_tag"] or str(entry["last_modified"]),
                 )
@@ -250,12 +251,12 @@ class RemoteStore(RetryingStore):
                     self._request_delete([key])
 
     def _check_writable(self, name: str) -> None:
-        if self._url.service == "http":
+        if self.url.service == "http":
             raise self._build_error("write", name, "an HTTP location is read-only")
 
     def _get_key(self, name: str) -> str:
         check_object_name(name)
-        return self._url.key_prefix + name
+        return self.url.key_prefix + name
 
     def _run_request(
         self, verb: str, name: str, request: Callable[[], Result], *, hedge_bytes: int | None = None
@@ -282,7 +283,7 @@ class RemoteStore(RetryingStore):
         return result
 
     def _is_absent(self, name: str, error: Exception) -> bool:
-        if self._url.service == "http":
+        if self.url.service == "http":
             return isinstance(error, FileNotFoundError)
         return client_errors.is_absent_object_error(error)
 

@@ -3,18 +3,19 @@
 import os
 import re
 from collections.abc import Mapping
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any, cast
 
 from exactstream.errors import ConfigurationError
 from exactstream.storage.aws_profile import (
     AwsProfile,
     ProfileCredentialProvider,
+    create_botocore_session,
     create_static_provider,
 )
 from exactstream.storage.base import Config
 
 if TYPE_CHECKING:
-    from obstore.store import ClientConfig, S3CredentialProvider
+    from obstore.store import ClientConfig, S3Credential, S3CredentialProvider
 
 _ENDPOINT_KEYS = ("endpoint_url_s3", "endpoint_url", "endpoint")
 _REGION_KEYS = ("region", "default_region")
@@ -56,6 +57,8 @@ class S3Settings:
         ca_bundle = config.pop("ca_bundle", environment.get("ca_bundle", profile.ca_bundle))
         self.client_options = _read_ca_bundle(str(ca_bundle)) if ca_bundle else None
         settings: Config = {**environment, **config}
+        self._bucket, self._profile, self._settings = bucket, profile, settings
+        self._ca_bundle, self._timeout_seconds = ca_bundle, timeout_seconds
 
         self.config = {key: config[key] for key in config.keys() - {*_ENDPOINT_KEYS, *_REGION_KEYS}}
         if region := _find_value(_REGION_KEYS, config, environment) or profile.region:
@@ -87,6 +90,35 @@ class S3Settings:
                 "no AWS credentials found: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or "
                 "AWS_PROFILE, or AWS_SKIP_SIGNATURE=true for a public bucket"
             )
+
+    def create_botocore_client(self) -> Any:
+        """Return a client with the same endpoint and keys, for the requests that obstore lacks."""
+        from botocore import UNSIGNED
+        from botocore.config import Config as BotocoreConfig
+
+        keys: Mapping[str, Any] = self._settings
+        if self.credential_provider:
+            keys = cast("S3Credential", self.credential_provider())
+        endpoint, style = str(self.config.get("aws_endpoint_url_s3", "")), "path"
+        if self.config[_VIRTUAL_HOSTED_KEY]:
+            endpoint, style = endpoint.replace(f"://{self._bucket}.", "://", 1), "virtual"
+        profile_name = self._profile.name if self._profile.exists else None
+        session = create_botocore_session(profile_name, str(self.config.get("region", "")))
+        return session.create_client(
+            "s3",
+            endpoint_url=endpoint or None,
+            verify=os.path.expanduser(str(self._ca_bundle)) or None,
+            aws_access_key_id=keys.get("access_key_id"),
+            aws_secret_access_key=keys.get("secret_access_key"),
+            aws_session_token=keys.get("token") or keys.get("session_token"),
+            config=BotocoreConfig(
+                s3={"addressing_style": style},
+                retries={"mode": "standard"},
+                connect_timeout=self._timeout_seconds,
+                read_timeout=self._timeout_seconds,
+                signature_version=UNSIGNED if _is_true(keys.get("skip_signature")) else None,
+            ),
+        )
 
 
 def _read_ca_bundle(path: str) -> "ClientConfig":

@@ -5,13 +5,12 @@ fingerprint and all checkpoints stay valid, and a job can read either version of
 """
 
 import shutil
-from collections.abc import Mapping, Sequence
-from typing import IO
+from collections.abc import Iterator, Mapping, Sequence
+from typing import IO, NamedTuple
 
 import numpy as np
 import zstandard
 
-from exactstream.formats.base import IntArray
 from exactstream.index import layout, pages
 from exactstream.index.file_table import IndexedFile
 from exactstream.index.shuffled import blocks
@@ -20,7 +19,7 @@ from exactstream.index.shuffled.objects import BLOCK_TABLE_SUFFIX, unpack_block_
 from exactstream.index.subsets import compute_subset_chunks
 from exactstream.index.temporary_files import open_temporary_file
 from exactstream.order.row_ranges import RowRanges
-from exactstream.order.shuffle import compute_offsets
+from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.storage import Store, open_object
 
 Tombstones = Mapping[int, RowRanges]
@@ -28,6 +27,33 @@ Tombstones = Mapping[int, RowRanges]
 
 _COMPRESSION_LEVEL = 3  # Level 9 takes twice the CPU time, and text fits its blocks either way.
 _DOWNLOAD_CHUNK_BYTES = 8 << 20
+
+
+class StoredRow(NamedTuple):
+    file_id: int
+    row_index: int
+    content: bytes
+
+
+class _DecodedBlock(NamedTuple):
+    start: int
+    data: bytes
+    seed: int
+    contents: list[bytes | None]
+    file_numbers: IntArray
+    row_indices: IntArray
+    selected: list[int]  # Indices into `contents`.
+
+
+def locate_file_rows(files: Sequence[IndexedFile], rows: Tombstones) -> RowRanges:
+    """Convert `rows` to row IDs that count from the first of `files`."""
+    offsets = compute_offsets(np.array([file.row_count for file in files]))
+    parts = [
+        rows[file.file_id].bounds.clip(max=file.row_count) + offsets[index]
+        for index, file in enumerate(files)
+        if file.file_id in rows
+    ]
+    return RowRanges(*np.concatenate(parts).reshape(-1, 2).T) if parts else RowRanges()
 
 
 def read_tombstones(store: Store) -> dict[int, RowRanges]:
@@ -60,31 +86,47 @@ class GroupObjects:
 
     def locate_tombstones(self, tombstones: Tombstones, object_number: int) -> RowRanges:
         """Return the IDs of the erased rows in one object."""
-        parts = [
-            tombstones[file.file_id].bounds.clip(max=file.row_count) + self.file_offsets[index]
-            for index, file in enumerate(self.files)
-            if file.file_id in tombstones
-        ]
-        if not parts:
-            return RowRanges()
-        rows = RowRanges(*np.concatenate(parts).reshape(-1, 2).T)
+        if not (rows := locate_file_rows(self.files, tombstones)).row_count:
+            return rows
         object_rows = self.buckets.select_rows(self.group.list_buckets(object_number))
         return rows.subtract_rows(rows.subtract_rows(object_rows))
 
     def erase_stored_rows(self, store: Store, object_number: int) -> None:
         """Atomically replace an object, unless it has all recorded tombstones already."""
+        with open_temporary_file() as file:
+            if (table := self._download_object(store, object_number, file)) is None:
+                # A build was interrupted, and will write the object again.
+                store.delete_objects([layout.get_copy_name(self.group.key, object_number)])
+            else:
+                self.upload_object(store, object_number, file, table, is_stored=True)
+
+    def iterate_stored_rows(
+        self, store: Store, object_number: int, rows: Tombstones
+    ) -> Iterator[StoredRow]:
+        """Download an object, and yield those of `rows` whose content it holds."""
+        with open_temporary_file() as file:
+            if (table := self._download_object(store, object_number, file)) is None:
+                return
+            for block in self._select_blocks(store, object_number, file, table, rows):
+                for i in block.selected:
+                    file_id = self.files[block.file_numbers[i]].file_id
+                    yield StoredRow(file_id, block.row_indices.item(i), block.contents[i] or b"")
+
+    def _download_object(
+        self, store: Store, object_number: int, file: IO[bytes]
+    ) -> IntArray | None:
+        """Copy an object to `file`. Return its block table, or None if either is absent."""
         name = layout.get_copy_name(self.group.key, object_number)
         try:
             data = store.read_object(table_name := name + BLOCK_TABLE_SUFFIX)
-        except FileNotFoundError:  # A build was interrupted, and will write the object again.
-            store.delete_objects([name])
-            return
-        columns = layout.decode_object(data, list[bytes], f"{store.location}/{table_name}")
-        with open_temporary_file() as file:
-            with open_object(store, name, store.get_object_size(name)) as stream:
-                shutil.copyfileobj(stream, file, _DOWNLOAD_CHUNK_BYTES)
-            table = unpack_block_table(columns)
-            self.upload_object(store, object_number, file, table, is_stored=True)
+            size = store.get_object_size(name)
+        except FileNotFoundError:
+            return None
+        with open_object(store, name, size) as stream:
+            shutil.copyfileobj(stream, file, _DOWNLOAD_CHUNK_BYTES)
+        return unpack_block_table(
+            layout.decode_object(data, list[bytes], f"{store.location}/{table_name}")
+        )
 
     def upload_object(
         self, store: Store, object_number: int, file: IO[bytes], table: IntArray, is_stored: bool
@@ -102,17 +144,31 @@ class GroupObjects:
         self, store: Store, object_number: int, file: IO[bytes], table: IntArray
     ) -> bool:
         """Apply the recorded tombstones to an object in `file`. Return whether it has changed."""
-        if not (rows := self.locate_tombstones(read_tombstones(store), object_number)).row_count:
-            return False
+        compressor, is_changed = zstandard.ZstdCompressor(_COMPRESSION_LEVEL), False
+        for block in self._select_blocks(store, object_number, file, table, read_tombstones(store)):
+            for index in block.selected:
+                block.contents[index] = None
+            data = blocks.encode_block(
+                block.contents, block.file_numbers, block.row_indices, block.seed, compressor
+            )
+            blocks.replace_block(file, block.start, block.data, data)
+            is_changed = True
+        return is_changed
+
+    def _select_blocks(
+        self, store: Store, object_number: int, file: IO[bytes], table: IntArray, rows: Tombstones
+    ) -> Iterator[_DecodedBlock]:
+        """Yield the blocks of the object in `file` that hold the content of any of `rows`."""
+        if not (row_ids := self.locate_tombstones(rows, object_number)).row_count:
+            return
 
         def read_range(start: int, stop: int) -> bytes:
             file.seek(start)
             return file.read(stop - start)
 
-        name, is_changed = layout.get_copy_name(self.group.key, object_number), False
+        name = layout.get_copy_name(self.group.key, object_number)
         first_bucket = self.group.list_buckets(object_number).start
         offset = self.buckets.compute_bucket_offsets(np.array([first_bucket])).item()
-        compressor = zstandard.ZstdCompressor(_COMPRESSION_LEVEL)
         extents = table[:, [pages.ROW_COUNT, pages.START, pages.SIZE]]
         for row_count, start, size in extents.tolist():
             seed = blocks.compute_block_seed(name, offset, row_count)
@@ -121,12 +177,9 @@ class GroupObjects:
             if (frame := blocks.extract_frame(block, seed, read_range)) is None:
                 raise blocks.create_damage_error(store, name, start)
             contents, file_numbers, row_indices = blocks.decode_block(frame, row_count)
-            is_erased = rows.contains_rows(self.file_offsets[file_numbers] + row_indices).tolist()
-            kept = [
-                None if erased else row for row, erased in zip(contents, is_erased, strict=True)
-            ]
-            if kept != contents:
-                new_block = blocks.encode_block(kept, file_numbers, row_indices, seed, compressor)
-                blocks.replace_block(file, start, block, new_block)
-                is_changed = True
-        return is_changed
+            is_selected = row_ids.contains_rows(self.file_offsets[file_numbers] + row_indices)
+            selected = [i for i in is_selected.nonzero()[0].tolist() if contents[i] is not None]
+            if selected:
+                yield _DecodedBlock(
+                    start, block, seed, contents, file_numbers, row_indices, selected
+                )

@@ -1,0 +1,96 @@
+"""Erases corpus text from a checkpoint location. See journal/complete-takedown.md.
+
+No log record is written, because it would fence a live run. A bad-row segment is instead replaced
+by an object that names its checksum, and a reader uses that object once the segment is absent.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from exactstream.checkpoint import names
+from exactstream.checkpoint.bad_rows import (
+    BadRowChunk,
+    RedactedSegment,
+    decode_bad_rows,
+    encode_bad_rows,
+)
+from exactstream.checkpoint.encoding import compute_checksum, encode_object, read_object
+from exactstream.checkpoint.status import RunStatus
+from exactstream.order.state import BadRow
+from exactstream.storage import Store
+from exactstream.threads import map_requests
+
+REDACTED_MESSAGE = "[erased by a takedown]"
+
+
+class Redaction(NamedTuple):
+    """The result of `redact_location`.
+
+    Attributes:
+        changed_names: The objects that this call replaced or deleted.
+        prefixes: The names whose earlier versions can hold text that any such call has erased.
+    """
+
+    changed_names: list[str]
+    prefixes: list[str]
+
+
+def redact_location(store: Store, is_erased: Callable[[BadRow], bool]) -> Redaction:
+    """Erase the selected bad rows' messages, all row caches, and all runs' final error messages.
+
+    The last two do not record which rows they hold. The caller excludes other redactions.
+    """
+
+    def list_names(directory: str) -> list[str]:
+        return [info.name for info in store.list_objects(directory)]
+
+    def redact_object(name: str) -> Redaction:
+        if name.startswith(names.STATUS_DIRECTORY):
+            return _redact_status(store, name)
+        return _redact_segment(store, name, is_erased, stored_names)
+
+    store.delete_objects(cache_names := list_names(names.ROW_CACHE_DIRECTORY))
+    directories = (names.BAD_ROW_DIRECTORY, names.REDACTED_PREFIX, names.STATUS_DIRECTORY)
+    stored_names = {name for directory in directories for name in list_names(directory)}
+    original_names = {name.removeprefix(names.REDACTED_PREFIX) for name in stored_names}
+    own_names = sorted(filter(names.is_own_name, original_names))
+    results = map_requests(redact_object, own_names, is_concurrent=store.has_high_latency)
+    return Redaction(
+        [*cache_names, *(name for result in results for name in result.changed_names)],
+        [f"{names.ROW_CACHE_DIRECTORY}/", *(name for r in results for name in r.prefixes)],
+    )
+
+
+def _redact_status(store: Store, name: str) -> Redaction:
+    try:
+        status = read_object(store, name, RunStatus)
+    except FileNotFoundError:  # A newer run has deleted it.
+        return Redaction([], [])
+    if status.error in (None, REDACTED_MESSAGE):
+        return Redaction([], [name] if status.error else [])
+    store.write_object(name, encode_object(replace(status, error=REDACTED_MESSAGE)))
+    return Redaction([name], [name])
+
+
+def _redact_segment(
+    store: Store, name: str, is_erased: Callable[[BadRow], bool], stored_names: set[str]
+) -> Redaction:
+    redacted_name, changed_names = names.REDACTED_PREFIX + name, []
+    if has_replacement := redacted_name in stored_names:
+        segment = read_object(store, redacted_name, RedactedSegment)
+    else:
+        checksum = compute_checksum(store.read_object(name))
+        segment = RedactedSegment(checksum, read_object(store, name, list[BadRowChunk], checksum))
+    rows = list(decode_bad_rows(segment.chunks))
+    new_rows = [replace(row, message=REDACTED_MESSAGE) if is_erased(row) else row for row in rows]
+    if new_rows != rows:
+        segment = replace(segment, chunks=encode_bad_rows(new_rows))
+        store.write_object(redacted_name, encode_object(segment))
+        changed_names += [redacted_name] * has_replacement
+    if name in stored_names and (has_replacement or new_rows != rows):
+        read_object(store, redacted_name, RedactedSegment)  # It becomes the only copy.
+        store.delete_objects([name])
+        changed_names.append(name)
+    return Redaction(changed_names, [name, redacted_name] * any(map(is_erased, rows)))

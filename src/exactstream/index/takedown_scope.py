@@ -1,0 +1,256 @@
+"""Resolves a takedown's paths and row IDs against all builds of an index. It only reads."""
+
+import os
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+
+import numpy as np
+from xxhash import xxh3_64_hexdigest, xxh3_128_intdigest
+
+from exactstream.errors import ConfigurationError, StorageError
+from exactstream.formats.base import IntArray
+from exactstream.index import layout
+from exactstream.index.file_table import IndexedFile
+from exactstream.index.reader import Index, open_index
+from exactstream.index.shuffled.objects import read_group_manifests
+from exactstream.index.shuffled.tombstones import Tombstones, locate_file_rows, read_tombstones
+from exactstream.index.sidecars import find_sidecar_names, list_sidecars
+from exactstream.index.takedown import iterate_stored_rows
+from exactstream.order.row_ranges import RowRanges
+from exactstream.storage import Location, StorageOptions, Store
+
+_MAX_DESCRIBED_ROW_COUNT = 10
+
+_FileRows = dict[int, set[int]]
+"""By file ID, row indices."""
+
+
+@dataclass(frozen=True)
+class OriginalFile:
+    """A data file's path or URL, and the indices of its erased rows, or None for all rows."""
+
+    location: str
+    row_indices: list[int] | None
+
+
+@dataclass(frozen=True)
+class TakedownScope:
+    """What one takedown erases.
+
+    Attributes:
+        description: Equal for equal requests.
+        paths: Those of the whole files.
+        single_rows: The other rows.
+        row_indices: `single_rows` by path, for all versions of the file together.
+        tombstones: All rows.
+        sidecars: The names of the sidecars to delete.
+    """
+
+    builds: Sequence[Index]
+    description: str
+    paths: list[str]
+    single_rows: Tombstones
+    row_indices: dict[str, set[int]]
+    tombstones: Tombstones
+    sidecars: list[str]
+
+    @property
+    def sidecar_prefixes(self) -> list[str]:
+        """These also cover the sidecars that builds have staged and deleted."""
+        return list(map(layout.get_sidecar_prefix, [*self.paths, *self.row_indices]))
+
+    def contains_row(self, path: str, row_index: int) -> bool:
+        return row_index in self.row_indices.get(path, ()) or path in self.paths
+
+    def list_row_ids(self) -> dict[str, list[int]]:
+        """Return the IDs of `single_rows` in each build that has any, by its fingerprint."""
+        builds = self.builds if self.single_rows else ()
+        rows = {b.fingerprint: locate_file_rows(b.list_files(), self.single_rows) for b in builds}
+        return {key: _list_values(ranges) for key, ranges in rows.items() if ranges.row_count}
+
+    def find_original_files(self) -> tuple[list[OriginalFile], list[str]]:
+        """Return the data files that have their indexed sizes, and a warning per failed store."""
+        originals, warnings = {}, {}
+        for build in self.builds:
+            try:
+                for file in (f for f in build.list_files() if f.file_id in self.tombstones):
+                    with suppress(FileNotFoundError):
+                        if build.data_store.get_object_size(file.path) == file.size:
+                            originals[f"{build.data_location}/{file.path}"] = file
+            except StorageError as error:
+                warnings[build.data_location] = f"the original files were not checked: {error}"
+        results = []
+        for location, file in sorted(originals.items()):
+            is_whole = (rows := self.tombstones[file.file_id]).row_count >= file.row_count
+            results.append(OriginalFile(location, None if is_whole else _list_values(rows)))
+        return results, list(warnings.values())
+
+
+def _list_values(ranges: RowRanges) -> list[int]:
+    values: list[int] = ranges.find_row_ids(np.arange(ranges.row_count)).tolist()
+    return values
+
+
+@contextmanager
+def open_builds(
+    store: Store, location: Location, options: StorageOptions | None
+) -> Iterator[list[Index]]:
+    """Open the published builds, the latest first."""
+    try:
+        root_data = store.read_object(layout.ROOT_NAME)
+    except FileNotFoundError:
+        root_data = None  # A first build that failed can have left copies.
+    if root_data is None:
+        yield []
+        return
+    with open_index(location, storage_options=options, root_data=root_data) as index:
+        yield sorted(index.list_builds(), key=lambda build: build is not index)
+
+
+def select_scope(
+    store: Store,
+    builds: Sequence[Index],
+    paths: Collection[Location],
+    row_ids: IntArray,
+    fingerprint: str | None,
+) -> TakedownScope:
+    """Resolve the arguments of `remove_copies`, or raise `ConfigurationError`."""
+    prefix = f"{builds[0].data_location}/" if builds else ""
+    removed = {os.fspath(path).removeprefix(prefix) for path in paths}
+    stored_files = [file for _, members in read_group_manifests(store) for file in members]
+    files, sidecars = _select_published_files(builds, removed, fingerprint)
+    if fingerprint is None:
+        files += [file for file in stored_files if file.path in removed]
+        sidecars |= list_sidecars(store, removed)
+    if unknown_paths := removed.difference((file.path for file in files), sidecars.values()):
+        suffix = f" with fingerprint {fingerprint}" if fingerprint else ""
+        raise ConfigurationError(
+            f"paths has {min(unknown_paths)!r}, which is in no index at {store.location}{suffix}"
+        )
+    whole_files = _select_all_rows(files)
+    description, rows = f"remove-copies of {sorted(removed)}", _FileRows()
+    row_indices: defaultdict[str, set[int]] = defaultdict(set)
+    if len(row_ids):
+        description += (
+            f" and {len(row_ids)} row IDs, starting with "
+            f"{row_ids[:_MAX_DESCRIBED_ROW_COUNT].tolist()} ({xxh3_64_hexdigest(row_ids.data)})"
+        )
+        rows = _identify_rows(builds, row_ids, fingerprint)
+        all_files = {*stored_files, *(file for build in builds for file in build.list_files())}
+        rows |= _find_moved_rows(store, rows, all_files)
+        for file in (file for file in all_files if file.file_id in rows):
+            row_indices[file.path] |= rows[file.file_id]
+        _check_no_published_sidecars(builds, row_indices, sidecars)
+        sidecars |= list_sidecars(store, row_indices)
+    arrays = {file_id: np.array(sorted(indices)) for file_id, indices in rows.items()}
+    single_rows = {file_id: RowRanges(array, array + 1) for file_id, array in arrays.items()}
+    return TakedownScope(
+        builds,
+        description,
+        sorted(removed),
+        single_rows,
+        dict(row_indices),
+        single_rows | whole_files,
+        sorted(sidecars),
+    )
+
+
+def _select_all_rows(files: Collection[IndexedFile]) -> dict[int, RowRanges]:
+    return {
+        file.file_id: RowRanges(np.array([0]), np.array([file.row_count]))
+        for file in sorted(files, key=lambda file: file.row_count)  # An append keeps the ID.
+    }
+
+
+def _identify_rows(
+    builds: Sequence[Index], row_ids: IntArray, fingerprint: str | None
+) -> _FileRows:
+    """An erasure cannot be undone, so without `fingerprint` all builds must agree on the rows."""
+    if not (builds := [build for build in builds if fingerprint in (None, build.fingerprint)]):
+        raise ConfigurationError(
+            f"row_ids need a published index, and none has fingerprint={fingerprint!r}"
+        )
+    rows: defaultdict[int, set[int]] = defaultdict(set)
+    identities: dict[int, tuple[int, int]] = {}
+    for build in builds:
+        ids = row_ids if build is builds[0] else row_ids[row_ids < build.row_count]
+        file_ids = {file.path: file.file_id for file in build.list_files()}
+        paths, indices = build.locate_rows(ids)
+        for row_id, path, index in zip(ids.tolist(), paths, indices.tolist(), strict=True):
+            if identities.setdefault(row_id, identity := (file_ids[path], index)) != identity:
+                raise ConfigurationError(
+                    f"row ID {row_id} is another row in the latest build {builds[0].fingerprint} "
+                    f"than in {build.fingerprint}; pass the fingerprint of the job's build"
+                )
+            rows[file_ids[path]].add(index)
+    return dict(rows)
+
+
+def _find_moved_rows(store: Store, rows: _FileRows, files: Collection[IndexedFile]) -> _FileRows:
+    """Find `rows` by their content in the copies of edited versions of their files.
+
+    A repeated takedown no longer has that content, so those versions' tombstones count too.
+    """
+    paths = {file.path for file in files if file.file_id in rows}
+    versions = [file for file in files if file.path in paths]
+    if not (others := _select_all_rows([f for f in versions if f.file_id not in rows])):
+        return {}
+    digests = {
+        xxh3_128_intdigest(row.content)
+        for row in iterate_stored_rows(
+            store, _select_all_rows([file for file in versions if file.file_id in rows])
+        )
+        if row.row_index in rows[row.file_id]
+    }
+    recorded = read_tombstones(store)
+    moved = defaultdict(set, {i: set(_list_values(recorded[i])) for i in others if i in recorded})
+    for row in iterate_stored_rows(store, others):
+        if xxh3_128_intdigest(row.content) in digests:
+            moved[row.file_id].add(row.row_index)
+    return moved
+
+
+def _check_no_published_sidecars(
+    builds: Sequence[Index], paths: Collection[str], deleted_names: Collection[str]
+) -> None:
+    """A build's pages have the checksums of its sidecars, so a sidecar cannot lose single rows."""
+    for build in builds:
+        names = find_sidecar_names(build, paths)
+        if whole_paths := sorted(path for path in names if names[path] not in deleted_names):
+            raise ConfigurationError(
+                f"row_ids has rows of {whole_paths[:10]}, which the build {build.fingerprint} "
+                "reads through sidecars. Those can only be deleted whole; add the files to paths "
+                "and to excluded_paths"
+            )
+
+
+def _select_published_files(
+    builds: Sequence[Index], paths: set[str], fingerprint: str | None
+) -> tuple[list[IndexedFile], dict[str, str]]:
+    """Return the files at `paths`, and the path of each of their sidecars by its name."""
+    selected: list[IndexedFile] = []
+    sidecars: dict[str, str] = {}
+    other_files: dict[Index, list[IndexedFile]] = {}
+    for build in builds:
+        build_paths = paths if fingerprint in (None, build.fingerprint) else set()
+        files = build.list_files()
+        selected += [file for file in files if file.path in build_paths]
+        other_files[build] = [file for file in files if file.path not in build_paths]
+        sidecars |= {name: path for path, name in find_sidecar_names(build, build_paths).items()}
+    # Only files with equal content, and so with equal row counts, can share a sidecar.
+    row_counts = {file.row_count for file in selected if sidecars}
+    file_ids = {file.file_id for file in selected if file.row_count}
+    sharing_paths: set[str] = set()
+    for build, files in other_files.items():
+        names = find_sidecar_names(build, {f.path for f in files if f.row_count in row_counts})
+        sharing_paths.update(path for path, name in names.items() if name in sidecars)
+        sharing_paths.update(f.path for f in files if build.copy_reader and f.file_id in file_ids)
+    if sharing_paths:
+        suffix = ", and omit fingerprint" if fingerprint else ""
+        raise ConfigurationError(
+            f"{sorted(sharing_paths)[:10]} have the same content as one of paths, and need its "
+            f"copy; add them to paths and to excluded_paths{suffix}"
+        )
+    return selected, sidecars

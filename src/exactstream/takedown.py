@@ -1,0 +1,160 @@
+"""Erases files and rows from an index and from checkpoints. See journal/complete-takedown.md."""
+
+import logging
+import os
+from collections.abc import Collection, Iterable
+from contextlib import ExitStack, closing
+from dataclasses import dataclass
+
+from exactstream.checkpoint.log import read_last_record
+from exactstream.checkpoint.redaction import redact_location
+from exactstream.errors import ConfigurationError, StorageError
+from exactstream.index.exclusions import sort_row_ids
+from exactstream.index.takedown import erase_content, lock_takedowns
+from exactstream.index.takedown_scope import OriginalFile, TakedownScope, open_builds, select_scope
+from exactstream.order.state import BadRow
+from exactstream.storage import Location, StorageOptions, Store, open_store
+from exactstream.storage.remnants import VersionListingError, clean_remnants
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class TakedownReport:
+    """What `remove_copies` erased and verified, and what remains.
+
+    Attributes:
+        removed_objects: The names of the index's objects that held the rows.
+        redacted_objects: The paths or URLs of the checkpoint objects that this call changed.
+        excluded_paths: What each job needs in that argument of `Source`.
+        excluded_row_ids: The same for single rows, by the fingerprint of the job's build.
+        original_files: The data files that still exist with their indexed sizes.
+        remaining_versions: The URLs of earlier versions that a bucket keeps of those objects.
+        warnings: What could not be checked, and why.
+    """
+
+    removed_objects: list[str]
+    redacted_objects: list[str]
+    excluded_paths: list[str]
+    excluded_row_ids: dict[str, list[int]]
+    original_files: list[OriginalFile]
+    remaining_versions: list[str]
+    warnings: list[str]
+
+
+class IncompleteTakedownError(StorageError):
+    """The current objects are erased, but a bucket keeps earlier versions. `report` lists them."""
+
+    report: TakedownReport
+
+
+def remove_copies(
+    index_location: Location,
+    *,
+    paths: Collection[Location] = (),
+    row_ids: Iterable[int] = (),
+    checkpoint_locations: Collection[Location] = (),
+    fingerprint: str | None = None,
+    storage_options: StorageOptions | None = None,
+) -> TakedownReport:
+    """Erase files and rows from all builds of an index and from checkpoints, and verify the result.
+
+    The data files are not touched, and all row IDs and checkpoints stay valid. Every job on this
+    index must then exclude those rows; one that does can keep running. Later shuffled copies omit
+    them too. If the call is interrupted, repeat it.
+
+    Args:
+        index_location: The index that holds the copies.
+        paths: Whole files, as in `excluded_paths`.
+        row_ids: Single rows, as in `excluded_row_ids`.
+        checkpoint_locations: These lose the rows' bad-row messages, the row caches of checkpoint
+            format 2, and the error messages in the status of failed runs.
+        fingerprint: The build to which `row_ids` refer, and to which `paths` are limited. By
+            default, `paths` cover the latest build, all that it replaced, and those that failed.
+        storage_options: Retry and connection settings for all locations.
+
+    Raises:
+        ConfigurationError: A path, a row ID or a checkpoint location is unknown or ambiguous, or
+            other rows need the same copy. Nothing is erased then.
+        CoordinationError: Another takedown is running or was interrupted.
+        IncompleteTakedownError: A bucket keeps earlier versions of the erased objects.
+        StorageError: An object still holds a row when it is read back.
+
+    Example:
+        remove_copies("s3://data/index", row_ids=[17], checkpoint_locations=["s3://runs/base"])
+    """
+    for name, value in (("paths", paths), ("checkpoint_locations", checkpoint_locations)):
+        if isinstance(value, str | os.PathLike):
+            raise ConfigurationError(f"{name} must be a list of paths, got {value!r}")
+    with ExitStack() as resources:
+        store, *checkpoint_stores = (
+            resources.enter_context(closing(open_store(location, storage_options)))
+            for location in (index_location, *checkpoint_locations)
+        )
+        for checkpoint_store in checkpoint_stores:
+            if read_last_record(checkpoint_store) is None:
+                raise ConfigurationError(
+                    f"checkpoint_locations has {checkpoint_store.location}, which no job has used"
+                )
+        builds = resources.enter_context(open_builds(store, index_location, storage_options))
+        scope = select_scope(store, builds, paths, sort_row_ids(row_ids), fingerprint)
+        with lock_takedowns(store, scope.description):
+            names, prefixes = erase_content(store, scope.tombstones, scope.sidecars)
+            store_prefixes, redacted_urls = {store: [*prefixes, *scope.sidecar_prefixes]}, []
+            for checkpoint_store in checkpoint_stores:
+                urls, store_prefixes[checkpoint_store] = _redact_store(checkpoint_store, scope)
+                redacted_urls += urls
+        original_files, warnings = scope.find_original_files()
+        report = TakedownReport(
+            names, redacted_urls, scope.paths, scope.list_row_ids(), original_files, [], warnings
+        )
+        _check_versions(store_prefixes, report)
+        return report
+
+
+def remove_file_copies(
+    index_location: Location,
+    paths: Collection[Location],
+    *,
+    fingerprint: str | None = None,
+    storage_options: StorageOptions | None = None,
+) -> list[str]:
+    """Call `remove_copies` for whole files, and return `TakedownReport.removed_objects`."""
+    return remove_copies(
+        index_location, paths=paths, fingerprint=fingerprint, storage_options=storage_options
+    ).removed_objects
+
+
+def _redact_store(store: Store, scope: TakedownScope) -> tuple[list[str], list[str]]:
+    """Return the URLs of the changed objects, and `Redaction.prefixes`."""
+
+    def is_erased(row: BadRow) -> bool:
+        return scope.contains_row(row.path, row.row_index)
+
+    with lock_takedowns(store, scope.description):  # A mixture has several indexes.
+        changed_names, prefixes = redact_location(store, is_erased)
+        if remaining_names := redact_location(store, is_erased).changed_names:
+            raise StorageError(
+                f"{store.location}/{remaining_names[0]} still held text when it was read back; "
+                "exclude the rows in every live job, and repeat the takedown"
+            )
+    return [f"{store.location}/{name}" for name in changed_names], prefixes
+
+
+def _check_versions(store_prefixes: dict[Store, list[str]], report: TakedownReport) -> None:
+    for store, prefixes in store_prefixes.items():
+        try:
+            report.remaining_versions.extend(clean_remnants(store, prefixes))
+        except VersionListingError as reason:
+            report.warnings.append(
+                f"{store.location} was not checked for earlier versions: {reason}"
+            )
+    for warning in report.warnings:
+        logger.warning("%s", warning)
+    if urls := report.remaining_versions:
+        error = IncompleteTakedownError(
+            f"the takedown is incomplete: {len(urls)} earlier object version(s) can hold the rows, "
+            f"such as {urls[0]}. Delete them, and repeat the takedown"
+        )
+        error.report = report
+        raise error
