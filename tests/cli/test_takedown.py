@@ -8,7 +8,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import ExitStack, closing
 from itertools import islice
 
 import pytest
@@ -28,20 +28,19 @@ FILE_ROW_COUNT = 400
 ALL_ROW_IDS = set(range(4 * FILE_ROW_COUNT))
 BAD_ROW_IDS = {row_id for row_id in ALL_ROW_IDS if row_id % 10 == 3}
 REMOVED_PATH, FILE_ROW_IDS = "1.jsonl.zst", set(range(FILE_ROW_COUNT, 2 * FILE_ROW_COUNT))
-# Runs the command line, and sends itself SIGKILL after the given number of writes and deletions.
+# Runs the command line, and sends itself SIGKILL after the first change of a matching object.
 KILLED_COMMAND = """
-import itertools, os, signal, sys
+import os, signal, sys
 from exactstream.cli import main
 from exactstream.storage.posix import PosixStore
 from exactstream.storage.remote import RemoteStore
 
-counter = itertools.count(1)
 def wrap_method(method):
-    def call_and_count(*arguments):
-        method(*arguments)
-        if arguments[1] and next(counter) == int(sys.argv[1]):
+    def call_and_kill(store, names, *arguments):
+        method(store, names, *arguments)
+        if f"'{sys.argv[1]}/" in repr(names):
             os.kill(os.getpid(), signal.SIGKILL)
-    return call_and_count
+    return call_and_kill
 for store_type in (PosixStore, RemoteStore):
     for name in ("upload_file", "write_object", "delete_objects"):
         setattr(store_type, name, wrap_method(getattr(store_type, name)))
@@ -65,9 +64,11 @@ def find_numbers(*locations):
 
 
 def extract_id(row):
-    if row["id"] in BAD_ROW_IDS:
-        raise ValueError(f"cannot parse {row['text']}")
-    return row["id"]
+    return reject_row(row) if row["id"] in BAD_ROW_IDS else row["id"]
+
+
+def reject_row(row):
+    raise ValueError(f"cannot parse {row['text']}")
 
 
 def tokenize_row(row):
@@ -126,7 +127,7 @@ def test_killed_takedown_under_load_leaves_no_marker_and_loses_no_row(location):
     with closing(open_store(run)) as store:
         source = Source(index, excluded_paths=[REMOVED_PATH], excluded_row_ids=single_ids)
         barrier, step_permits = threading.Barrier(3, timeout=120), threading.Semaphore(0)
-        step_barrier = threading.Barrier(2, lambda: step_permits.acquire(timeout=0.3), timeout=120)
+        step_barrier = threading.Barrier(2, lambda: step_permits.acquire(timeout=0.5), timeout=120)
 
         def consume_epoch(rank):
             delivered_ids = []
@@ -143,18 +144,20 @@ def test_killed_takedown_under_load_leaves_no_marker_and_loses_no_row(location):
 
         arguments = ["remove-copies", index, REMOVED_PATH, "--checkpoint-location", run, "--json"]
         arguments += ["--row-ids", *map(str, single_ids)]
-        with ThreadPoolExecutor() as executor:
+        with ThreadPoolExecutor() as executor, ExitStack() as cleanup:
+            cleanup.callback(barrier.abort)
+            cleanup.callback(step_barrier.abort)
             futures = [executor.submit(consume_epoch, rank) for rank in range(2)]
             barrier.wait()
             store.write_object("row-cache/1/0", zstandard.compress(b"<<400>> cached" * 9))
             assert find_numbers(run) >= old_messages.keys() | {400}
-            # The kills follow an index object, a redacted segment, and the deletion of an old one.
-            for write_count in (2, 4, 2, 0):
+            for directory in ("copies", "redacted", "bad-rows", None):
                 assert find_numbers(index, run) & removed_ids
-                command = [sys.executable, "-c", KILLED_COMMAND, str(write_count), *arguments]
+                command = [sys.executable, "-c", KILLED_COMMAND, str(directory), *arguments]
                 result = subprocess.run(command, capture_output=True, timeout=120, check=False)
-                assert result.returncode == (-signal.SIGKILL if write_count else 0), result.stderr
+                assert result.returncode == (-signal.SIGKILL if directory else 0), result.stderr
                 assert read_messages(run).keys() >= old_messages.keys()
+            assert not barrier.n_waiting  # The job has not reached the end of its epoch.
             step_permits.release(len(ALL_ROW_IDS))
             barrier.wait()
             later_ids = [row_id for future in futures for row_id in future.result()]
@@ -196,7 +199,7 @@ def test_redacted_segment_of_another_checkpoint_is_refused(location):
 def test_error_of_a_failed_run_and_temporary_files_are_erased(location):
     with (
         pytest.raises(TooManyBadRowsError),
-        open_loader(location, max_bad_row_fraction=0) as loader,
+        open_loader(location, transform=reject_row) as loader,
     ):
         list(loader)
     row_ids = find_numbers(location / "run")

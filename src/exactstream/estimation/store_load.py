@@ -85,7 +85,9 @@ def predict_store_load(
     request_count, byte_count = map(sum, zip(*step_reads, strict=True))
     resume_reads = [_count_resume_reads(source, world_size) for source in sources]
     resume_count, resume_bytes = map(sum, zip(*resume_reads, strict=True))
-    resume_count += world_size  # Each worker reads the coordinator's address.
+    resume_count += (
+        _STARTUP_REQUEST_COUNT + world_size
+    )  # Each worker reads the coordinator's address.
     lost_seconds = None
     if limits:
         concurrency = world_size * PrefetchOptions.request_count
@@ -102,7 +104,7 @@ def predict_store_load(
         requests_per_second=request_count / step_seconds,
         bytes_per_second=byte_count / step_seconds,
         epoch_request_count=round(request_count * epoch_step_count),
-        resume_request_count=round(resume_count) + _STARTUP_REQUEST_COUNT,
+        resume_request_count=round(resume_count),
         resume_bytes=round(resume_bytes),
         resume_lost_seconds=lost_seconds,
     )
