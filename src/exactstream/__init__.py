@@ -20,7 +20,7 @@ _LAZY_MODULES = {
     "index.build": ("build_index",),
     "index.exclusions": ("compile_excluded_row_ids",),
     "loader": ("Loader",),
-    "metrics": ("LoaderMetrics",),
+    "metrics": ("LoaderMetrics", "Stall"),
     "options": (
         "LoaderOptions",
         "PackingOptions",
@@ -52,7 +52,7 @@ if TYPE_CHECKING:
     from exactstream.index.build import build_index
     from exactstream.index.exclusions import compile_excluded_row_ids
     from exactstream.loader import Loader
-    from exactstream.metrics import LoaderMetrics
+    from exactstream.metrics import LoaderMetrics, Stall
     from exactstream.options import (
         LoaderOptions,
         PackingOptions,
@@ -100,6 +100,7 @@ __all__ = [
     "RowContext",
     "RunSupersededError",
     "Source",
+    "Stall",
     "StorageOptions",
     "TimeoutOptions",
     "TokenFileOptions",

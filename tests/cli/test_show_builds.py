@@ -2,6 +2,7 @@
 
 from exactstream import Loader, Source, build_index
 from tests.support.jsonl_files import encode_rows, write_files
+from tests.support.loader_jobs import create_corpus
 
 
 def test_row_id_refers_to_the_selected_build(tmp_path, cli):
@@ -26,3 +27,10 @@ def test_row_id_refers_to_the_selected_build(tmp_path, cli):
     assert show_name(index, "--fingerprint", latest_fingerprint) == "a"
     assert "source 'code'" in cli.get_error("show", "--source", "code", index, "--row", 3, *job)
     assert "no index with" in cli.get_error("show", index, "--row", 3, "--fingerprint", "0" * 32)
+
+
+def test_filter_applies_to_a_named_source_and_an_unknown_name_is_refused(tmp_path, cli):
+    command = ["show", "--row", 0, "--source", "web", create_corpus(tmp_path, 10)]
+    assert cli.get_json(*command, "--filter", "operator:not_")["is_filtered"]
+    for option in ("--source-filter", "--source-transform"):
+        assert "named 'wbe'" in cli.get_error(*command, option, "wbe", "operator:not_")

@@ -34,8 +34,11 @@ def index_location(bucket):
 
 
 def test_plan_predicts_the_requests_and_bytes_of_an_epoch(index_location, cli):
-    plan = cli.get_json("plan", index_location, *PLAN_OPTIONS, "--step-seconds", 2)
-    with Loader(index_location, global_batch_size=16) as loader:
+    plan = cli.get_json(
+        "plan", index_location, *PLAN_OPTIONS, "--step-seconds=2", "--prefetch-rows=32"
+    )
+    # As in a large job, the read-ahead is a small share of the corpus.
+    with Loader(index_location, global_batch_size=16, prefetch_rows=32) as loader:
         epoch_seconds, metrics = 2 * len(list(loader)), loader.get_metrics()
     (world,) = plan["worlds"]
     assert world["bytes_per_second"] * epoch_seconds == pytest.approx(metrics.bytes_read, rel=0.25)

@@ -73,6 +73,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     locations = dict(arguments.source) or {DEFAULT_SOURCE_NAME: arguments.index_location}
     if len(locations) > 1 and (arguments.step is None or arguments.data_location):
         raise ConfigurationError(f"--row and --data-location take one source, got {len(locations)}")
+    if unknown := dict(arguments.source_filter + arguments.source_transform).keys() - locations:
+        raise ConfigurationError(f"no --source is named {min(unknown)!r}")
     with ExitStack() as resources:
         show_subject = _show_row if arguments.step is None else _show_steps
         show_subject(arguments, locations, resources)
@@ -91,8 +93,9 @@ def _open_index(
 
 
 def _list_filters(arguments: argparse.Namespace) -> dict[str, str]:
-    only_filter = {DEFAULT_SOURCE_NAME: arguments.filter} if arguments.filter else {}
-    return only_filter | dict(arguments.source_filter)
+    names = list(dict(arguments.source)) or [DEFAULT_SOURCE_NAME]
+    filters = dict.fromkeys(names, arguments.filter) if arguments.filter else {}
+    return filters | dict(arguments.source_filter)
 
 
 def _create_pool(
