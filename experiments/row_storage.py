@@ -1,6 +1,6 @@
 """Compares ways to hold the rows of open blocks, without the loader. See journal/row-table.md.
 
-Usage: python experiments/row_storage.py objects|slices|prefetch|lines ROW_BYTES LANE_COUNT
+Usage: python experiments/row_storage.py objects|slices|prefetch|lines ROW_BYTES LANE_COUNT [huge]
 
 Prints the CPU microseconds per row to store, take, decode and free it.
 """

@@ -103,10 +103,11 @@ MUTATIONS = [
     Mutation(
         "treat_read_error_as_bad_row",
         "index/fetch.py",
-        "        except ObjectChangedError as error:\n",
-        "        except OSError:\n"
-        "            return b'unreadable'\n"
-        "        except ObjectChangedError as error:\n",
+        "return [self._fetch_adjacent_extents(file, selections[0])]",
+        "try:\n"
+        "                return [self._fetch_adjacent_extents(file, selections[0])]\n"
+        "            except OSError:\n"
+        "                return [[b'unreadable']]",
         f"{_LOADER_TESTS}::test_read_error_makes_no_row_bad",
         "rows were lost or repeated",
     ),

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
-from itertools import repeat
+from itertools import chain, islice, repeat
 from operator import getitem
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from exactstream.errors import ConfigurationError, DataError
 
 CODEC, ROW_ID, DATA = "codec", "row_id", "bytes 0"  # Keys of a `RowTable`.
+_GATHERED_BYTES = 32 << 10
 _MAX_OFFSET = (1 << 32) - 1
 
 ByteValues: TypeAlias = tuple[bytes, Any, int]
@@ -46,10 +47,12 @@ class RowTable(dict[str, NDArray[Any]]):
         return self[f"{key} ranges"]
 
     def iterate_bytes(self, key: str = DATA) -> Iterator[bytes]:
-        """Copy each value on demand, so that it is in the CPU cache when it is used."""
-        # A list would make its creation and each garbage collection visit every row's block.
-        starts, stops = (column.data for column in self.get_ranges(key).T)
-        return map(getitem, self[key].flat, map(slice, starts, stops))
+        """Copy a few values at a time, so that they are in the CPU cache when they are used."""
+        starts, stops = self.get_ranges(key).T
+        # A list of all buffers would make each garbage collection visit every row's block.
+        values: Any = map(getitem, self[key].flat, map(slice, starts.data, stops.data))
+        count = 1 + _GATHERED_BYTES * len(starts) // max(1, int(stops.sum()) - int(starts.sum()))
+        return chain.from_iterable(iter(lambda: list(islice(values, count)), []))
 
     def separate_rows(self) -> None:
         """Copy each value into its own object, so that it no longer keeps its block in memory."""

@@ -45,7 +45,7 @@ _MAX_EXTRA_ROW_COUNT = 256
 
 
 class RowBatch(Protocol):
-    """One value per row. `pipeline.row_batch` has the implementations."""
+    """One value per row. `reading.row_batch` has the implementations."""
 
     def take_rows(self, indices: IntArray) -> Self: ...
 
@@ -373,7 +373,7 @@ class ResultBuffer:
     def _compute_checksums(self, rows: IntArray) -> IntArray:
         records = self._table.records
         missing = np.bincount(rows[records[rows, _CHECKSUM] == 0]).nonzero()[0]
-        row_ids, tokens = records[missing, _ROW_ID], self._get_tokens().list_rows(missing)
+        row_ids, tokens = records[missing, _ROW_ID], self._get_tokens().iterate_rows(missing)
         records[missing, _CHECKSUM] = list(map(compute_token_checksum, row_ids.tolist(), tokens))
         return records[:, _CHECKSUM].take(rows)
 

@@ -1,7 +1,7 @@
 """Fixed-length token sequences, and how they are built from parts of rows."""
 
 from array import array
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import pairwise
@@ -105,6 +105,8 @@ class TokenBatch(Protocol):
     def has_fields(self) -> bool: ...
 
     def list_rows(self, indices: IntArray) -> list[TokenArray]: ...
+
+    def iterate_rows(self, indices: IntArray) -> Iterator[TokenArray]: ...
 
     def copy_tokens(
         self,

@@ -78,9 +78,12 @@ class TokenRows:
         return TokenRows(**arrays, has_fields=any(batch.has_fields for batch in batches))
 
     def list_rows(self, indices: IntArray) -> list[TokenArray]:
+        return list(self.iterate_rows(indices))
+
+    def iterate_rows(self, indices: IntArray) -> Iterator[TokenArray]:
         """Return the rows as 32-bit or structured arrays, which may be views."""
         parts = self._iterate_parts(indices, self.starts[indices], self.lengths[indices])
-        return [part if part.dtype.names else part.astype(np.int32, copy=False) for part in parts]
+        return (part if part.dtype.names else part.astype(np.int32, copy=False) for part in parts)
 
     def copy_tokens(
         self,

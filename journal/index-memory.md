@@ -1,0 +1,37 @@
+# An index's memory on a worker
+
+## Problem
+
+Three things grew outside `max_bytes`. Every worker expanded every source's segment arrays. Each lane kept a whole index
+page, which grows with the corpus. With short rows, a small budget planned rows by their size in the file and pickled
+each, so it took more memory than a large one.
+
+## Decisions
+
+| Change | Result |
+|---|---|
+| An index expands its arrays on demand, and a source gets its block table on first use | Rank 0 of 1,024 takes 71 MiB with one source, and 95 with 100 |
+| The block table holds *windows*: whole pages if all lanes' fit an eighth of the budget, and otherwise aligned parts of at least 8 blocks. A checkpoint's blocks are windows too, which replaced a second search. | With `max_bytes` of 64 MiB: 121 MiB for 0.4 million blocks, and 137 for 40 million |
+| The budget counts 48 bytes for an open row and 128 for a planned one, and a closed block's rows stay undecoded | Rows of 50 B: 627 MiB with a budget of 640, and 274 with 192. 16,384 splits start in 7 to 9 CPU s. |
+| Windows are found by segment and offset, and a layout drops other ranks' segments | See below |
+
+The first change seemed to be enough, until a worker read all of 500 sources of 80 GB in place: 20 bytes for each of 60
+million segments made 1.2 to 1.6 GB. Narrower integers would leave 12. A window of segments for each lane would need the
+whole permutation again at every miss. A rank's stripes change only at a rebalance, so the layout keeps those, and
+is built whole if a position outside them is requested. Layouts of subsets and of order version 1 are always whole.
+
+`python -m benchmarks.rank_memory` on 40 TB of JSONL in place, in MiB above the interpreter, with a budget of 640:
+
+| Ranks | 1 source | Planned | 500 sources | Planned |
+|---|---|---|---|---|
+| 8 | 539 | 525 | 699 | 728 |
+| 64 | 121 | 164 | 136 | 163 |
+| 1,024 | 22 | 14 | 35 | 12 |
+
+The layouts' 90 MB at 8 ranks and 500 sources are still outside the budget.
+
+## Costs
+
+A lane reads its page again whenever it leaves a partial window. Reads by row ID now cache 1,024 block records, not
+tables of up to 8 MiB for each source. An open row has 24 bytes more overhead than before, so a single worker with rows
+of about 50 B reaches the default budget, and reads some blocks more than once.
