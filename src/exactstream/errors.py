@@ -68,6 +68,10 @@ class DamagedCheckpointError(CheckpointError):
     """A committed log record, manifest or bad-row segment is missing or altered."""
 
 
+class CheckpointLocationLostError(DamagedCheckpointError):
+    """The checkpoint location was unmounted, deleted or replaced during the run."""
+
+
 def find_error_type(name: str) -> type[ExactStreamError] | None:
     """Return the class of this module that another worker's message names."""
     value = globals().get(name)
@@ -79,10 +83,6 @@ def redact_secrets(text: str) -> str:
     for pattern in _SECRET_PATTERNS:
         text = pattern.sub(r"\1<redacted>", text)
     return text
-
-
-class CheckpointLocationLostError(DamagedCheckpointError):
-    """The checkpoint location was unmounted, deleted or replaced during the run."""
 
 
 def describe_error(error: BaseException) -> str:

@@ -5,7 +5,7 @@ import sys
 from collections.abc import Callable
 from typing import Any, cast
 
-from exactstream.errors import ConfigurationError, format_message
+from exactstream.errors import ConfigurationError, describe_error
 
 
 def import_transform(name: str) -> Callable[..., Any]:
@@ -16,8 +16,7 @@ def import_transform(name: str) -> Callable[..., Any]:
         transform = pkgutil.resolve_name(name)
     except Exception as error:  # The module's own code can raise anything.
         raise ConfigurationError(
-            f"cannot import transform {name!r} (expected module:function): "
-            f"{type(error).__name__}: {format_message(error)}"
+            f"cannot import transform {name!r} (expected module:function): {describe_error(error)}"
         ) from error
     if not callable(transform):
         raise ConfigurationError(f"transform {name!r} is not callable (expected module:function)")

@@ -73,7 +73,7 @@ class PackedCollator:
             is_start = is_start.reshape(1, -1)
         arrays["labels"][is_start] = IGNORED_LABEL
         arrays["position_ids"] = compute_positions(is_start)
-        offsets = np.flatnonzero(np.append(is_start, True)).astype(np.int32)
+        offsets = _compute_segment_offsets(is_start).astype(np.int32)
         scalars = {}
         if self.shift_labels:
             arrays |= {"labels": np.roll(arrays["labels"], -1), "cu_seqlens": offsets}
@@ -111,9 +111,13 @@ def stack_sequences(
 
 def compute_positions(is_start: NDArray[np.bool_]) -> NDArray[np.int64]:
     """Return each token's index in its segment. `is_start` is True at each segment's first."""
-    offsets = np.flatnonzero(np.append(is_start, True))
+    offsets = _compute_segment_offsets(is_start)
     positions = np.arange(is_start.size) - offsets[:-1].repeat(np.diff(offsets))
     return positions.reshape(is_start.shape)
+
+
+def _compute_segment_offsets(is_start: NDArray[np.bool_]) -> NDArray[np.int64]:
+    return np.flatnonzero(np.append(is_start, True))
 
 
 def _stack_fields(sequences: Sequence[PackedSequence]) -> dict[str, NDArray[Any]]:

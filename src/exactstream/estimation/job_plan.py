@@ -146,7 +146,6 @@ class _SourceSizes:
     page_count: int
     stored_page_bytes: float
     loaded_page_bytes: float
-    stored_block_bytes: float
     open_block_bytes: float
 
 
@@ -388,7 +387,6 @@ def _measure_source(index: Index, share: float, lane_count: int, item_count: flo
         page_count=page_count,
         stored_page_bytes=0 if root.inline_table else root.table_byte_count / page_count,
         loaded_page_bytes=table_bytes / page_count,
-        stored_block_bytes=fmean(block.stored_byte_count for block in blocks),
         open_block_bytes=fmean(
             block.decoded_byte_count + OPEN_ROW_OVERHEAD_BYTES * block.row_count for block in blocks
         ),

@@ -28,10 +28,9 @@ from exactstream.integrations.trainer_state import (
     open_training_loader,
 )
 from exactstream.loader import Loader
+from exactstream.order.token_fields import IGNORED_LABEL
 
 __all__ = ["LoaderTrainer", "find_last_checkpoint"]
-
-_IGNORED_LABEL = -100
 
 logger = logging.getLogger(__name__)
 
@@ -321,4 +320,4 @@ class LoaderTrainer(Trainer):
 
 def _ignore_labels(inputs: Any) -> dict[str, Any]:
     names = [name for name in ("labels", "shift_labels") if name in inputs]
-    return {**inputs, **{name: torch.full_like(inputs[name], _IGNORED_LABEL) for name in names}}
+    return {**inputs, **{name: torch.full_like(inputs[name], IGNORED_LABEL) for name in names}}

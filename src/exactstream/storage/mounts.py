@@ -63,13 +63,13 @@ class ReadLatencyMonitor:
 
     def __init__(self) -> None:
         self.is_slow = False
-        self._contrary_read_count = 0
+        self._mismatch_count = 0  # Consecutive reads whose duration contradicts `is_slow`.
 
     def record_read(self, seconds: float, byte_count: int) -> None:
         is_slow = seconds > _LOCAL_LATENCY_SECONDS + byte_count / _LOCAL_BYTES_PER_SECOND
-        self._contrary_read_count = 0 if is_slow == self.is_slow else self._contrary_read_count + 1
-        if self._contrary_read_count >= (SLOW_READ_COUNT if is_slow else FAST_READ_COUNT):
-            self.is_slow, self._contrary_read_count = is_slow, 0
+        self._mismatch_count = 0 if is_slow == self.is_slow else self._mismatch_count + 1
+        if self._mismatch_count >= (SLOW_READ_COUNT if is_slow else FAST_READ_COUNT):
+            self.is_slow, self._mismatch_count = is_slow, 0
 
 
 def _decode_octal_escapes(field: bytes) -> bytes:

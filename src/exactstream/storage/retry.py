@@ -121,7 +121,7 @@ class RetryingStore(ABC):
             except (ExactStreamError, MemoryError, TypeError):
                 raise
             except Exception as error:
-                cause = self._check_retryable(verb, name, error)
+                cause = self._describe_transient_error(verb, name, error)
             elapsed_seconds = time.monotonic() - start_time
             timeout_seconds = self._options.retry_timeout_seconds
             if elapsed_seconds >= timeout_seconds:
@@ -137,7 +137,7 @@ class RetryingStore(ABC):
                 self._retry_count += 1
         raise self._build_error(verb, name, "the store is closed")
 
-    def _check_retryable(self, verb: str, name: str, error: Exception) -> str:
+    def _describe_transient_error(self, verb: str, name: str, error: Exception) -> str:
         """Return the description of a transient `error`, and raise for any other.
 
         The original exception is not chained, because its text may contain credentials.

@@ -308,9 +308,7 @@ class _Selector:
 def _is_table(store: Store) -> bool:
     """Return whether a parent of the data location has a table's manifest, and may be listed."""
     with suppress(StorageError):
-        if store.list_objects("_delta_log") or store.list_objects("_spark_metadata"):
-            return True
-        if store.list_objects(".hoodie"):
+        if any(map(store.list_objects, ("_delta_log", "_spark_metadata", ".hoodie"))):
             return True
         return any(name.endswith(".metadata.json") for name, _ in store.list_objects("metadata"))
     return False
