@@ -14,7 +14,7 @@ from exactstream.index.takedown import erase_content, lock_takedowns
 from exactstream.index.takedown_scope import OriginalFile, TakedownScope, open_builds, select_scope
 from exactstream.order.state import BadRow
 from exactstream.storage import Location, StorageOptions, Store, open_store
-from exactstream.storage.remnants import VersionListingError, clean_remnants
+from exactstream.storage.remnants import clean_remnants
 
 logger = logging.getLogger(__name__)
 
@@ -106,7 +106,13 @@ def remove_copies(
                 redacted_urls += urls
         original_files, warnings = scope.find_original_files()
         report = TakedownReport(
-            names, redacted_urls, scope.paths, scope.list_row_ids(), original_files, [], warnings
+            names,
+            redacted_urls,
+            sorted(scope.paths),
+            scope.list_row_ids(),
+            original_files,
+            [],
+            warnings,
         )
         _check_versions(store_prefixes, report)
         return report
@@ -143,12 +149,12 @@ def _redact_store(store: Store, scope: TakedownScope) -> tuple[list[str], list[s
 
 def _check_versions(store_prefixes: dict[Store, list[str]], report: TakedownReport) -> None:
     for store, prefixes in store_prefixes.items():
-        try:
-            report.remaining_versions.extend(clean_remnants(store, prefixes))
-        except VersionListingError as reason:
-            report.warnings.append(
-                f"{store.location} was not checked for earlier versions: {reason}"
-            )
+        remnants = clean_remnants(store, prefixes)
+        report.remaining_versions.extend(sorted(remnants.version_urls))
+        report.warnings.extend(
+            f"{store.location} may have earlier versions or incomplete uploads: {reason}"
+            for reason in sorted(remnants.failures)
+        )
     for warning in report.warnings:
         logger.warning("%s", warning)
     if urls := report.remaining_versions:

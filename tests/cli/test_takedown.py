@@ -22,6 +22,7 @@ from exactstream.index.shuffled import groups
 from exactstream.storage import open_store
 from exactstream.storage.durable_file import TEMPORARY_PREFIX
 from exactstream.storage.posix import PosixStore
+from exactstream.storage.s3_config import S3Settings
 from tests.support.marker_search import find_markers
 
 FILE_ROW_COUNT = 400
@@ -281,6 +282,21 @@ def test_versioned_bucket_fails_until_the_listed_versions_are_deleted(location, 
                 content = client.get_object(**source)["Body"].read()
                 store.write_object(f"versions/{version['VersionId']}", content)
     assert find_numbers(f"{location}/versions") == ALL_ROW_IDS - FILE_ROW_IDS - {7}
+
+
+@pytest.mark.parametrize("location", ["remote"], indirect=True)
+def test_failed_version_listing_warns_and_logs_no_credential(location, bucket, caplog, monkeypatch):
+    create_client = S3Settings.create_botocore_client
+
+    def create_rejected_client(settings):
+        monkeypatch.setitem(settings._settings, "secret_access_key", "incorrect")
+        return create_client(settings)
+
+    monkeypatch.setattr(S3Settings, "create_botocore_client", create_rejected_client)
+    caplog.set_level("DEBUG")
+    report = remove_copies(f"{location}/index", row_ids=[7])
+    assert "ListObjectVersions failed with SignatureDoesNotMatch" in report.warnings[-1]
+    assert report.warnings[-1] in caplog.text and bucket.keys.access_key not in caplog.text
 
 
 def test_show_step_before_a_takedown_gives_exact_rows_or_candidates(location, cli):

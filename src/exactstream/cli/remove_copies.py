@@ -64,9 +64,10 @@ def _print_report(report: TakedownReport) -> None:
         "Redacted or deleted {} checkpoint object(s); verified": report.redacted_objects,
         "Jobs need {} exclusion(s)": exclusions,
         "{} original file(s) still hold the rows": originals,
-        "Found {} earlier object version(s) that can hold the rows": report.remaining_versions,
+        "{} earlier object version(s) can hold the rows": report.remaining_versions,
     }
     for heading, lines in sections.items():
-        print_line(heading.format(len(lines)))
+        if lines or lines is report.removed_objects:
+            print_line(heading.format(len(lines)))
         for line in lines:
             print_line(f"  {line}")

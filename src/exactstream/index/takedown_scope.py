@@ -50,7 +50,7 @@ class TakedownScope:
 
     builds: Sequence[Index]
     description: str
-    paths: list[str]
+    paths: set[str]
     single_rows: Tombstones
     row_indices: dict[str, set[int]]
     tombstones: Tombstones
@@ -149,7 +149,7 @@ def select_scope(
     return TakedownScope(
         builds,
         description,
-        sorted(removed),
+        removed,
         single_rows,
         dict(row_indices),
         single_rows | whole_files,

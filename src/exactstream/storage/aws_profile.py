@@ -8,11 +8,13 @@ import os
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import Future
 from datetime import UTC, datetime, timedelta
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from exactstream.errors import ConfigurationError
+from exactstream.storage.retry import Result
 from exactstream.threads import DaemonThreadPool
 
 if TYPE_CHECKING:
@@ -29,6 +31,8 @@ _BOTOCORE_CREDENTIAL_KEYS = {
 _CACHE_SECONDS = 30.0
 _MIN_CACHE_SECONDS = 1.0
 _THREAD_NAME = "credentials"
+
+_thread_pool = DaemonThreadPool(None, _THREAD_NAME)
 
 _FetchCredential = Callable[[], tuple["S3Credential", float]]
 
@@ -76,7 +80,6 @@ class ProfileCredentialProvider:
         self._region = region
         self._timeout_seconds = timeout_seconds
         self._lock = threading.Lock()
-        self._thread_pool = DaemonThreadPool(None, _THREAD_NAME)
         self._fetch_credential: _FetchCredential | None = None
         self._credential: S3Credential | None = None
         self._refresh_time = 0.0
@@ -108,7 +111,7 @@ class ProfileCredentialProvider:
             self._fetch_credential = partial(_fetch_botocore_credential, session)
         try:
             # botocore sets no timeout for credential_process.
-            future = self._thread_pool.submit_task(self._fetch_credential)
+            future = call_without_botocore_logs(self._fetch_credential)
             return future.result(self._timeout_seconds)
         except Exception as error:
             self._fetch_credential = None
@@ -131,16 +134,23 @@ def create_botocore_session(profile_name: str | None, region: str = "") -> Any:
     return session
 
 
-def _fetch_botocore_credential(session: Any) -> tuple["S3Credential", float]:
+def call_without_botocore_logs(function: Callable[[], Result]) -> Future[Result]:
+    """Run `function` in a thread in which botocore logs nothing. Create the session first.
+
+    botocore logs request headers, STS responses, and the output of a failed credential_process.
+    """
     import logging
 
-    from botocore.credentials import RefreshableCredentials
-    from botocore.exceptions import NoCredentialsError
-
-    # botocore logs STS responses, and the standard error of a failed credential_process.
     for name in list(logging.root.manager.loggerDict):
         if name.startswith("botocore."):
             logging.getLogger(name).addFilter(_is_outside_credential_thread)
+    return _thread_pool.submit_task(function)
+
+
+def _fetch_botocore_credential(session: Any) -> tuple["S3Credential", float]:
+    from botocore.credentials import RefreshableCredentials
+    from botocore.exceptions import NoCredentialsError
+
     if (credentials := session.get_credentials()) is None:
         raise NoCredentialsError
     frozen = credentials.get_frozen_credentials()

@@ -1,64 +1,71 @@
 """The content that a store keeps outside its listing: incomplete uploads and earlier versions."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import closing
+from functools import partial
 from pathlib import Path
+from typing import Any, NamedTuple
 
+from exactstream.storage.aws_profile import call_without_botocore_logs
 from exactstream.storage.base import Store
 from exactstream.storage.durable_file import TEMPORARY_PREFIX
 from exactstream.storage.remote import RemoteStore
+from exactstream.storage.urls import StoreUrl
 from exactstream.threads import map_requests
 
 
-class VersionListingError(Exception):
-    """A store did not list its earlier versions. The message is the reason."""
+class Remnants(NamedTuple):
+    """The URLs of earlier object versions, and the reason for each check that was impossible."""
+
+    version_urls: set[str]
+    failures: set[str]
 
 
-def clean_remnants(store: Store, prefixes: Collection[str]) -> list[str]:
+def clean_remnants(store: Store, prefixes: Collection[str]) -> Remnants:
     """Delete the incomplete uploads of the names that start with one of `prefixes`.
 
-    Returns the URL of each earlier version of those names. Deleting a version overrides the
-    bucket's retention policy, so that is left to its owner.
-
-    Raises:
-        VersionListingError: The store is on GCS or Azure, or an S3 request failed.
+    Their earlier versions are only listed, because deleting one overrides the bucket's retention.
     """
-    if isinstance(store, RemoteStore):
-        return _clean_s3_remnants(store, prefixes) if prefixes else []
-    for directory in {prefix.rpartition("/")[0] for prefix in prefixes}:
-        for path in Path(store.location, directory).rglob(f"{TEMPORARY_PREFIX}*"):
-            path.unlink(missing_ok=True)
-    return []
+    remnants = Remnants(set(), set())
+    if not isinstance(store, RemoteStore):
+        for directory in {prefix.rpartition("/")[0] for prefix in prefixes}:
+            for path in Path(store.location, directory).rglob(f"{TEMPORARY_PREFIX}*"):
+                path.unlink(missing_ok=True)
+    elif store.s3_settings:
+        with closing(store.s3_settings.create_botocore_client()) as client:
+            _clean_s3_remnants(client, store.url, sorted(prefixes), remnants)
+    else:
+        remnants.failures.add("they can be listed only on S3")
+    return remnants
 
 
-def _clean_s3_remnants(store: RemoteStore, prefixes: Collection[str]) -> list[str]:
+def _clean_s3_remnants(client: Any, url: StoreUrl, prefixes: list[str], result: Remnants) -> None:
     from botocore.exceptions import BotoCoreError, ClientError
 
-    if (settings := store.s3_settings) is None:
-        raise VersionListingError("they can be listed only on S3")
-    bucket, key_prefix = store.url.bucket, store.url.key_prefix
+    def list_entries(operation: str, field: str, prefix: str) -> list[dict[str, Any]]:
+        paginator = client.get_paginator(operation)
+        pages = paginator.paginate(Bucket=url.bucket, Prefix=url.key_prefix + prefix)
+        return [entry for page in pages for entry in page.get(field, ())]
 
-    def clean_prefix(prefix: str) -> list[str]:
-        query = {"Bucket": bucket, "Prefix": key_prefix + prefix}
-        for page in client.get_paginator("list_multipart_uploads").paginate(**query):
-            for upload in page.get("Uploads", ()):
-                client.abort_multipart_upload(
-                    Bucket=bucket, Key=upload["Key"], UploadId=upload["UploadId"]
-                )
-        return [
-            f"{store.url.root}/{version['Key']}?versionId={version['VersionId']}"
-            for page in client.get_paginator("list_object_versions").paginate(**query)
-            for version in page.get("Versions", ())
-            if not version["IsLatest"]
-        ]
+    def record_versions(prefix: str) -> None:
+        for entry in list_entries("list_object_versions", "Versions", prefix):
+            if not entry["IsLatest"]:
+                result.version_urls.add(f"{url.root}/{entry['Key']}?versionId={entry['VersionId']}")
 
-    try:
-        with closing(settings.create_botocore_client()) as client:
-            url_lists = map_requests(clean_prefix, sorted(prefixes), is_concurrent=True)
-    except ClientError as error:  # Its message can quote a credential.
-        reason = f"{error.operation_name} failed with {error.response['Error']['Code']}"
-    except BotoCoreError as error:
-        reason = type(error).__name__
-    else:
-        return sorted({url for urls in url_lists for url in urls})
-    raise VersionListingError(reason)
+    def abort_uploads(prefix: str) -> None:
+        for entry in list_entries("list_multipart_uploads", "Uploads", prefix):
+            client.abort_multipart_upload(
+                Bucket=url.bucket, Key=entry["Key"], UploadId=entry["UploadId"]
+            )
+
+    def run_request(request: Callable[[], None]) -> None:
+        try:
+            call_without_botocore_logs(request).result()
+        except ClientError as error:  # Its message can quote a credential.
+            code = error.response["Error"]["Code"]
+            result.failures.add(f"{error.operation_name} failed with {code}")
+        except BotoCoreError as error:
+            result.failures.add(type(error).__name__)
+
+    requests = [partial(f, prefix) for f in (record_versions, abort_uploads) for prefix in prefixes]
+    map_requests(run_request, requests, is_concurrent=True)
