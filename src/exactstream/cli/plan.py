@@ -120,7 +120,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         indexes = list(map(stack.enter_context, open_sources(sources, options).values()))
         limits = arguments.store_limits and StoreLimits(*arguments.store_limits)
         if (seconds := arguments.measure_store) is not None:
-            limits = measure_store_limits(indexes, check_number("--measure-store", seconds, 0.1))
+            check_number("--measure-store", seconds, 0.1)
+            limits = measure_store_limits(indexes, options.storage, seconds)
         if (startup_seconds := arguments.startup_seconds) is None:
             startup_seconds = _measure_import_seconds() if limits else 0.0
         check_number("startup_seconds", startup_seconds, 0)

@@ -3,7 +3,9 @@
 import random
 import time
 from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
+from multiprocessing import get_context
 from typing import NamedTuple
 
 import numpy as np
@@ -11,16 +13,16 @@ import numpy as np
 from exactstream.errors import StorageError
 from exactstream.formats.base import Block
 from exactstream.index import Index
-from exactstream.storage import ReadPriority, Store
+from exactstream.storage import ReadPriority, StorageOptions, Store, open_store
 from exactstream.threads import map_requests
 from exactstream.validation import check_number
 
 _SAMPLED_BLOCK_COUNT = 64
 _SMALL_READ_BYTES = 16 << 10
 _LARGE_READ_BYTES = 2 << 20
-_IDLE_THREAD_COUNT = 4
-_SMALL_READ_THREAD_COUNT = 256
-_LARGE_READ_THREAD_COUNT = 64
+_PROCESS_COUNT = 8  # One process sends only about 1,000 requests per second.
+_SMALL_READ_THREAD_COUNT = 64
+_LARGE_READ_THREAD_COUNT = 8
 _WARM_UP_SHARE = 0.25  # Of a phase. It opens the connections and fills the store's queue.
 
 
@@ -39,7 +41,7 @@ class StoreLimits:
 
 
 class _StoredObject(NamedTuple):
-    store: Store
+    location: str
     name: str
     size: int
 
@@ -52,23 +54,35 @@ def sample_blocks(index: Index) -> list[Block]:
     )
 
 
-def measure_store_limits(indexes: Sequence[Index], phase_seconds: float) -> StoreLimits:
-    """Read in three phases. This process can be the bottleneck, so the rates are lower bounds."""
+def measure_store_limits(
+    indexes: Sequence[Index], options: StorageOptions | None, phase_seconds: float
+) -> StoreLimits:
+    """Read in three phases. This machine can be the bottleneck, so the rates are lower bounds."""
     objects = [item for index in indexes for item in _sample_objects(index)]
-    idle_rate, _ = _measure_reads(objects, _SMALL_READ_BYTES, _IDLE_THREAD_COUNT, phase_seconds)
-    request_rate, _ = _measure_reads(
-        objects, _SMALL_READ_BYTES, _SMALL_READ_THREAD_COUNT, phase_seconds
-    )
-    _, byte_rate = _measure_reads(
-        objects, _LARGE_READ_BYTES, _LARGE_READ_THREAD_COUNT, phase_seconds
-    )
-    return StoreLimits(max(request_rate, idle_rate), byte_rate, _IDLE_THREAD_COUNT / idle_rate)
+
+    def run_phase(read_bytes: int, thread_count: int, start_time: float | None) -> list[float]:
+        arguments = (objects, options, read_bytes, thread_count, start_time, phase_seconds)
+        futures = [pool.submit(_measure_reads, *arguments) for _ in range(_PROCESS_COUNT)]
+        rates: list[float] = np.sum([future.result() for future in futures], axis=0).tolist()
+        if not all(rates):
+            raise StorageError(
+                f"{objects[0].location} completed no read of {read_bytes} bytes in "
+                f"{phase_seconds:g} s; pass more seconds to --measure-store"
+            )
+        return rates
+
+    with ProcessPoolExecutor(_PROCESS_COUNT, get_context("spawn")) as pool:
+        # The processes start during the first phase, which needs no common window.
+        idle_rate, _ = run_phase(_SMALL_READ_BYTES, 1, None)
+        request_rate, _ = run_phase(_SMALL_READ_BYTES, _SMALL_READ_THREAD_COUNT, time.monotonic())
+        _, byte_rate = run_phase(_LARGE_READ_BYTES, _LARGE_READ_THREAD_COUNT, time.monotonic())
+    return StoreLimits(max(request_rate, idle_rate), byte_rate, _PROCESS_COUNT / idle_rate)
 
 
 def _sample_objects(index: Index) -> list[_StoredObject]:
     def describe_object(location: tuple[Store, str]) -> _StoredObject:
         store, name = location
-        return _StoredObject(store, name, store.get_object_size(name))
+        return _StoredObject(store.location, name, store.get_object_size(name))
 
     locations = {
         (index.stores[0], block.file.sidecar_name or block.path)
@@ -80,17 +94,23 @@ def _sample_objects(index: Index) -> list[_StoredObject]:
 
 
 def _measure_reads(
-    objects: Sequence[_StoredObject], read_bytes: int, thread_count: int, seconds: float
+    objects: Sequence[_StoredObject],
+    options: StorageOptions | None,
+    read_bytes: int,
+    thread_count: int,
+    start_time: float | None,
+    seconds: float,
 ) -> tuple[float, float]:
     """Return the requests and the bytes per second of threads that read without pauses."""
-    start_time = time.monotonic() + _WARM_UP_SHARE * seconds
-    stop_time = time.monotonic() + seconds
+    stores = {name: open_store(name, options) for name in {item.location for item in objects}}
+    stop_time = (start_time or time.monotonic()) + seconds
+    start_time = stop_time - (1 - _WARM_UP_SHARE) * seconds
     completions: list[tuple[float, int]] = []
 
     def read_until_deadline(_thread_index: int) -> None:
         while time.monotonic() < stop_time:
-            store, name, size = random.choice(objects)
-            start = random.randint(0, max(0, size - read_bytes))
+            location, name, size = random.choice(objects)
+            store, start = stores[location], random.randint(0, max(0, size - read_bytes))
             with ReadPriority().apply_to_reads():  # Read-ahead is not hedged.
                 byte_count = len(store.read_range(name, start, min(size, start + read_bytes)))
             completions.append((time.monotonic(), byte_count))
@@ -99,9 +119,4 @@ def _measure_reads(
         read_until_deadline, range(thread_count), is_concurrent=True, max_thread_count=thread_count
     )
     sizes = [size for end_time, size in completions if start_time <= end_time <= stop_time]
-    if not sizes:
-        raise StorageError(
-            f"{objects[0].store.location} completed no read of {read_bytes} bytes in {seconds:g} "
-            "s; pass more seconds to --measure-store"
-        )
     return len(sizes) / (stop_time - start_time), sum(sizes) / (stop_time - start_time)

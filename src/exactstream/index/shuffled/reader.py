@@ -51,7 +51,7 @@ _READ_ATTEMPT_COUNT = 2
 def create_tombstone_error(path: str) -> DataError:
     return DataError(
         f"a takedown has erased this row of {path!r} from the index. A job needs "
-        f"Source(excluded_paths={[path]})"
+        f"Source(excluded_paths={[path]}), or the excluded_row_ids that remove-copies printed"
     )
 
 
