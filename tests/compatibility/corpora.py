@@ -17,6 +17,7 @@ import zstandard
 from exactstream import TokenFileOptions, build_index
 from exactstream.formats import jsonl_gzip
 from exactstream.index import publish
+from exactstream.index.shuffled import groups
 from tests.support.columnar_files import write_arrow
 from tests.support.jsonl_files import (
     SKIPPABLE_FRAME,
@@ -192,6 +193,21 @@ def write_sample_corpus(directory):
     }
 
 
+def write_shuffled_corpus(directory):
+    """The copy has several groups and buckets, and pages in table objects."""
+    rows = generate_rows(1200, mean_word_count=2, seed=3)
+    files = {f"{number:02d}.jsonl.zst": rows[number::12] for number in range(12)}
+    for name, file_rows in files.items():
+        (directory / "data" / name).write_bytes(zstandard.compress(encode_rows(file_rows)))
+    limits = {"GROUP_FILE_COUNT": 4, "MAX_GROUP_FILE_COUNT": 4, "_MIN_BUCKET_ROW_COUNT": 32}
+    with (
+        mock.patch.multiple(groups, **limits),
+        mock.patch.multiple(publish, _MIN_BLOCKS_PER_PAGE=16, _MAX_INLINE_TABLE_BYTES=0),
+    ):
+        build_index(directory / "data", directory / "index", block_bytes=512, always_copy=True)
+    return files
+
+
 CORPUS_WRITERS = {
     "plain": write_plain_corpus,
     "compressed": write_compressed_corpus,
@@ -200,4 +216,5 @@ CORPUS_WRITERS = {
     "lists": write_list_corpus,
     "tokens": write_token_corpus,
     "samples": write_sample_corpus,
+    "shuffled": write_shuffled_corpus,
 }

@@ -1,6 +1,6 @@
 """Writes the fixtures of a new format version. An existing directory is never regenerated.
 
-    python -m tests.compatibility.generate tests/compatibility/version_3
+    python -m tests.compatibility.generate tests/compatibility/version_4
 
 Expected rows are those given to the file writers. Expected steps and final bad rows come from an
 uninterrupted run of one worker.
@@ -20,6 +20,7 @@ from exactstream import (
     TransformOptions,
     compile_excluded_row_ids,
     list_checkpoints,
+    remove_file_copies,
     roll_back_to_checkpoint,
 )
 from exactstream.checkpoint.log import read_last_record
@@ -83,10 +84,13 @@ def write_checkpoints(directory, job_name):
         step_counts = [11] * 4
     for step_count in step_counts:
         jobs.run_job(arguments, WORLD_SIZE, step_count)
-    skipped_steps = range(25, 29) if job_name == "rolled_back" else range(0)
+    skipped_steps = range(25, 29) if job_name in ("rolled_back", "resolved_skips") else range(0)
     latest = list_checkpoints(location)[1 if skipped_steps else -1]
     if skipped_steps:
         roll_back_to_checkpoint(location, latest.checkpoint_id, skip_steps=skipped_steps)
+    if job_name == "resolved_skips":
+        jobs.run_job(arguments, WORLD_SIZE, 1)
+        latest = max(list_checkpoints(location), key=lambda checkpoint: checkpoint.run_number)
     reference_location = scratch_directory / "reference"
     steps = jobs.run_job({**arguments, "checkpoint_location": reference_location}, 1)
     return {
@@ -106,6 +110,10 @@ def write_fixtures(directory):
     compile_excluded_row_ids(
         directory / "corpora/plain/index", range(5, 600, 7), directory / "excluded-row-ids"
     )
+    shuffled_index = directory / "corpora/shuffled/index"
+    compile_excluded_row_ids(shuffled_index, range(5, 1200, 7), directory / "excluded-copy-rows")
+    remove_file_copies(shuffled_index, [jobs.ERASED_PATH])
+    del rows["shuffled"]  # Only a job that excludes the erased rows can read this corpus.
     results = {name: write_checkpoints(directory, name) for name in jobs.JOB_NAMES}
     expected = json.dumps({"rows": rows, "jobs": results})
     (directory / jobs.EXPECTED_NAME).write_bytes(lzma.compress(expected.encode()))

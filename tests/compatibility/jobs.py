@@ -17,12 +17,14 @@ from exactstream import (
 from tests.support.loader_jobs import run_ranks
 
 VERSION_1_JOB_NAMES = ("mid_round", "rebalanced", "rolled_back", "retention", "packed_mixture_tail")
-JOB_NAMES = (
+VERSION_2_JOB_NAMES = (
     *VERSION_1_JOB_NAMES,
     *("schedules", "exclusions", "subset", "token_files", "whole_documents"),
     *("row_cache", "packed_row_cache"),
 )
+JOB_NAMES = (*VERSION_2_JOB_NAMES[:-2], "shuffled_copy", "resolved_skips")
 EXPECTED_NAME = "expected.json.xz"
+ERASED_PATH = "03.jsonl.zst"
 BAD_ROW_FIELDS = ("source", "epoch", "row_id", "path", "row_index", "stage", "error_type")
 CHECKPOINT_FIELDS = (
     *("checkpoint_id", "step", "epoch", "metadata", "parent_id", "commit_time", "bad_row_count"),
@@ -44,6 +46,7 @@ def get_arguments(directory, job_name):
     plain, copied, tokens = (
         directory / f"corpora/{name}/index" for name in ("plain", "copied", "tokens")
     )
+    shuffled = directory / "corpora/shuffled/index"
     packing = PackingOptions(sequence_length=16, separator_token_id=256)
     shared_arguments = {
         "index_location": plain,
@@ -91,6 +94,15 @@ def get_arguments(directory, job_name):
             "epoch_count": 3,
         },
         "whole_documents": {"packing": PackingOptions(32, 256, split_documents=False)},
+        "shuffled_copy": {
+            "index_location": Source(
+                shuffled,
+                subset=(0.13, 0.5),
+                excluded_paths=[ERASED_PATH],
+                excluded_row_ids=directory / "excluded-copy-rows",
+            )
+        },
+        "resolved_skips": {"index_location": copied, "packing": packing, "epoch_count": 3},
         "row_cache": {},
         "packed_row_cache": {"packing": packing},
     }

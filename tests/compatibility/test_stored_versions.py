@@ -28,11 +28,17 @@ BLOCK_KINDS = {
 }
 
 
+READABLE_CORPUS_NAMES = [name for name in CORPUS_WRITERS if name != "shuffled"]
 CORPUS_NAMES = {
     "version_1": ("plain", "compressed", "columnar", "copied"),
-    "version_2": tuple(CORPUS_WRITERS),
+    "version_2": READABLE_CORPUS_NAMES,
+    "version_3": READABLE_CORPUS_NAMES,
 }
-JOB_NAMES = {"version_1": jobs.VERSION_1_JOB_NAMES, "version_2": jobs.JOB_NAMES}
+JOB_NAMES = {
+    "version_1": jobs.VERSION_1_JOB_NAMES,
+    "version_2": jobs.VERSION_2_JOB_NAMES,
+    "version_3": jobs.JOB_NAMES,
+}
 
 
 def parametrize_by_version(parameter_name, names_by_version):
@@ -117,6 +123,7 @@ def classify_columns(block):
         extent_index += column.extent_count
 
 
+@pytest.mark.parametrize("directory", ["version_1", "version_2"], indirect=True)
 def test_fixtures_contain_every_block_kind(directory):
     kinds = {format_name: set() for format_name in BLOCK_KINDS}
     for corpus_name in CORPUS_NAMES["version_1"]:
