@@ -132,14 +132,6 @@ class DaemonThreadPool:
         self._create_thread().put(task)
         return future
 
-    def start_thread(self) -> None:
-        """Start one more thread before a task needs it, unless all have started."""
-        with self._lock:
-            if self._unstarted_count <= 0:
-                return
-            self._unstarted_count -= 1
-        self._assign_next_task(self._create_thread())
-
     def close(self) -> None:
         """Cancel the queued tasks. Running ones finish in the background."""
         with self._lock:

@@ -1,14 +1,16 @@
 """Runs the transform in the pipeline process, or has the trainer run it if a copy does not work."""
 
-import itertools
 import logging
 import threading
 from collections import Counter
 from collections.abc import Callable
-from concurrent.futures import Future
+from concurrent.futures import Future, InvalidStateError
+from contextlib import suppress
+from dataclasses import dataclass, field
 from functools import partial
 
 from exactstream.errors import TransformError, describe_error
+from exactstream.ipc.rpc import Link
 from exactstream.options import TransformOptions
 from exactstream.threads import DaemonThreadPool
 from exactstream.transform.call_monitor import CallTable
@@ -19,6 +21,10 @@ from exactstream.transform.failures import FILTERED, Failure, FailureKind
 from exactstream.transform.results import load_transform
 
 _MIN_LOAD_TIMEOUT_SECONDS = 300.0
+_REPLICA_DIFFERENCE_MESSAGE = (
+    "the transform gives different results on the replicas of this rank. Run the same transform on "
+    "each, and derive random values from RowContext.seed"
+)
 _REMEDY = (
     "Pass a TransformFactory that creates it in the child process, or select the training process "
     "with TransformOptions(process_count=0)"
@@ -35,6 +41,16 @@ def log_fallback(problem: str) -> None:
     )
 
 
+@dataclass(eq=False)
+class _TrainerCall:
+    """A task that every trainer runs. For a sample, their results must be equal."""
+
+    task: TransformTask
+    is_sample: bool
+    first_reply: Future[TransformResult | BaseException] = field(default_factory=Future)
+    outcomes: list[list[Outcome]] = field(default_factory=list)  # Of each reply to a sample.
+
+
 class ChildPool(TransformPool):
     """The pool of the pipeline process. It loads the transform in the background at once.
 
@@ -42,10 +58,7 @@ class ChildPool(TransformPool):
     trainers. Both are known before the first row of a step is transformed.
 
     Args:
-        send_to_trainers: Sends a message to every connected trainer.
-
-    Attributes:
-        unanswered_tasks: By ID, the tasks that a replica must receive when it connects.
+        list_trainers: Returns the link to each connected trainer.
     """
 
     def __init__(
@@ -54,18 +67,15 @@ class ChildPool(TransformPool):
         has_plain_callable: bool,
         options: TransformOptions,
         calls: CallTable,
-        send_to_trainers: Callable[..., None],
+        list_trainers: Callable[[], list[Link]],
     ) -> None:
         has_processes = (options.process_count or 0) > 1
         super().__init__(pickled_caller if has_processes else b"", options, calls)
         self.needs_samples = has_plain_callable
-        self.unanswered_tasks: dict[int, TransformTask] = {}
-        self._send_to_trainers = send_to_trainers
+        self._list_trainers = list_trainers
+        self._trainer_calls: set[_TrainerCall] = set()  # Those without a reply.
         self._uses_trainers = False
         self._lock = threading.Lock()
-        self._task_ids = itertools.count()
-        self._replies: dict[int, Future[TransformResult | Exception]] = {}
-        self._sample_outcomes: dict[int, list[Outcome]] = {}  # Of the first reply, by task ID.
         self._cause_counts: Counter[str] = Counter()
         self._copy_only_causes: set[str] = set()
         load = partial(self._load_caller, pickled_caller)
@@ -113,22 +123,10 @@ class ChildPool(TransformPool):
             )
         return result
 
-    def handle_reply(self, task_id: int, reply: TransformResult | Exception) -> None:
-        """Finish a task with the first trainer's reply. For a sample, compare the later ones."""
-        with self._lock:
-            if future := self._replies.pop(task_id, None):
-                future.set_result(reply)
-            if task_id not in self._sample_outcomes or isinstance(reply, Exception):
-                return
-            actual = list_outcomes(reply)
-            expected = self._sample_outcomes[task_id] = self._sample_outcomes[task_id] or actual
-        pairs = zip(expected, actual, strict=True)
-        if any(len(set(pair) - {FailureKind.ENVIRONMENT}) > 1 for pair in pairs):
-            message = (
-                "the transform gives different results on the replicas of this rank. Run the same "
-                "transform on each, and derive random values from RowContext.seed"
-            )
-            self._send_to_trainers("fail_run", TransformError(message))
+    def resend_tasks(self, link: Link) -> None:
+        """Send the unanswered tasks to a replica that has just connected."""
+        for call in list(self._trainer_calls):
+            self._send_call(call, link)
 
     def _load_caller(self, pickled_caller: bytes) -> TransformCaller:
         caller = load_transform(pickled_caller)
@@ -170,15 +168,30 @@ class ChildPool(TransformPool):
         return super()._run_in_this_thread(task)
 
     def _run_in_trainers(self, task: TransformTask, *, is_sample: bool = False) -> TransformResult:
-        future = self._replies[task_id := next(self._task_ids)] = Future()
-        if is_sample:
-            self._sample_outcomes[task_id] = []
-        task = self.unanswered_tasks[task_id] = task._replace(describe_row=str)
+        self._trainer_calls.add(call := _TrainerCall(task._replace(describe_row=str), is_sample))
         try:
-            self._send_to_trainers("run_task", task_id, task)
-            reply = future.result()
+            for link in self._list_trainers():
+                self._send_call(call, link)
+            reply = call.first_reply.result()
         finally:
-            del self.unanswered_tasks[task_id]
-        if isinstance(reply, Exception):
-            raise reply
+            self._trainer_calls.remove(call)
+        if isinstance(reply, BaseException):
+            raise (
+                reply
+                if isinstance(reply, TransformError)
+                else TransformError(describe_error(reply))
+            )
         return reply
+
+    def _send_call(self, call: _TrainerCall, link: Link) -> None:
+        link.start_call("run_task", call.task).add_done_callback(partial(self._handle_reply, call))
+
+    def _handle_reply(self, call: _TrainerCall, reply: Future[TransformResult]) -> None:
+        if not (error := reply.exception()) and call.is_sample:
+            call.outcomes.append(outcomes := list_outcomes(reply.result()))
+            pairs = zip(call.outcomes[0], outcomes, strict=True)
+            if any(len(set(pair) - {FailureKind.ENVIRONMENT}) > 1 for pair in pairs):
+                for link in self._list_trainers():
+                    link.send_message("fail_run", TransformError(_REPLICA_DIFFERENCE_MESSAGE))
+        with suppress(InvalidStateError):  # Another trainer has replied first.
+            call.first_reply.set_result(error or reply.result())

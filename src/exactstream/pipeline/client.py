@@ -5,8 +5,8 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import suppress
-from functools import partial
 from queue import SimpleQueue
 from typing import Any
 
@@ -22,12 +22,13 @@ from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import REQUIRED_STEP_COUNT, PipelineStatus, StepQueue
 from exactstream.pipeline.trainer_pool import TrainerPool, replace_missing_results
 from exactstream.transform.call_monitor import CallMonitor
+from exactstream.transform.caller import TransformResult
 from exactstream.transform.executor import TransformTask
 from exactstream.transform.results import Definitions, thread_definitions
 
-# A refill costs about 0.4 ms in cache misses, however few its steps. It unpickles the steps of this
-# duration, and the next follows once half of them are consumed.
-_DEPTH_SECONDS = 4.0
+# A refill holds the GIL for about 0.4 ms, plus 50 us for each step. The queue has the steps of this
+# duration, and is refilled once half of them are consumed. See journal/event-driven-pipeline.md.
+_DEPTH_SECONDS = 0.25
 _MIN_DEPTH = 10
 _MAX_DEPTH = 256
 _MAX_BYTES = 4 << 20  # Pickled. A list of token IDs takes about 13 times as much in memory.
@@ -70,6 +71,7 @@ class PipelineClient(StepQueue):
         self._main_cause: str | None = None
         self._wakeups: SimpleQueue[None] = SimpleQueue()
         self._record_sizes: deque[int] = deque()  # Of the unpickled steps.
+        self._release_step_count = 0.0  # The taken steps at which to wake the process next.
         self._is_closed = False
         threading.Thread(target=self._run, name="exactstream-prefetch", daemon=True).start()
         handle.link.start_receiving(self, self._handle_link_error)
@@ -101,10 +103,9 @@ class PipelineClient(StepQueue):
     def set_main_cause(self, cause: str | None) -> None:
         self._main_cause = cause
 
-    def run_task(self, task_id: int, task: TransformTask) -> None:
+    def run_task(self, task: TransformTask) -> Future[TransformResult]:
         assert self._pool
-        send_reply = partial(self._handle.link.send_message, "handle_reply", task_id)
-        self._pool.answer_task(task, self._settings.indexes, self._definitions, send_reply)
+        return self._pool.answer_task(task, self._settings.indexes, self._definitions)
 
     def _handle_link_error(self, error: Exception) -> None:
         if self._is_closed:
@@ -163,11 +164,13 @@ class PipelineClient(StepQueue):
         return True
 
     def _release_steps(self, taken_count: int, has_more_steps: bool) -> bool:
-        """Report the consumed steps and schedule the next refill. Return False if it is due."""
+        """Wake the process if necessary, and schedule a refill. Return False if it is due."""
         step_count = self._added_step_count - taken_count
         needs_step = has_more_steps and step_count < REQUIRED_STEP_COUNT
-        awaited_record = self._added_step_count if needs_step else None
-        self._handle.link.send_message("release_steps", taken_count, awaited_record)
-        interval = max(1, min(step_count // 2, self._choose_refill_interval()))
+        if needs_step or taken_count >= self._release_step_count:
+            self._release_step_count = taken_count + self._choose_refill_interval()
+            awaited_record = self._added_step_count if needs_step else None
+            self._handle.link.send_message("release_steps", taken_count, awaited_record)
+        interval = max(1, min(step_count // 2, self._release_step_count - taken_count))
         self._refill_step_count = taken_count + interval
         return self._taken_step_count < taken_count + interval

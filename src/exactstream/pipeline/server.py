@@ -32,7 +32,6 @@ from exactstream.pipeline.step_queue import PipelineStatus, PrefetchedStep
 from exactstream.reading.statistics import sum_statistics
 from exactstream.storage import StorageOptions
 from exactstream.transform.call_monitor import CallTable
-from exactstream.transform.caller import TransformResult
 
 _MAX_LAG_BYTES = 128 << 20  # Of the steps that one replica has consumed and another has not.
 _MIN_LAG_STEP_COUNT = 2  # Allowed whatever their size.
@@ -88,8 +87,8 @@ class _PipelineServer:
                 link.send_message("send_event", event)
             link.send_message("set_main_cause", self._main_cause)
             self._trainers += (trainer := _Trainer(self, link),)
-            for task_id, task in list(self._pool.unanswered_tasks.items()) if self._pool else ():
-                link.send_message("run_task", task_id, task)
+            if self._pool:
+                self._pool.resend_tasks(link)
         return trainer
 
     def serve_trainer(self, trainer: _Trainer) -> None:
@@ -119,9 +118,7 @@ class _PipelineServer:
         self, pickled_caller: bytes, has_plain_callable: bool, options: TransformOptions
     ) -> None:
         calls = CallTable(options, self._call_memory)
-        self._pool = ChildPool(
-            pickled_caller, has_plain_callable, options, calls, self._send_to_trainers
-        )
+        self._pool = ChildPool(pickled_caller, has_plain_callable, options, calls, self._list_links)
 
     def start_pipeline(
         self,
@@ -171,10 +168,6 @@ class _PipelineServer:
             self._wake_readers()
             self._release_consumed_steps()
 
-    def handle_reply(self, task_id: int, reply: TransformResult | Exception) -> None:
-        if self._pool:
-            self._pool.handle_reply(task_id, reply)
-
     def find_blocking_read(self) -> tuple[float, str] | None:
         return self._pipeline.find_blocking_read() if self._pipeline else None
 
@@ -191,7 +184,8 @@ class _PipelineServer:
             try:
                 self._writer.write_record(encode_end(error))
             except MemoryError as buffer_error:
-                self._send_to_trainers("fail_run", buffer_error)
+                for link in self._list_links():
+                    link.send_message("fail_run", buffer_error)
             self._wake_readers()
 
     def set_status(self, status: PipelineStatus) -> None:
@@ -205,9 +199,8 @@ class _PipelineServer:
             )
             self._writer.write_counters(self._status)
 
-    def _send_to_trainers(self, method_name: str, *arguments: object) -> None:
-        for trainer in self._trainers:
-            trainer.link.send_message(method_name, *arguments)
+    def _list_links(self) -> list[Link]:
+        return [trainer.link for trainer in self._trainers]
 
     def _send_event(self, event: SequencerEvent | ResumeBlocks) -> None:
         with self._lock:
@@ -226,7 +219,8 @@ class _PipelineServer:
         cause = self._pipeline.describe_main_cause() if self._pipeline else None
         if cause != self._main_cause:
             self._main_cause = cause
-            self._send_to_trainers("set_main_cause", cause)
+            for link in self._list_links():
+                link.send_message("set_main_cause", cause)
 
     def _wake_readers(self) -> None:
         for trainer in self._trainers:

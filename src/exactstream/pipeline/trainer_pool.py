@@ -2,13 +2,13 @@
 
 import logging
 import threading
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from concurrent.futures import Future
 from dataclasses import replace
 from functools import partial
 from typing import Any
 
-from exactstream.errors import TransformError, describe_error
+from exactstream.errors import TransformError
 from exactstream.index import Index
 from exactstream.options import TransformOptions
 from exactstream.order.steps import Step
@@ -38,29 +38,21 @@ class TrainerPool(TransformPool):
         self._has_warned = False
 
     def answer_task(
-        self,
-        task: TransformTask,
-        indexes: Mapping[str, Index],
-        definitions: Definitions,
-        send_reply: Callable[[TransformResult | Exception], None],
-    ) -> None:
+        self, task: TransformTask, indexes: Mapping[str, Index], definitions: Definitions
+    ) -> Future[TransformResult]:
         """Run a task of `ChildPool` in the background."""
+        task = task._replace(describe_row=partial(describe_task_row, indexes, task.row_keys))
 
-        def handle_result(future: Future[TransformResult]) -> None:
-            try:
-                values, failures = future.result()
-                if not self._original_caller.convert_result:  # Packing needs the token IDs.
-                    names = {id(value): name for name, value in definitions.items()}
-                    for index, value in enumerate(values):
-                        digest = compute_value_digest(value) if task.is_unbatched else 0
-                        values[index] = PickledResult(pickle_result(value, names), digest)
-                send_reply((values, failures))
-            except Exception as error:
-                is_described = isinstance(error, TransformError)
-                send_reply(error if is_described else TransformError(describe_error(error)))
+        def compute_result() -> TransformResult:
+            values, failures = self._run_in_this_thread(task)
+            if not self._original_caller.convert_result:  # Packing needs the token IDs.
+                names = {id(value): name for name, value in definitions.items()}
+                for index, value in enumerate(values):
+                    digest = compute_value_digest(value) if task.is_unbatched else 0
+                    values[index] = PickledResult(pickle_result(value, names), digest)
+            return values, failures
 
-        describe_row = partial(describe_task_row, indexes, task.row_keys)
-        self.submit_task(task._replace(describe_row=describe_row)).add_done_callback(handle_result)
+        return self._threads.submit_task(compute_result)
 
     def recompute_result(self, resolver: VerdictResolver, row: SourceRow, problem: str) -> Any:
         """Transform a good row again. `problem` says why its result did not reach the trainer."""

@@ -91,7 +91,7 @@ class CheckpointSaver:
     def start_threads(self) -> None:
         """Python 3.12 cannot start them on demand once the loader is closing at exit."""
         threading.Thread(target=self._report_all, name="exactstream-report", daemon=True).start()
-        self._callback_thread.start_thread()
+        self._callback_thread.submit_task(lambda: None)
 
     def record_step(self, step: Step) -> None:
         if step.bad_rows:

@@ -20,7 +20,7 @@ from exactstream.errors import (
     ConfigurationError,
     CoordinationError,
     TooManyBadRowsError,
-    format_message,
+    describe_error,
 )
 from exactstream.ipc.child_process import ChildProcess
 from exactstream.options import LoaderOptions
@@ -90,7 +90,7 @@ class CoordinatorHost:
     ) -> bool:
         """See `CoordinatorServer.end_run`. If rank 0 closes because of `error`, all ranks raise."""
         if error:
-            message = f"rank 0 closed after {type(error).__name__}: {format_message(error)}"
+            message = f"rank 0 closed after {describe_error(error)}"
             is_data_error = isinstance(error, TooManyBadRowsError)  # It concerns every rank alike.
             self.server.abort_run(error if is_data_error else CoordinationError(message))
         try:
