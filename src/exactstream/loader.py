@@ -70,7 +70,7 @@ class Loader:
         epoch_count: None never ends. With a fraction, the last epoch is partial.
         drop_last: Whether to drop an epoch's short last step.
         prefetch_rows: How many undelivered rows this worker keeps in memory. By default, those of
-            ten minutes from a remote store, and those of a few seconds from a local one.
+            two minutes from a remote store, and those of a few seconds from a local one.
         max_bad_row_fraction: The share of an epoch's rows that may be bad.
         read_only: Start from the latest checkpoint without disturbing a live run.
         supersede: End a live run on `checkpoint_location` at once. By default this loader waits

@@ -174,6 +174,7 @@ class DaemonThreadPool:
                 if inbox not in self._idle_inboxes:  # A task arrived just after the timeout.
                     return inbox.get()
                 self._idle_inboxes.remove(inbox)
+                self._unstarted_count += 1
                 return None
 
     def _run_task(self, inbox: _Inbox, function: Callable[[], T], future: Future[T]) -> None:

@@ -81,3 +81,17 @@ def test_unbounded_pool_starts_every_task_and_ends_idle_threads(monkeypatch):
     threads = [future.result() for future in [pool.submit_task(get_thread) for _ in range(40)]]
     wait_until(lambda: not any(thread.is_alive() for thread in threads))
     assert pool.submit_task(lambda: 1).result() == 1
+
+
+def test_a_shrinking_pool_replaces_the_threads_that_ended(monkeypatch):
+    def get_concurrent_thread():
+        barrier.wait(10)
+        return threading.current_thread()
+
+    monkeypatch.setattr("exactstream.threads.IDLE_TIMEOUT_SECONDS", 0.01)
+    barrier = threading.Barrier(2)
+    with closing(DaemonThreadPool(2, "test", shrinks=True)) as pool:
+        for _ in range(3):
+            for future in [pool.submit_task(get_concurrent_thread) for _ in range(4)]:
+                (thread := future.result(10)).join(10)
+                assert not thread.is_alive()
