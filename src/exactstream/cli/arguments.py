@@ -51,7 +51,9 @@ def parse_epoch_count(text: str) -> float | None:
     """Parse a number above 0, or `endless`."""
     if text == "endless":
         return None
-    return (0 if text.isdecimal() else parse_number(text)) or parse_count(text)
+    if not (epoch_count := parse_index(text) if text.isdecimal() else parse_number(text)):
+        raise argparse.ArgumentTypeError(f"expected a number above 0 or 'endless', got {text!r}")
+    return epoch_count
 
 
 def parse_subset(text: str) -> tuple[float, float]:

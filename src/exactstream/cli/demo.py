@@ -17,7 +17,7 @@ from exactstream.cli.demo_corpus import ROW_COUNT, SHARD_COUNT, generate_demo_co
 from exactstream.cli.output import add_json_option, print_json, print_line
 from exactstream.cli.verify import print_report
 from exactstream.errors import ConfigurationError, ExactStreamError
-from exactstream.testing.events import LoggedSource
+from exactstream.order.state import DEFAULT_SOURCE_NAME
 from exactstream.testing.launcher import WorkerGroup
 from exactstream.testing.verification.expected_rows import DataFiles
 from exactstream.testing.verification.report import VerificationReport
@@ -92,7 +92,7 @@ def _run_demo(directory: Path) -> VerificationReport:
     options = VerificationOptions(
         transform=_TRANSFORM, checkpoint_location=directory / "checkpoints"
     )
-    data = {LoggedSource().name: DataFiles(directory / "data")}
+    data = {DEFAULT_SOURCE_NAME: DataFiles(directory / "data")}
     return verify_logs([directory / "logs"], data, options)
 
 

@@ -12,8 +12,8 @@ from exactstream.cli.arguments import add_storage_options, create_storage_option
 from exactstream.cli.output import add_json_option, print_json, print_line, print_table
 from exactstream.cli.token_arguments import add_token_options, create_token_options
 from exactstream.index import open_index
+from exactstream.order.state import DEFAULT_SOURCE_NAME
 from exactstream.storage import open_store
-from exactstream.testing.events import LoggedSource
 from exactstream.testing.verification.expected_rows import DataFiles
 from exactstream.testing.verification.report import (
     Distribution,
@@ -79,7 +79,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     storage_options = create_storage_options(arguments)
     locations = dict(arguments.source)
     if arguments.data is not None:
-        locations[LoggedSource().name] = arguments.data
+        locations[DEFAULT_SOURCE_NAME] = arguments.data
     data = {name: _describe_data(location, arguments) for name, location in locations.items()}
     options = VerificationOptions(
         transform=arguments.transform[-1] if arguments.transform else None,

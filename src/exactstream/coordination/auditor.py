@@ -38,7 +38,7 @@ class _SampleResult(NamedTuple):
 class TransformAuditor:
     """Has workers evaluate chosen rows, and raises if the outcomes show that rows would be lost.
 
-    `AuditedPlanner` passes it the workers' events. It performs no I/O and changes no verdict.
+    `AuditedPlanner` passes it the workers' events. It performs no I/O and reclassifies no row.
     Checkpoints and the ends of epochs wait until it `is_idle`.
 
     Attributes:
@@ -118,7 +118,7 @@ class TransformAuditor:
     def check_checkpoint(
         self, source: str, epoch: int, position_count: int, bad_row_count: int
     ) -> None:
-        """Judge the rows of `epoch` that a checkpoint would pass. This can start a rate test."""
+        """Check the rows of `epoch` that a checkpoint would pass. This can start a rate test."""
         check_bad_row_count(self._settings, self._sources[source].settings, epoch, bad_row_count)
         previous = self._checked_counts[source]
         self._checked_counts[source] = (epoch, position_count, bad_row_count)
@@ -204,8 +204,8 @@ class TransformAuditor:
     def _request_confirmation(self, worker: int, cause: CauseReport) -> None:
         # The most distant worker is the most likely to run on another machine.
         # The replicas of a rank can share one process, so it is another rank's if there is one.
-        count = self._world_size if self._world_size > 1 else self._worker_count
-        other = (worker + count // 2) % count
+        candidate_count = self._world_size if self._world_size > 1 else self._worker_count
+        other = (worker + candidate_count // 2) % candidate_count
 
         def check_confirmation(report: ProbeReport) -> None:
             if any(outcome.error_type is None for outcome in report.outcomes):

@@ -70,15 +70,15 @@ class Channel:
     def send_message(self, message: WorkerMessage | CoordinatorMessage) -> None:
         self._sent_count += 1
         self._unacknowledged.append(message)
-        self._transmit(self._sent_count, message)
+        self._send_envelope(self._sent_count, message)
 
     def send_unnumbered(self, message: WorkerMessage | CoordinatorMessage) -> None:
-        self._transmit(0, message)
+        self._send_envelope(0, message)
 
     def resend_messages(self) -> None:
         first_number = self._sent_count - len(self._unacknowledged) + 1
         for sequence_number, message in enumerate(self._unacknowledged, first_number):
-            self._transmit(sequence_number, message)
+            self._send_envelope(sequence_number, message)
 
     def accept_envelope(self, envelope: Envelope) -> bool:
         """Apply the acknowledgement, and return whether the message is new."""
@@ -101,7 +101,9 @@ class Channel:
             self.connection.close()
             self.connection = None
 
-    def _transmit(self, sequence_number: int, message: WorkerMessage | CoordinatorMessage) -> None:
+    def _send_envelope(
+        self, sequence_number: int, message: WorkerMessage | CoordinatorMessage
+    ) -> None:
         if self.connection:
             envelope = Envelope(sequence_number, self._received_count, message)
             self.connection.send_frame(encode_frame(envelope))

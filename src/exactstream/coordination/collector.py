@@ -80,7 +80,7 @@ class CheckpointCollector:
             self._chunks.append((key, worker, report.bad_row_chunks))
         for earlier_key, pending in list(self._pending.items()):
             if earlier_key < key and worker not in pending.reports:
-                self._refuse(
+                self._refuse_checkpoint(
                     earlier_key, f"{describe_worker()} did not call save_checkpoint at that step"
                 )
         if key in self._refusals:
@@ -89,27 +89,29 @@ class CheckpointCollector:
         is_first_report = key not in self._pending
         self._pending.setdefault(key, _PendingCheckpoint(now)).reports[worker] = report
         if report.refusal is not None:
-            self._refuse(key, f"{describe_worker()}: {report.refusal}")
+            self._refuse_checkpoint(key, f"{describe_worker()}: {report.refusal}")
         elif is_first_report:
-            self._check_reachable(key)
+            self._check_missing_reports(key)
 
     def close_worker(self, worker: int) -> None:
         self._closed_workers.add(worker)
         for key, pending in list(self._pending.items()):
             if worker not in pending.reports:
-                self._check_reachable(key)
+                self._check_missing_reports(key)
 
     def refuse_unconfirmed(self, reason: str) -> None:
         """Refuse the checkpoints that lack only a confirmation, which will never come."""
         for key, pending in list(self._pending.items()):
             if len(pending.reports) == self._settings.worker_count:
-                self._refuse(key, reason)
+                self._refuse_checkpoint(key, reason)
 
     def check_timeouts(self, now: float) -> None:
         for key, pending in list(self._pending.items()):
             if now - pending.start_time > self._timeout_seconds:
                 missing = self._settings.describe_workers(self._list_missing_workers(pending))
-                self._refuse(key, f"{missing} did not report within {self._timeout_seconds:g} s")
+                self._refuse_checkpoint(
+                    key, f"{missing} did not report within {self._timeout_seconds:g} s"
+                )
 
     def take_merged(self) -> Iterator[MergedCheckpoint]:
         """Yield, in step order, each checkpoint that has all reports and whose rounds are final."""
@@ -122,8 +124,10 @@ class CheckpointCollector:
                 return
             if deviating := list_deviating_workers(reports, self._settings.world_size):
                 names = self._settings.describe_workers(deviating)
-                self._refuse(key, f"{names} consumed other rows; is the transform deterministic?")
-            elif self._pass_audit(key, phase_index):
+                self._refuse_checkpoint(
+                    key, f"{names} consumed other rows; is the transform deterministic?"
+                )
+            elif self._audit_checkpoint(key, phase_index):
                 del self._pending[key]
                 yield self._merge_reports(reports, phase_index)
             elif key in self._pending:
@@ -153,26 +157,26 @@ class CheckpointCollector:
         for worker in workers:
             self._send_outcome(worker, outcome)
 
-    def _refuse(self, key: CheckpointKey, reason: str) -> None:
+    def _refuse_checkpoint(self, key: CheckpointKey, reason: str) -> None:
         self._refusals[key] = _create_refusal(key, reason)
         self._send_outcomes(self._pending.pop(key).reports, self._refusals[key])
 
-    def _check_reachable(self, key: CheckpointKey) -> None:
+    def _check_missing_reports(self, key: CheckpointKey) -> None:
         """Refuse a checkpoint at once if some worker can no longer report it."""
         reports, describe_workers = self._pending[key].reports, self._settings.describe_workers
         if closed := self._closed_workers - reports.keys():
-            self._refuse(key, f"{describe_workers(closed)} closed without reporting")
+            self._refuse_checkpoint(key, f"{describe_workers(closed)} closed without reporting")
         elif ahead := [w for w, last in self._last_keys.items() if last > key and w not in reports]:
-            self._refuse(
+            self._refuse_checkpoint(
                 key, f"{describe_workers(ahead)} did not call save_checkpoint at that step"
             )
 
     def _list_missing_workers(self, pending: _PendingCheckpoint) -> list[int]:
-        missing = [w for w in range(self._settings.worker_count) if w not in pending.reports]
+        missing = self._settings.list_missing_workers(pending.reports)
         planner = self._planner
         return missing or planner.auditor.list_awaited_workers() or planner.list_awaited_workers()
 
-    def _pass_audit(self, key: CheckpointKey, phase_index: int) -> bool:
+    def _audit_checkpoint(self, key: CheckpointKey, phase_index: int) -> bool:
         """Return whether the transform's checks allow the commit. Raise if they never will."""
         pending, auditor = self._pending[key], self._planner.auditor
         if not pending.are_counts_checked:
@@ -186,7 +190,7 @@ class CheckpointCollector:
             closed := self._closed_workers.intersection(auditor.list_awaited_workers())
         ):
             names = self._settings.describe_workers(closed)
-            self._refuse(key, f"{names} closed before its transform was checked")
+            self._refuse_checkpoint(key, f"{names} closed before its transform was checked")
         return auditor.is_idle and key in self._pending
 
     def _count_bad_rows(self, key: CheckpointKey) -> Counter[tuple[str, int]]:

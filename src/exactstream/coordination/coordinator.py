@@ -236,7 +236,7 @@ class Coordinator:
         return create_run_status(
             self._settings,
             self._run_log.run_number,
-            self.membership.members.values(),
+            self.membership,
             self._planner,
             self._collector.list_pending(now),
             self.error,
@@ -349,8 +349,8 @@ class Coordinator:
         member.channel.send_unnumbered(HeartbeatReply(awaited, self._stall_collector.stall))
 
     def _describe_awaited_workers(self) -> str:
-        if self._replay_collector and self._replay_collector.reports:
-            return self._settings.describe_workers(self._replay_collector.list_missing_workers())
+        if self._replay_collector and (reports := self._replay_collector.reports):
+            return self._settings.describe_workers(self._settings.list_missing_workers(reports))
         if self._planner:
             return self._settings.describe_workers(self._planner.list_awaited_workers())
         absent = self._settings.describe_workers(self.membership.list_absent_workers())

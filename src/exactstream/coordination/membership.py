@@ -18,6 +18,7 @@ from exactstream.coordination.messages import (
     RunSettings,
 )
 from exactstream.errors import CoordinationError
+from exactstream.metrics import Stall
 
 WRONG_TOKEN_REASON = "the token does not belong to this coordinator"
 
@@ -77,7 +78,12 @@ class Membership:
         return self._connections.get(connection)
 
     def list_absent_workers(self) -> list[int]:
-        return [w for w in range(self._settings.worker_count) if w not in self.members]
+        return self._settings.list_missing_workers(self.members)
+
+    def list_stalls(self) -> dict[int, Stall]:
+        """Return the stall that each worker last reported, unless it has left."""
+        members = self.members.values()
+        return {m.worker: m.heartbeat.stall for m in members if m.heartbeat.stall and not m.leave}
 
     def send_message(self, worker: int, message: CoordinatorMessage) -> None:
         if not (member := self.members[worker]).is_released:

@@ -1,6 +1,6 @@
 """The messages between a worker and the coordinator."""
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from enum import Enum
 from itertools import groupby
 
@@ -55,6 +55,9 @@ class RunSettings(msgspec.Struct, frozen=True):
 
     def get_ranks(self, workers: Iterable[int]) -> list[int]:
         return sorted({worker % self.world_size for worker in workers})
+
+    def list_missing_workers(self, present_workers: Container[int]) -> list[int]:
+        return [worker for worker in range(self.worker_count) if worker not in present_workers]
 
     def describe_workers(self, workers: Iterable[int]) -> str:
         """Return text such as "ranks 0-3, 7" or "rank 2 (replica 1)"."""

@@ -21,9 +21,6 @@ class ReplayCollector:
         self._planner = planner
         self._is_taken = False
 
-    def list_missing_workers(self) -> list[int]:
-        return [w for w in range(self._settings.worker_count) if w not in self.reports]
-
     def take_result(self) -> ReplayResult | None:
         """Return the result once, when its rounds are final and the transform has been checked."""
         planner, world_size = self._planner, self._settings.world_size

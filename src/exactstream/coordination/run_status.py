@@ -2,12 +2,12 @@
 
 import time
 from collections import defaultdict
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from exactstream.checkpoint.status import PendingCheckpointStatus, RunStatus
-from exactstream.coordination.membership import Member
+from exactstream.coordination.membership import Member, Membership
 from exactstream.coordination.messages import ErrorDescription, RunSettings
 from exactstream.metrics import Stall
 from exactstream.order.planner import Planner
@@ -16,7 +16,7 @@ from exactstream.order.planner import Planner
 def create_run_status(
     settings: RunSettings,
     run_number: int,
-    members: Collection[Member],
+    membership: Membership,
     planner: Planner,
     pending_checkpoints: list[PendingCheckpointStatus],
     error: ErrorDescription | None,
@@ -24,6 +24,7 @@ def create_run_status(
     stall: Stall | None,
 ) -> RunStatus:
     """A member from which nothing has arrived since `idle_cutoff_time` counts as disconnected."""
+    members = membership.members.values()
 
     def select_ranks(predicate: Callable[[Member], object]) -> list[int]:
         return settings.get_ranks(member.worker for member in members if predicate(member))
@@ -34,9 +35,8 @@ def create_run_status(
 
     steps = [max(planner.start.step, member.heartbeat.step) for member in members]
     min_step, max_step = min(steps), max(steps)
-    stalls = {m.worker: m.heartbeat.stall for m in members if m.heartbeat.stall and not m.leave}
-    if error or not (stall and stalls):
-        stall, stalls = None, {}
+    stalls = membership.list_stalls() if stall and not error else {}
+    stall = stall if stalls else None
     is_waiting = any(own_stall.cause == "rank" for own_stall in stalls.values())
     is_in_training = stall is not None and stall.cause == "training"
 

@@ -32,22 +32,21 @@ class StallCollector:
 
     def update_stall(self, planner: Planner, now: float, overdue_seconds: float) -> None:
         """A worker from which nothing has arrived for `overdue_seconds` counts as unresponsive."""
-        members = [member for member in self._membership.members.values() if not member.leave]
-        stalls = {m.worker: m.heartbeat.stall for m in members if m.heartbeat.stall}
-        if not stalls:
+        if not (stalls := self._membership.list_stalls()):
             self.stall = self._kind = None
             self._logged_causes.clear()
             return
         if self._kind is None:
             self._start_time = now
             self._membership.request_heartbeats()
+        members = [m for m in self._membership.members.values() if m.has_exited or not m.leave]
         cutoff_time = max(self._start_time, now - overdue_seconds)
         silent = [member.worker for member in members if member.receive_time < cutoff_time]
         seconds = max(stall.seconds for stall in stalls.values())
         if silent and self._kind:
             stalls = dict.fromkeys(silent, Stall("rank", seconds, "does not answer"))
         elif not (stalls := self._select_causes(stalls, planner, seconds)):
-            self.stall = None
+            self.stall, self._kind = None, "unknown"
             return
         stall = self._summarize_stalls(stalls)
         if (kind := "own data" if stall.is_in_pipeline else stall.cause) != self._kind:

@@ -78,9 +78,8 @@ class StopCollector:
         self._record_answer(worker, None)
 
     def find_timeout(self, now: float) -> CoordinationError | None:
-        if self._query_time is None or now - self._query_time <= self._timeout_seconds:
-            return None
-        if not self._missing_workers:
+        is_overdue = self._query_time is not None and now - self._query_time > self._timeout_seconds
+        if not (is_overdue and self._missing_workers):
             return None
         return CoordinationError(
             f"the stop request waited longer than checkpoint_seconds={self._timeout_seconds:g} "

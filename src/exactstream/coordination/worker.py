@@ -285,9 +285,9 @@ class WorkerSession:
         elif isinstance(message, HeartbeatRequest):
             self.send_heartbeat()
         elif isinstance(message, Shutdown):
-            self._continue_alone(message.reason)
+            self._handle_shutdown(message.reason)
 
-    def _continue_alone(self, reason: str) -> None:
+    def _handle_shutdown(self, reason: str) -> None:
         """Deliver the steps that need no further confirmation, and refuse everything else."""
         self.channel.close_connection()
         self._confirmation_end = self._confirmation_end or reason
