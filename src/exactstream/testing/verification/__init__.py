@@ -1,7 +1,8 @@
 """Checks the logs of `exactstream consume` against the data files and the loader's guarantees.
 
-This package shares no ordering, block or parsing code with the loader, so that one bug cannot
-be in both. `verifier.verify_logs` is the entry point. Its modules use these terms:
+This package shares no code with the loader that orders rows or finds their boundaries in a file, so
+that one bug cannot be in both. It does share file selection, subsets and the conversion of values.
+`verifier.verify_logs` is the entry point. Its modules use these terms:
 
 - An *item* is an element of `Batch.rows`: a row, or a sequence when packing.
 - An *entry* is one row in one batch, or when packing the part of one row in one sequence.

@@ -27,12 +27,12 @@ class StoredCheckpoints:
     Attributes:
         checkpoints: Every checkpoint that was committed, including expired ones.
         latest: The one that a new run would resume.
-        rollbacks: The target of each rollback, by its number in the sequence of run numbers.
+        rollbacks: Their numbers are in the same sequence as run numbers.
     """
 
     checkpoints: list[CheckpointReference]
     latest: CheckpointReference | None
-    rollbacks: dict[int, str]
+    rollbacks: list[RollbackRecord]
 
 
 def read_stored_checkpoints(
@@ -48,11 +48,7 @@ def read_stored_checkpoints(
             for e in CheckpointHistory(records).entries.values()
         ],
         create_checkpoint_reference(latest.to_checkpoint()) if latest else None,
-        {
-            record.number: record.latest.checkpoint_id
-            for record in records
-            if isinstance(record, RollbackRecord) and record.latest
-        },
+        [record for record in records if isinstance(record, RollbackRecord)],
     )
 
 
@@ -104,7 +100,8 @@ def _check_reports(run: LoggedRun, committed_steps: set[int]) -> Iterator[Violat
 def _check_resumes(
     runs: Sequence[LoggedRun], stored: StoredCheckpoints | None
 ) -> Iterator[Violation]:
-    rollbacks = stored.rollbacks if stored else {}
+    records = stored.rollbacks if stored else []
+    rollbacks = {record.number: record.latest.checkpoint_id for record in records if record.latest}
     resumes = [(f"{run} resumed", float(run.number), run.resumed_checkpoint) for run in runs]
     if stored is not None:
         resumes.append(("a new run would resume", float("inf"), stored.latest))

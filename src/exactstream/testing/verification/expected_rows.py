@@ -54,6 +54,7 @@ class DataFiles:
     token_files: TokenFileOptions | None = None
     indexed_row_counts: Mapping[str, int] = field(default_factory=dict, compare=False)
     subset_parts: Mapping[str, SubsetParts] = field(default_factory=dict, compare=False)
+    excluded_paths: Collection[str] = ()
 
     def add_indexed_files(self, files: Collection[IndexedFile]) -> "DataFiles":
         """Return this description with the facts that only the index has."""
@@ -62,8 +63,6 @@ class DataFiles:
             indexed_row_counts={file.path: file.row_count for file in files},
             subset_parts={file.path: file.subset_parts for file in files if file.subset_parts},
         )
-
-    excluded_paths: Collection[str] = ()
 
     def convert_paths(self, paths: Collection[str]) -> set[str]:
         """Return `paths` relative to `location`."""

@@ -16,6 +16,7 @@ from exactstream.index import IndexedFile
 from exactstream.index.file_table import decode_file_table
 from exactstream.index.row_id_lists import find_listed_rows
 from exactstream.index.subsets import select_subset
+from exactstream.order.state import WHOLE_SUBSET
 from exactstream.storage import Location, StorageOptions, open_store
 from exactstream.testing.events import LoggedSettings, LoggedSource
 from exactstream.testing.verification.expected_rows import (
@@ -94,7 +95,7 @@ class RowVariants:
         exclusions: LoggedExclusions,
     ) -> ExpectedRows:
         rows, data = self._read_rows_once(settings), self._data[settings.sources[0].name]
-        if subset == LoggedSource().subset and not any(exclusions):
+        if subset == WHOLE_SUBSET and not any(exclusions):
             return rows
         codes, offsets = rows.stage_codes.copy(), rows.file_offsets
         row_ids = np.arange(len(codes))

@@ -1,19 +1,17 @@
 """Runs every check on the logs of one job."""
 
 from collections.abc import Mapping, Sequence
-from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 
 from exactstream.checkpoint.history import iterate_bad_rows
-from exactstream.checkpoint.log import read_records
-from exactstream.checkpoint.records import RollbackRecord
 from exactstream.errors import ConfigurationError
 from exactstream.order.state import WHOLE_SUBSET
-from exactstream.storage import Location, StorageOptions, open_store
+from exactstream.storage import Location, StorageOptions
 from exactstream.testing.events import CheckpointFinished, ErrorRaised, ProcessFinished
 from exactstream.testing.verification.bad_row_checks import check_bad_row_list
 from exactstream.testing.verification.checkpoint_checks import (
+    StoredCheckpoints,
     check_checkpoints,
     read_stored_checkpoints,
 )
@@ -77,14 +75,13 @@ def verify_logs(
             what the logs name.
         DataError: A log is malformed, or the logs belong to several jobs.
     """
-    rollbacks = []
+    logs, stored = read_logs(log_directories, options.process_count), None
     if options.checkpoint_location is not None:
-        with closing(open_store(options.checkpoint_location, options.storage_options)) as store:
-            rollbacks = [r for r in read_records(store) if isinstance(r, RollbackRecord)]
-    runs = group_runs(read_logs(log_directories, options.process_count), rollbacks)
+        stored = read_stored_checkpoints(options.checkpoint_location, options.storage_options)
+    runs = group_runs(logs, stored.rollbacks if stored else ())
     report = VerificationReport(runs=[summarize_run(run) for run in runs])
     if runs:
-        _Verifier(runs, _read_sources(runs, data, options), options, report).run_checks()
+        _Verifier(runs, _read_sources(runs, data, options), stored, options, report).run_checks()
     else:
         report.violations.append(Violation(ViolationKind.INCOMPLETE, "no worker joined a run"))
     report.violations = list(dict.fromkeys(report.violations))
@@ -143,6 +140,7 @@ def _read_sources(
 class _Verifier:
     runs: list[LoggedRun]
     expected_rows: RowVariants
+    stored: StoredCheckpoints | None
     options: VerificationOptions
     report: VerificationReport
 
@@ -237,14 +235,12 @@ class _Verifier:
 
     def _check_checkpoint_location(self) -> None:
         location, storage_options = self.options.checkpoint_location, self.options.storage_options
-        if location is None:
-            self.report.violations += check_checkpoints(self.runs, None)
+        self.report.violations += check_checkpoints(self.runs, stored := self.stored)
+        if location is None or stored is None:
             self.report.omitted_checks.append(
                 "commit log and bad-row list (no --checkpoint-location)"
             )
             return
-        stored = read_stored_checkpoints(location, storage_options)
-        self.report.violations += check_checkpoints(self.runs, stored)
         epochs = []
         for run in self.runs:
             if stored.latest and stored.latest.run_number == run.number:
