@@ -66,7 +66,7 @@ def measure_store_limits(
         rates: list[float] = np.sum([future.result() for future in futures], axis=0).tolist()
         if not all(rates):
             raise StorageError(
-                f"{objects[0].location} completed no read of {read_bytes} bytes in "
+                f"{indexes[0].location} completed no read of {read_bytes} bytes in "
                 f"{phase_seconds:g} s; pass more seconds to --measure-store"
             )
         return rates
@@ -82,7 +82,7 @@ def measure_store_limits(
 def _sample_objects(index: Index) -> list[_StoredObject]:
     def describe_object(location: tuple[Store, str]) -> _StoredObject:
         store, name = location
-        return _StoredObject(store.location, name, store.get_object_size(name))
+        return _StoredObject(store.unredacted_location, name, store.get_object_size(name))
 
     locations = {
         (index.stores[0], block.file.sidecar_name or block.path)

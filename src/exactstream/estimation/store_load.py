@@ -46,9 +46,13 @@ class SourceReads:
     max_page_read_count: float
     has_cursor_blocks: bool
 
+    @property
+    def step_block_count(self) -> float:
+        return self.step_row_count / self.block_row_count
+
     def count_request_blocks(self, remaining_step_count: float) -> int:
         """Count the blocks of a request that starts this many steps before its deadline."""
-        step_bytes = self.step_row_count / self.block_row_count * self.block_bytes
+        step_bytes = self.step_block_count * self.block_bytes
         max_bytes = (FIRST_STEP_COUNT + remaining_step_count) * step_bytes / self.queue_count
         max_bytes = limit_request_bytes(min(max_bytes, self.max_request_bytes), self.lane_count)
         return min(self.segment_block_count, 1 + math.ceil(max_bytes / self.block_bytes))
@@ -114,7 +118,7 @@ def _count_step_reads(
     source: SourceReads, read_amplification: float, epoch_step_count: int
 ) -> tuple[float, float]:
     """Return the mean requests and bytes of a step. A request ends with its lane's segment."""
-    block_count = source.step_row_count / source.block_row_count
+    block_count = source.step_block_count
     segment_count = block_count / source.segment_block_count
     request_count = segment_count * math.ceil(
         source.segment_block_count / source.count_request_blocks(source.read_ahead_step_count)
@@ -130,7 +134,9 @@ def _count_resume_reads(source: SourceReads, world_size: int) -> tuple[float, fl
     """Return the requests and bytes before the first step, with each cursor at a random row."""
     lane_count = min(math.ceil(source.first_row_count), source.lane_count)
     further_block_count = max(0, source.first_row_count / lane_count - 1) / source.block_row_count
-    length = source.count_request_blocks(0)
+    length: float = source.count_request_blocks(0)
+    if source.has_cursor_blocks:  # A checkpoint names only those of the first steps.
+        length = min(length, 1 + FIRST_STEP_COUNT * source.step_block_count / source.queue_count)
     # The end of the segment shortens the requests that start in its last blocks.
     mean_length = length - length * (length - 1) / (2 * source.segment_block_count)
     cursor_count = source.queue_count * lane_count

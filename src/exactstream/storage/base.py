@@ -114,6 +114,10 @@ class Store(Protocol):
         """The absolute path or URL, without credentials or a trailing slash."""
 
     @property
+    def unredacted_location(self) -> str:
+        """What a child process passes to `open_store`. It must never be logged or stored."""
+
+    @property
     def is_remote(self) -> bool:
         """Whether each operation is an HTTP request."""
 

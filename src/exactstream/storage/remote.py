@@ -51,6 +51,7 @@ class RemoteStore(RetryingStore):
         self.url = parse_url(url)
         options = select_location_options(self.url, options)
         super().__init__(self.url.location, options)
+        self.unredacted_location = url
         self._client = get_client(self.url, options)
         self.s3_settings = self._client.s3_settings
         self._multipart_timeout_multiplier = 1

@@ -32,7 +32,7 @@ class RetryingStore(ABC):
     """The part of a store that does not depend on how it reaches the objects."""
 
     def __init__(self, location: str, options: StorageOptions) -> None:
-        self.location = location
+        self.location = self.unredacted_location = location
         self.running_reads: set[tuple[float, str, ReadPriority]] = set()  # Start times and names.
         self._options = options
         self._process_id = os.getpid()
