@@ -6,12 +6,15 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
+from exactstream import Loader, Source, build_index
 from exactstream.errors import StorageError
 from exactstream.storage import ObjectChangedError, StorageOptions, open_store
 from tests.support.minio import Bucket
 
 DATA = b"0123456789"
+ROWS = b'{"a": 1}\n' * 100
 AUTHORIZATION = "Basic " + base64.b64encode(b"user:hidden@1").decode()
+OBJECTS = {"/my%20data/shard?signature=hidden": DATA, "/a.jsonl?signature=hidden": ROWS}
 
 
 class RangeHandler(BaseHTTPRequestHandler):
@@ -21,15 +24,15 @@ class RangeHandler(BaseHTTPRequestHandler):
         elif self.path.startswith("/simple/"):  # The object's name is the error code.
             error_code = self.path.rpartition("/")[2]
             self.send_body(404, f"<Error><Code>{error_code}</Code></Error>".encode())
-        elif self.path != "/my%20data/shard?signature=hidden":
+        elif (data := OBJECTS.get(self.path)) is None:
             self.send_body(404, b"not found")
         elif self.headers["Authorization"] != AUTHORIZATION:
             self.send_body(401, self.path.encode())
         elif "Range" in self.headers:
             first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
-            self.send_body(206, DATA[first : last + 1], f"bytes {first}-{last}/{len(DATA)}")
+            self.send_body(206, data[first : last + 1], f"bytes {first}-{last}/{len(data)}")
         else:
-            self.send_body(200, DATA)
+            self.send_body(200, data)
 
     def send_body(self, status, body, content_range=None):
         self.send_response_only(status)
@@ -59,6 +62,15 @@ def test_reads_send_credentials_from_url(port):
         store.read_range("shard", 2, 5, object_size=11)
     with pytest.raises(FileNotFoundError):
         store.read_object("absent")
+
+
+def test_pipeline_process_gets_credentials_from_url(port, tmp_path):
+    open_store(tmp_path).write_object("data/a.jsonl", ROWS)
+    build_index(tmp_path / "data", tmp_path / "index")
+    url = f"http://user:hidden%401@127.0.0.1:{port}/?signature=hidden"
+    source = Source(tmp_path / "index", data_location=url)
+    with Loader(source, global_batch_size=50, transform=len) as loader:
+        assert [batch.rows for batch in loader] == [[1] * 50] * 2
 
 
 def test_error_omits_query_and_response_body(port):

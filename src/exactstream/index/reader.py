@@ -207,8 +207,8 @@ class Index:
     def create_snapshot(self) -> IndexSnapshot:
         return IndexSnapshot(
             self._root,
-            self.location,
-            self.data_location,
+            self._index_store.unredacted_location,
+            self.data_store.unredacted_location,
             self._read_options,
             self.selection.subset_bounds,
             self.selection.subset,
