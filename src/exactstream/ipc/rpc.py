@@ -162,9 +162,13 @@ class Link:
         try:
             self._flush_frames(socket.MSG_DONTWAIT)
         except BlockingIOError:
-            threading.Thread(
+            thread = threading.Thread(
                 target=self._flush_frames, name="exactstream-send", daemon=True
-            ).start()
+            )
+            try:
+                thread.start()
+            except RuntimeError:  # Python 3.12 starts no thread in an `atexit` handler.
+                self._flush_frames()
 
     def _flush_frames(self, flags: int = 0) -> None:
         while True:

@@ -33,8 +33,8 @@ class LocalStepQueue(StepQueue):
         return self._pipeline.find_blocking_read()
 
     def close(self) -> None:
+        super().close()  # First, because the pipeline returns the freed memory to the system.
         self._pipeline.close()
-        super().close()
 
     def _forward_event(self, event: PlannerEvent) -> None:
         self._pipeline.handle_event(event)

@@ -38,13 +38,14 @@ _MIN_LAG_STEP_COUNT = 2  # Allowed whatever their size.
 
 
 def run_pipeline(link: Link) -> None:
-    """The main function of the process. It is killed when the last trainer closes its handle."""
+    """The main function of the process. It returns when the last trainer has disconnected."""
     gc.set_threshold(50_000)  # Queued rows are containers that live long, and in no cycle.
     server = _PipelineServer()
     forward_log_records(server.send_log_record)
     server.serve_trainer(server.add_trainer(link))
     server.stop_accepting_replicas()
-    threading.Event().wait()
+    for thread in server.replica_threads:
+        thread.join()
 
 
 class _Trainer:
@@ -70,6 +71,7 @@ class _PipelineServer:
     _call_memory: SharedMemory
 
     def __init__(self) -> None:
+        self.replica_threads: list[threading.Thread] = []
         self._lock = threading.RLock()
         self._trainers: tuple[_Trainer, ...] = ()
         self._accepts_replicas = True
@@ -137,7 +139,8 @@ class _PipelineServer:
 
     def add_replica(self, descriptor: int) -> None:
         trainer = self.add_trainer(Link(socket.socket(fileno=descriptor)))
-        threading.Thread(target=self.serve_trainer, args=[trainer]).start()
+        self.replica_threads.append(threading.Thread(target=self.serve_trainer, args=[trainer]))
+        self.replica_threads[-1].start()
 
     def stop_accepting_replicas(self) -> None:
         with self._lock:
