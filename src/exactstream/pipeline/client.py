@@ -158,6 +158,7 @@ class PipelineClient(StepQueue):
                 self.end_steps(None)
                 return False
             replace_missing_results(entry.step, self._settings, self._pool)
+            _ = entry.step.items  # Otherwise `next()` creates the packed sequences.
             self._record_sizes.append(len(record))
             byte_count += len(record)
             self.add_step(entry)
