@@ -97,6 +97,17 @@ links. `experiments/row_storage.py` isolates this:
 | Huge pages or no trimming in glibc | Nothing for rows; up to 7% for tokens. A library should not set them. |
 | Planning 65,536 rows ahead, in parts of 8,192 | 0-3% slower |
 
+Stand-alone loops that read the same order without threads, cursors, bad rows or a memory limit are much faster on the
+same core: 1.8 times for JSONL and 2.4 for Arrow at 16 KB, 2.3 and 2.8 at 500 B, and 3.0 for flat tokens. Their main
+differences were put into the loader one at a time, without regard for correctness, to find an upper limit for each
+(`experiments/row_table_variants/`, three runs). None explains the gap, and none was kept.
+
+| Variant | Gain | What it gives up |
+|---|---|---|
+| Decode long rows when their block opens | 8-15% | A second decoding after a failed transform; a known size for open blocks |
+| `pread` on descriptors that stay open, bypassing the store | 5-6% for JSONL and 11-18% for Arrow at 16 KB; 5-9% for Arrow at 500 B | Retries, counters and change detection; a large corpus has too many files |
+| 16-bit sequences without token checksums | 9-17% | The documented dtype, and the check of a partly delivered row |
+
 ## What limits it
 
 - Compressed rows of 16 KB are near their roofline. zstd takes 15 µs a row and UTF-8 decoding 8, which allows 3.6 times
