@@ -17,7 +17,7 @@ class Stall:
     Attributes:
         cause: A read from the `store`; the `transform`; other work of the `pipeline`, such as
             decoding or `collate`; another `rank`; or the `training` code between `next()` calls.
-        seconds: How long the stall had lasted at the worker's last heartbeat.
+        seconds: How long the stall has lasted. Steps can still advance, with waits between them.
         subject: The object that is read, the row that is transformed, what the other rank fails to
             do, or the innermost stack frames of the training code.
         read_seconds: With cause `store`, how long the read of `subject` had been running.

@@ -19,20 +19,21 @@ IN_OTHER_CODE = Heartbeat(8, stall=Stall("training", 8, "write_log"))
 READING = Heartbeat(8, stall=Stall("store", 2, "s3://bucket/file", 2))
 
 
-def collect_stall(heartbeats, exited_worker=None, seconds=4):
+def collect_stall(heartbeats, exited_worker=None, seconds=4, healthy_times=()):
     """Every worker but the last has reported its progress to the planner."""
     settings = RunSettings(JOB, len(heartbeats))
     membership = Membership(settings, "token")
     planner = Planner(JOB, create_initial_state(JOB), len(heartbeats), lambda *_: None)
     for worker, heartbeat in enumerate(heartbeats):
         member = membership.members[worker] = Member(worker, "", f"gpu-{worker}", -1)
-        member.heartbeat = heartbeat
         if worker == exited_worker:
             member.has_exited, member.leave = True, Leave(0)
         if worker < len(heartbeats) - 1:
             planner.handle_event(worker, Progress(0, 1))
     collector = StallCollector(settings, membership)
     for now in range(seconds):
+        for member, heartbeat in zip(membership.members.values(), heartbeats, strict=True):
+            member.heartbeat = Heartbeat(8) if now in healthy_times else heartbeat
         collector.update_stall(planner, now, overdue_seconds=6)
         for worker in membership.members.keys() - {exited_worker}:
             membership.members[worker].receive_time = now
@@ -63,6 +64,14 @@ def test_exited_rank_is_the_cause_whatever_it_last_reported():
 
 def test_short_stall_is_not_reported():
     assert collect_stall([IN_COLLECTIVE, READING], seconds=2) is None
+
+
+def test_bursts_of_a_slow_store_are_one_stall(caplog):
+    heartbeats, gap = [IN_COLLECTIVE, READING], range(5, 8)
+    assert collect_stall(heartbeats, seconds=14, healthy_times=gap).seconds == 13
+    assert len(caplog.records) == 1
+    assert collect_stall(heartbeats, seconds=8, healthy_times=gap).cause == "store"
+    assert collect_stall(heartbeats, seconds=14, healthy_times=range(5, 14)) is None
 
 
 def test_pause_of_all_ranks_is_no_warning(caplog):

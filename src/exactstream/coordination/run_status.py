@@ -35,8 +35,8 @@ def create_run_status(
 
     steps = [max(planner.start.step, member.heartbeat.step) for member in members]
     min_step, max_step = min(steps), max(steps)
-    stalls = membership.list_stalls() if stall and not error else {}
-    stall = stall if stalls else None
+    stall = None if error or all(member.leave for member in members) else stall
+    stalls = membership.list_stalls() if stall else {}
     is_waiting = any(own_stall.cause == "rank" for own_stall in stalls.values())
     is_in_training = stall is not None and stall.cause == "training"
 

@@ -11,6 +11,8 @@ from exactstream.order.planner import Planner
 
 # The time in which all live workers report a stall, or its end, and answer a `HeartbeatRequest`.
 _CONFIRMATION_SECONDS = 1.9
+# A slow store delivers in bursts. Waits for data with a shorter gap count as one stall.
+_RECURRENCE_SECONDS = 5.0
 
 logger = logging.getLogger(__name__)
 
@@ -27,15 +29,34 @@ class StallCollector:
         self._settings = settings
         self._membership = membership
         self._kind: str | None = None
-        self._start_time = self._kind_time = 0.0
+        self._start_time = self._kind_time = self._onset_time = self._expiry_time = 0.0
         self._logged_causes: set[str] = set()
 
     def update_stall(self, planner: Planner, now: float, overdue_seconds: float) -> None:
         """A worker from which nothing has arrived for `overdue_seconds` counts as unresponsive."""
-        if not (stalls := self._membership.list_stalls()):
-            self.stall = self._kind = None
+        if stall := self._find_confirmed_stall(planner, now, overdue_seconds):
+            if self.stall is None:
+                self._onset_time = now - stall.seconds
+            self.stall = replace(stall, seconds=now - self._onset_time)
+            self._expiry_time = now + _RECURRENCE_SECONDS * stall.is_in_pipeline
+            self._log_stall(self.stall)
+        elif now > self._expiry_time:
+            self.stall = None
             self._logged_causes.clear()
-            return
+
+    def _log_stall(self, stall: Stall) -> None:
+        if stall.cause not in self._logged_causes:
+            self._logged_causes.add(stall.cause)
+            # All ranks together also leave the training loop to evaluate or to save a model.
+            is_ordinary = (stall.cause, stall.rank_count) == ("training", self._settings.world_size)
+            logger.log(logging.INFO if is_ordinary else logging.WARNING, "Stall: %s", stall)
+
+    def _find_confirmed_stall(
+        self, planner: Planner, now: float, overdue_seconds: float
+    ) -> Stall | None:
+        if not (stalls := self._membership.list_stalls()):
+            self._kind = None
+            return None
         if self._kind is None:
             self._start_time = now
             self._membership.request_heartbeats()
@@ -46,17 +67,12 @@ class StallCollector:
         if silent and self._kind:
             stalls = dict.fromkeys(silent, Stall("rank", seconds, "does not answer"))
         elif not (stalls := self._select_causes(stalls, planner, seconds)):
-            self.stall, self._kind = None, "unknown"
-            return
+            self._kind = "unknown"
+            return None
         stall = self._summarize_stalls(stalls)
         if (kind := "own data" if stall.is_in_pipeline else stall.cause) != self._kind:
             self._kind, self._kind_time = kind, now
-        self.stall = stall if now - self._kind_time >= _CONFIRMATION_SECONDS else None
-        if self.stall and stall.cause not in self._logged_causes:
-            self._logged_causes.add(stall.cause)
-            # All ranks together also leave the training loop to evaluate or to save a model.
-            is_ordinary = stall.cause == "training" and len(stalls) == len(members)
-            logger.log(logging.INFO if is_ordinary else logging.WARNING, "Stall: %s", stall)
+        return stall if now - self._kind_time >= _CONFIRMATION_SECONDS else None
 
     def _select_causes(
         self, stalls: dict[int, Stall], planner: Planner, seconds: float
