@@ -48,11 +48,6 @@ SETTINGS = {
     "mosaic-1m-blocks": Setting("mosaic", "files", 64, _MOSAIC_BLOCKS),
     "mosaic-1m-wide": Setting("mosaic", "files", 64, _MOSAIC | {"num_canonical_nodes": 2016}),
     "mosaic-permuted-8m": Setting("mosaic", "permuted", 512, _MOSAIC | {"num_canonical_nodes": 8}),
-    "mosaic-permuted-64m": Setting(
-        "mosaic", "permuted", 4096, _MOSAIC | {"num_canonical_nodes": 2}
-    ),
-    "litdata-64m-default": Setting("litdata", "files", 4096, {}),
     "litdata-1m": Setting("litdata", "files", 64, _LITDATA | {"max_pre_download": 8}),
     "litdata-permuted-8m": Setting("litdata", "permuted", 512, _LITDATA),
-    "litdata-permuted-64m": Setting("litdata", "permuted", 4096, _LITDATA),
 }
