@@ -28,6 +28,12 @@ def test_value_keeps_its_types(value):
     assert repr(decode_value(encode_value(value))) == repr(value)
 
 
+@pytest.mark.parametrize("zone", [ZoneInfo("UTC"), timezone(timedelta(0), "Z")])
+def test_other_utc_objects_decode_as_datetime_utc(zone):
+    value = datetime(2020, 11, 1, 1, tzinfo=zone)
+    assert repr(decode_value(encode_value(value))) == repr(value.replace(tzinfo=UTC))
+
+
 @pytest.mark.parametrize(
     "array",
     [
@@ -58,6 +64,7 @@ def test_array_keeps_its_dtype_and_write_protection(array):
         np.array([None]),
         create_records(np.arange(3, dtype=np.int32), {"labels": [-100, 1, 2], "w": [0.5] * 3}),
         datetime(2020, 11, 1, 1, tzinfo=ZoneInfo("America/New_York")),
+        datetime(2020, 11, 1, 1, tzinfo=ZoneInfo("Europe/London")),  # Its offset is 0 in winter.
         datetime(2020, 11, 1, 1, fold=1),
         time(tzinfo=timezone(timedelta(hours=1))),
     ],

@@ -4,7 +4,7 @@ Shuffled copies store this encoding, so an extension code must never change its 
 """
 
 from collections.abc import Callable
-from datetime import UTC, date, datetime, time, timedelta
+from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 from functools import cache, partial
 from importlib import import_module
@@ -72,7 +72,8 @@ def _raise_error(type_name: str, *arguments: Any) -> NoReturn:
 
 
 def _describe_time(value: datetime | time) -> list[Any]:
-    if value.fold or not (value.tzinfo is None or value.tzinfo is UTC):
+    """Any UTC object decodes as `datetime.UTC`. pyarrow 24 returns pytz's if that is installed."""
+    if value.fold or (value.tzinfo and value.tzinfo.utcoffset(None) != timedelta(0)):
         raise TypeError(f"{value!r} has no encoding")
     return [value.isoformat()]
 
