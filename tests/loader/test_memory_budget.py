@@ -9,10 +9,18 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from exactstream import Loader, LoaderOptions, PrefetchOptions, TransformOptions, build_index
+from exactstream import (
+    Loader,
+    LoaderOptions,
+    PrefetchOptions,
+    Source,
+    TransformOptions,
+    build_index,
+)
 from exactstream.estimation import PlanRequest, compute_plan
 from exactstream.index import open_index, publish
 from exactstream.index.segment import LoadedPage
+from exactstream.reading.block_cache import BlockCache
 from exactstream.reading.memory import estimate_object_bytes
 from tests.support.loader_jobs import create_corpus, wait_until
 
@@ -97,6 +105,25 @@ def test_parts_of_pages_and_blocks_give_the_same_rows(
     assert not window_bounds
     assert read_epochs(2000) == expected
     assert any(start for start, _ in window_bounds)
+
+
+def test_excluded_rows_release_no_memory_that_they_never_held(tmp_path, monkeypatch):
+    location = create_corpus(
+        tmp_path, 600, set(), create_row=lambda _: {"text": "x" * 6000}, block_bytes=1 << 15
+    )
+    min_byte_counts, take_rows = [], BlockCache.take_rows
+
+    def record_byte_counts(cache, *arguments):
+        rows = take_rows(cache, *arguments)
+        min_byte_counts.append(cache.byte_counts.min())
+        return rows
+
+    monkeypatch.setattr(BlockCache, "take_rows", record_byte_counts)
+    source = Source(location, excluded_row_ids=[i for i in range(600) if i % 5])
+    options = LoaderOptions(prefetch=PrefetchOptions(max_bytes=400_000))
+    with Loader(source, global_batch_size=2, split_count=2, options=options) as loader:
+        assert sorted(i for batch in loader for i in batch.row_ids) == list(range(0, 600, 5))
+    assert min(min_byte_counts) == 0
 
 
 def test_close_releases_the_prefetched_rows_without_a_garbage_collection(arguments):

@@ -44,7 +44,7 @@ class SeekPoint(NamedTuple):
     window: bytes = b""
 
 
-class Codec(NamedTuple):
+class CompressionCodec(NamedTuple):
     """A compression format.
 
     Attributes:
@@ -91,7 +91,7 @@ def trim_window(window: bytes, decompress_head: Callable[[bytes], bytes]) -> byt
 
 @lru_cache(maxsize=1)
 def _build_tracing_windows(window_size: int) -> list[bytes]:
-    """Return three windows that together spell each offset, and of which two differ everywhere."""
+    """Return three windows with 7 bits of each offset. The first two differ at every byte."""
     offsets = np.arange(window_size, dtype=np.uint32)
     planes = (offsets & 0x7F, offsets >> 7 | 0x80, offsets >> 14)
     return [plane.astype(np.uint8).tobytes() for plane in planes]

@@ -16,7 +16,7 @@ import msgspec
 import zstandard
 
 from exactstream.formats.base import BlockRecord, DamagedFileError, FileScan, create_extent
-from exactstream.formats.compressed import Chunk, Codec, CorruptStreamError, SeekPoint
+from exactstream.formats.compressed import Chunk, CompressionCodec, CorruptStreamError, SeekPoint
 from exactstream.formats.json_rows import AT_HEADER
 from exactstream.formats.json_scan import (
     MAX_ROW_BYTES,
@@ -32,7 +32,7 @@ from exactstream.formats.json_scan import (
 _MAX_OVERHEAD_FRACTION = 0.08
 
 
-def scan_compressed_file(scan: FileScan, codec: Codec) -> Iterator[BlockRecord]:
+def scan_compressed_file(scan: FileScan, codec: CompressionCodec) -> Iterator[BlockRecord]:
     """Yield the file's blocks, except those that overlap a corrupt member or frame."""
     cutter = _BlockCutter(scan, codec)
     records: list[BlockRecord] = []
@@ -52,7 +52,7 @@ class _Start(NamedTuple):
 
 
 class _BlockCutter:
-    def __init__(self, scan: FileScan, codec: Codec) -> None:
+    def __init__(self, scan: FileScan, codec: CompressionCodec) -> None:
         self._scan = scan
         self._codec = codec
         self._text = bytearray()  # The rows that are in no block yet.

@@ -86,7 +86,7 @@ def check_container_signature(text: bytes) -> None:
 def check_json_lines(blocks: Iterable[ScannedBlock]) -> Iterator[BlockRecord]:
     """Yield the records that have rows, unless the file is in another format.
 
-    If the first row is bad, the records are withheld until the verdict at the end of the file.
+    If the first row is bad, the records are withheld until the whole file has been checked.
     """
     withheld_records: list[BlockRecord] = []
     first_line = last_line = b""

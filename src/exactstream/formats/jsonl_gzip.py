@@ -22,7 +22,7 @@ from exactstream.formats.base import (
 from exactstream.formats.compressed import (
     PADDING_BYTES,
     Chunk,
-    Codec,
+    CompressionCodec,
     CorruptStreamError,
     SeekPoint,
     trim_window,
@@ -276,7 +276,7 @@ def _find_boundaries(data: bytes, start: _Boundary, spacing_bytes: int) -> Itera
             yield _Boundary(offset, bit_count % 8, start.text_offset + text_offset - prefix_size)
 
 
-_CODEC = Codec(
+_CODEC = CompressionCodec(
     lambda scan: _FileReader(scan).read_chunks(),
     _decompress_range,
     _trim_window,

@@ -23,7 +23,7 @@ from exactstream.formats.base import (
 from exactstream.formats.compressed import (
     PADDING_BYTES,
     Chunk,
-    Codec,
+    CompressionCodec,
     CorruptStreamError,
     SeekPoint,
     create_zstd_decompressor,
@@ -225,6 +225,6 @@ def _passes_trial(point: SeekPoint, blocks: deque[Chunk]) -> bool:
         return False
 
 
-_CODEC = Codec(
+_CODEC = CompressionCodec(
     _read_chunks, _decompress_range, _trim_window, zstandard.ZstdError, spacing_bytes=6 << 20
 )

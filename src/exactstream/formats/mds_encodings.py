@@ -59,7 +59,7 @@ def _decode_scalar(dtype: Any, data: bytes) -> Any:
 
 
 def _decode_json(data: bytes) -> Any:
-    """Apply the nesting and size limits of JSON Lines, so that a verdict is deterministic."""
+    """Apply the nesting and size limits of JSON Lines, so that a row always fails alike."""
     (value,) = decode_line(b'{"":%b}' % data).values()
     return value
 

@@ -43,18 +43,18 @@ _CHUNK_BYTES = 256 << 10
 def scan_file(scan: FileScan) -> Iterator[BlockRecord]:
     is_compressed = scan.stream.read(3) == b"\x1f\x8b\x08"
     scan.stream.seek(0)
-    window = _Window(
+    buffer = _TarBuffer(
         gzip.GzipFile(fileobj=scan.stream, mode="rb") if is_compressed else scan.stream
     )
     offsets = [0]
 
     def create_block() -> BlockRecord:
-        data = window.take_bytes(offsets[-1])
+        data = buffer.take_bytes(offsets[-1])
         return create_sample_block(scan, data, np.array(offsets), is_compressed)
 
     damage = None
     try:
-        for stop in _iterate_sample_stops(window):
+        for stop in _iterate_sample_stops(buffer):
             offsets.append(stop)
             if stop - offsets[0] >= scan.block_bytes:
                 yield create_block()
@@ -67,7 +67,7 @@ def scan_file(scan: FileScan) -> Iterator[BlockRecord]:
         raise DamagedFileError(f"not a valid WebDataset shard: {damage}") from damage
 
 
-class _Window:
+class _TarBuffer:
     """A file object for `tarfile` that reads `stream` once, and keeps the bytes until taken."""
 
     def __init__(self, stream: Any) -> None:
@@ -98,11 +98,11 @@ class _Window:
         return data
 
 
-def _iterate_sample_stops(window: _Window) -> Iterator[int]:
+def _iterate_sample_stops(buffer: _TarBuffer) -> Iterator[int]:
     """Yield the offset at which each sample ends, once it is known to be complete."""
     sample_key, start, stop = "", 0, 0
     names: list[str] = []
-    with tarfile.open(fileobj=cast(Any, window), mode="r:", encoding="utf-8") as archive:
+    with tarfile.open(fileobj=cast(Any, buffer), mode="r:", encoding="utf-8") as archive:
         while member := archive.next():
             cast(Any, archive).members.clear()
             key, _ = _split_name(member.name) if member.isreg() else ("", "")
@@ -114,7 +114,7 @@ def _iterate_sample_stops(window: _Window) -> Iterator[int]:
             if key:
                 sample_key, stop = key, archive.offset
                 names.append(member.name)
-        _check_trailer(window, archive.offset)
+        _check_trailer(buffer, archive.offset)
     if names:
         _check_members(names)
         yield stop
@@ -126,16 +126,16 @@ def _check_members(names: list[str]) -> None:
         raise DamagedFileError(f"it is a tar archive of data files, as {names[0]!r}; unpack it")
 
 
-def _check_trailer(window: _Window, offset: int) -> None:
+def _check_trailer(buffer: _TarBuffer, offset: int) -> None:
     """`tarfile` stops silently at a missing or invalid header, and after a first archive."""
-    window.seek(offset)
-    while data := window.read(_CHUNK_BYTES):
+    buffer.seek(offset)
+    while data := buffer.read(_CHUNK_BYTES):
         if data.strip(b"\0"):
             raise DamagedFileError(
                 f"byte {offset} starts no valid header, but data follows. It is damaged, or a "
                 "concatenation of archives"
             )
-    if window.tell() < offset + tarfile.BLOCKSIZE:
+    if buffer.tell() < offset + tarfile.BLOCKSIZE:
         raise DamagedFileError(f"truncated: it has no end-of-archive marker at byte {offset}")
 
 

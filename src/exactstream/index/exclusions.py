@@ -10,10 +10,11 @@ import numpy as np
 from xxhash import xxh3_128_hexdigest
 
 from exactstream.errors import ConfigurationError
+from exactstream.index.file_table import compute_file_offsets
 from exactstream.index.reader import Index, open_index
 from exactstream.index.row_id_lists import read_list_header, write_row_id_list
 from exactstream.order.row_ranges import RowRanges
-from exactstream.order.shuffle import IntArray, compute_offsets
+from exactstream.order.shuffle import IntArray
 from exactstream.order.state import CompiledRowIds, Exclusions
 from exactstream.storage import Location, StorageOptions, open_store
 
@@ -85,7 +86,7 @@ def find_file_rows(index: Index, paths: Iterable[str]) -> dict[str, range]:
         ConfigurationError: A path is neither in the index nor one of those below the data location.
     """
     files = index.list_files()
-    offsets = compute_offsets(np.array([file.row_count for file in files])).tolist()
+    offsets = compute_file_offsets(files).tolist()
     numbers, rows = {file.path: number for number, file in enumerate(files)}, {}
     for path in paths:
         number = numbers.get(path, numbers.get(path.removeprefix(f"{index.data_location}/")))

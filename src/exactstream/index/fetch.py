@@ -35,10 +35,8 @@ class ExtentFetcher:
         file, selections = blocks[0].file, list(map(decoder.select_extents, blocks))
         if len(blocks) == len(selections[0]) == 1:
             return [self._fetch_adjacent_extents(file, selections[0])]
-        fetch_group, is_concurrent = (
-            partial(self._fetch_adjacent_extents, file),
-            self.has_high_latency,
-        )
+        fetch_group = partial(self._fetch_adjacent_extents, file)
+        is_concurrent = self.has_high_latency
         if len(blocks) == 1 and not is_concurrent:  # Sorting costs more than a local read.
             return [[*chain(*map(fetch_group, _group_adjacent_extents(selections[0])))]]
         extents = sorted({*chain(*selections)}, key=attrgetter("is_in_sidecar", "start", "stop"))

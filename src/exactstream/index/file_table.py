@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from typing import Protocol
 
 import msgspec
+import numpy as np
 import zstandard
 from msgspec.structs import force_setattr
 from xxhash import xxh3_64_intdigest
@@ -17,6 +19,7 @@ from exactstream.index.layout import (
     encode_object,
     get_file_table_name,
 )
+from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.storage import Store
 
 _MAX_LISTED_DIFFERENCES = 5
@@ -51,6 +54,11 @@ class IndexedFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
     subset_parts: SubsetParts = ()
     version_key: int = 0
     is_edited: bool = False
+
+
+def compute_file_offsets(files: Sequence[IndexedFile]) -> IntArray:
+    """Return the first row ID of each of `files`, followed by their total row count."""
+    return compute_offsets(np.array([file.row_count for file in files], np.int64))
 
 
 def compute_file_id(path: str, content_hash: int) -> int:

@@ -61,7 +61,8 @@ def _read_scan_result(index: Index, file: IndexedFile, first_row_id: int) -> Sca
     record = index.find_stored_block(first_row_id).file
     result = ScannedFile.from_indexed_file(file, record.format_name, record.context)
     if name := record.sidecar_name:
-        result.sidecar_name, result.sidecar_byte_count = name, index.stores[0].get_object_size(name)
+        result.sidecar_name = name
+        result.sidecar_byte_count = index.index_store.get_object_size(name)
     result.set_blocks(
         BlockRecord(block.row_count, block.decoded_byte_count, block.extents, block.context)
         for block in iterate_file_blocks(index, first_row_id, first_row_id + file.row_count)

@@ -7,8 +7,8 @@ import numpy as np
 
 from exactstream.errors import ConfigurationError, DataError, StorageError
 from exactstream.index.fetch import describe_exclusion
+from exactstream.index.file_table import compute_file_offsets
 from exactstream.index.reader import Index
-from exactstream.order.shuffle import compute_offsets
 from exactstream.storage import Store
 from exactstream.threads import map_requests
 
@@ -21,7 +21,7 @@ def check_original_files(index: Index) -> None:
     if not index.has_copies:
         return
     files, selection = index.list_files(), index.selection
-    offsets = compute_offsets(np.array([file.row_count for file in files]))
+    offsets = compute_file_offsets(files)
     file_indices = np.flatnonzero(np.diff(selection.list_candidates().count_rows_before(offsets)))
     sizes = _read_sizes(index.data_store, [files[i].path for i in file_indices])
     for file_index, size in zip(file_indices, sizes, strict=True):
@@ -31,7 +31,7 @@ def check_original_files(index: Index) -> None:
         problem = f"has changed: its size is {size} bytes, expected {file.size}"
         if size is None:
             problem = "does not exist; pass data_location if it moved"
-        remedy = describe_exclusion(index.stores[0], file.path)
+        remedy = describe_exclusion(index.index_store, file.path)
         raise DataError(f"{index.data_location}/{file.path} {problem}. {remedy}")
 
 

@@ -3,7 +3,6 @@
 from collections import defaultdict, deque
 from collections.abc import Callable, Hashable
 from functools import cached_property
-from itertools import accumulate
 from operator import eq
 from posixpath import basename
 from typing import cast
@@ -13,7 +12,12 @@ from msgspec.structs import replace
 
 from exactstream.errors import DataError
 from exactstream.formats.registry import find_format_by_extension, remove_extension
-from exactstream.index.file_table import IndexedFile, ScanOptions, decode_file_table
+from exactstream.index.file_table import (
+    IndexedFile,
+    ScanOptions,
+    compute_file_offsets,
+    decode_file_table,
+)
 from exactstream.index.reader import Index
 from exactstream.index.subsets import select_subset
 from exactstream.order.row_ranges import RowRanges
@@ -32,7 +36,7 @@ class BuildFiles:
         self.options, self.files, self.index = table.options, table.files, index
         self.data_store = index.data_store if index else None
         self.has_previous_index = bool(table.imported_fingerprint)
-        self.row_offsets = list(accumulate((file.row_count for file in self.files), initial=0))
+        self.row_offsets = compute_file_offsets(self.files).tolist()
         self.absent_files = {file.file_id: file for file in table.absent_files}
         self.has_digests = any(file.digest for file in self.files)
 

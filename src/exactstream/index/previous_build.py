@@ -146,7 +146,7 @@ def _try_hashing_file(
     """Return `file` with its digests, or None unless its copy and `path` hold all of its blocks."""
     size, hasher = 0, RowHasher({})
     with suppress(FileNotFoundError):  # A file that was copied whole needs no original.
-        size = index.stores[1].get_object_size(path)
+        size = index.data_store.get_object_size(path)
     blocks = iterate_file_blocks(index, first_row_id, first_row_id + file.row_count)
     blocks = (replace(block, file=replace(block.file, path=path, size=size)) for block in blocks)
     batch_size = 1  # The first block rejects most wrong paths.

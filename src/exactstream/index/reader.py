@@ -26,6 +26,7 @@ from exactstream.index.data_location import locate_data, select_data_store
 from exactstream.index.fetch import ExtentFetcher
 from exactstream.index.file_table import (
     IndexedFile,
+    compute_file_offsets,
     decode_file_table,
     read_encoded_file_table,
     read_file_table,
@@ -160,7 +161,7 @@ class Index:
         self._exclusions: Exclusions | None = None
         self._storage_options = storage_options
         self._root = root
-        self._index_store = index_store
+        self.index_store = index_store
         self.data_store = data_store
         self._read_options = read_options
         self._open_data_store = open_data_store
@@ -191,7 +192,7 @@ class Index:
     @property
     def has_high_latency(self) -> bool:
         """Whether to read concurrently. It can change: see `Store.has_high_latency`."""
-        return (self._index_store if self.copy_reader else self._fetcher).has_high_latency
+        return (self.index_store if self.copy_reader else self._fetcher).has_high_latency
 
     def __enter__(self) -> Self:
         return self
@@ -207,7 +208,7 @@ class Index:
     def create_snapshot(self) -> IndexSnapshot:
         return IndexSnapshot(
             self._root,
-            self._index_store.unredacted_location,
+            self.index_store.unredacted_location,
             self.data_store.unredacted_location,
             self._read_options,
             self.selection.subset_bounds,
@@ -250,7 +251,7 @@ class Index:
             if fingerprint not in self._replaced_indexes:
                 name = layout.get_replaced_root_name(fingerprint)
                 try:
-                    data = self._index_store.read_object(name)
+                    data = self.index_store.read_object(name)
                 except FileNotFoundError:
                     return None
                 root = layout.decode_object(data, layout.Root, f"{self.location}/{name}")
@@ -259,7 +260,7 @@ class Index:
 
     def list_builds(self) -> list[Index]:
         """Return this index and all that were replaced in its location."""
-        infos = self._index_store.list_objects("tables")
+        infos = self.index_store.list_objects("tables")
         matches = filter(None, (_REPLACED_ROOT_NAME.fullmatch(info.name) for info in infos))
         fingerprints = {self.fingerprint, *(match[1] for match in matches)}
         return list(filter(None, map(self.find_build, sorted(fingerprints))))
@@ -269,10 +270,10 @@ class Index:
         if root.data_location != self._root.data_location:
             self.stores.append(recorded_store := self._open_data_store(root))
             # Otherwise the corpus has moved, and was indexed again in its new location.
-            data_store = select_data_store([recorded_store, data_store], root, self._index_store)
+            data_store = select_data_store([recorded_store, data_store], root, self.index_store)
         index = Index(
             root,
-            self._index_store,
+            self.index_store,
             data_store,
             self._read_options,
             self._open_data_store,
@@ -286,7 +287,7 @@ class Index:
 
         This also loads the part of each compiled exclusion list that covers their rows.
         """
-        if excluded := self.selection.unread_rows:
+        if excluded := self.selection.in_place_exclusions:
             excluded.load_pages(*self._page_positions[page_number : page_number + 2].tolist())
         return dict(self._pages).get(page_number) or self._read_page(page_number)
 
@@ -402,17 +403,16 @@ class Index:
 
     def list_files(self) -> list[IndexedFile]:
         """Read the list of all files, in row ID order."""
-        return read_file_table(self._index_store, self.fingerprint).files
+        return read_file_table(self.index_store, self.fingerprint).files
 
     def encode_file_table(self) -> bytes:
         """Return the file list in the form that `describe_corpus_difference` takes."""
-        return read_encoded_file_table(self._index_store, self.fingerprint)
+        return read_encoded_file_table(self.index_store, self.fingerprint)
 
     @cached_property
     def _file_paths_and_offsets(self) -> tuple[np.ndarray[Any, Any], IntArray]:
         files = self.list_files()
-        row_counts = np.array([file.row_count for file in files], np.int64)
-        return np.array([file.path for file in files], object), compute_offsets(row_counts)
+        return np.array([file.path for file in files], object), compute_file_offsets(files)
 
     @cached_property
     def _page_offsets(self) -> IntArray:
@@ -439,7 +439,7 @@ class Index:
         name = layout.get_table_name(root.fingerprint, table_number)
         path = f"{self.location}/{name}"
         try:
-            data = self._inline_table[start:stop] or self._index_store.read_range(name, start, stop)
+            data = self._inline_table[start:stop] or self.index_store.read_range(name, start, stop)
         except (FileNotFoundError, ObjectChangedError) as error:
             raise layout.create_damage_error(path, "it is missing or truncated") from error
         seed = layout.get_page_seed(root.fingerprint, page_number)

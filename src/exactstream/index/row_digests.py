@@ -52,11 +52,8 @@ class RowHasher:
 
     def add_rows(self, contents: Iterable[Buffer]) -> None:
         """Hash the file's next rows, given in the form that `iterate_row_contents` yields."""
-        digest, row_count, find_row_count = (
-            self.digest,
-            self.row_count,
-            self._previous_row_counts.get,
-        )
+        digest, row_count = self.digest, self.row_count
+        find_row_count = self._previous_row_counts.get
         for content in contents:
             digest = xxh3_64_intdigest(content, digest)
             row_count += 1

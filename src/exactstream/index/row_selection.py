@@ -99,8 +99,8 @@ class RowSelection:
         return self.row_map.locate_subset(self.subset_bounds, self.subset)
 
     @property
-    def unread_rows(self) -> ExcludedRows | None:
-        """The exclusions that spare reads. A shuffled copy's blocks also hold other rows."""
+    def in_place_exclusions(self) -> ExcludedRows | None:
+        """The exclusions to apply before reading. In a shuffled copy, they apply afterward."""
         return None if self.row_map.is_shuffled else self.excluded
 
     @cached_property

@@ -164,15 +164,15 @@ class StepBuilder:
         self._filtered_rows: deque[tuple[IntArray, IntArray]] = deque()  # Slots and source indices.
         self._filtered_row_counts: dict[str, int] = {}  # Boundaries share it, so it is replaced.
 
-    def count_missing_items(self, assured_count: int) -> int:
+    def count_missing_items(self, min_remaining_count: int) -> int:
         """Count the items to assemble before the next step can be built.
 
-        `assured_count` items of the epoch are known to follow the assembled ones.
+        `min_remaining_count` items of the epoch are known to follow the assembled ones.
         """
         step = self._next_step
         missing_count = self._settings.get_batch_size(step) - self.pending_item_count
         lookahead_count = missing_count + _get_min_item_count(self._settings, step + 1)
-        return missing_count if lookahead_count <= assured_count else lookahead_count
+        return missing_count if lookahead_count <= min_remaining_count else lookahead_count
 
     def count_rank_items(self) -> int:
         """Count the rank's assembled items that are not yet in a step."""
@@ -193,8 +193,8 @@ class StepBuilder:
             self.assembled_item_count += len(rounds.occupied_slots)
             self.pending_item_count += len(rounds.occupied_slots)
 
-    def build_steps(self, assured_count: int) -> None:
-        while self.count_missing_items(assured_count) <= 0:
+    def build_steps(self, min_remaining_count: int) -> None:
+        while self.count_missing_items(min_remaining_count) <= 0:
             self._append_step(self._build_step(self._settings.get_batch_size(self._next_step)))
 
     def end_epoch(

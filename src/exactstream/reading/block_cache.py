@@ -34,7 +34,7 @@ class BlockCache:
         planned_counts: The block's planned rows that no task has taken yet.
         open_sizes: The expected memory of the block when it is opened.
         last_queue_ids: The queue that planned a row of the block last.
-        expiry_indices: Once that queue is planned up to here, its lanes have left the block.
+        expiry_indices: The index in that queue from which no lane plans a row of the block.
         lane_row_counts: The rows that the block's lane has left, negated if it runs backward.
         blocks: The index's record of each block.
         byte_counts: The memory of the entries in each state.
@@ -105,7 +105,7 @@ class BlockCache:
         self.expiry_indices[is_expired[self.last_queue_ids]] = 0
 
     def set_lane_row_counts(self, entry_ids: IntArray, row_counts: IntArray) -> None:
-        """Keep the first value for each entry."""
+        """If an entry occurs several times in `entry_ids`, its first count is stored."""
         self.lane_row_counts[entry_ids[::-1]] = row_counts[::-1]
 
     def add_following_block(self, previous_id: int, key: int, block: Any, lane_count: int) -> int:
@@ -123,6 +123,7 @@ class BlockCache:
         entry_id = self._free_ids.pop()
         self.states[entry_id], self.keys[entry_id] = EXTRACTED, -1
         self.planned_counts[entry_id], self._unread_counts[entry_id] = row_count, 0
+        self._row_sizes[entry_id] = 0
         return entry_id
 
     def cancel_rows(self, entry_ids: IntArray) -> None:
@@ -145,8 +146,8 @@ class BlockCache:
         A rebalance, a tail or the next epoch can plan a row again.
         """
         is_open = self.states[entry_ids] == OPEN
-        slots = self._store.find_slots(entry_ids := entry_ids[is_open], row_indices[is_open])
-        if len(entry_ids := entry_ids[self._store.find_released(slots)]):
+        offsets = self._store.find_offsets(entry_ids := entry_ids[is_open], row_indices[is_open])
+        if len(entry_ids := entry_ids[self._store.find_released(offsets)]):
             self._store.remove_entries(entry_ids := np.unique(entry_ids))
             self._set_state(entry_ids, ABSENT, 0)
             self._unread_counts[entry_ids] = self._row_counts[entry_ids]
@@ -169,14 +170,15 @@ class BlockCache:
 
     def take_rows(self, entry_ids: IntArray, row_indices: IntArray) -> RowTable:
         """Remove planned rows from their open or extracted blocks, and free the finished blocks."""
-        rows = self._store.rows.take_rows(slots := self._store.find_slots(entry_ids, row_indices))
+        offsets = self._store.find_offsets(entry_ids, row_indices)
+        rows = self._store.rows.take_rows(offsets)
         counts = np.bincount(entry_ids, minlength=len(self.states))
         self.planned_counts -= counts
         counts *= (is_released := self._unread_counts < _RETAINED_ROW_COUNT)
         self._unread_counts -= counts
         self._held_sizes -= (sizes := counts * self._row_sizes * self._is_separated)
         np.subtract.at(self.byte_counts, self.states, sizes)
-        self._store.release_rows(slots[is_released[entry_ids]], slots[sizes[entry_ids] > 0])
+        self._store.release_rows(offsets[is_released[entry_ids]], offsets[sizes[entry_ids] > 0])
         self._free_finished_entries()
         return rows
 
@@ -198,7 +200,7 @@ class BlockCache:
             if unread_count > 0:
                 self._extracted_counts[key] = unread_count
         self._unread_counts[entry_ids] = 0
-        rows = store.rows.take_rows(store.find_slots(entry_ids.repeat(counts), row_indices))
+        rows = store.rows.take_rows(store.find_offsets(entry_ids.repeat(counts), row_indices))
         store.remove_entries(entry_ids)
         self._hold_rows(entry_ids, EXTRACTED, counts, rows, True)
         return expand_ranges(np.zeros_like(counts), counts)
@@ -208,7 +210,7 @@ class BlockCache:
 
         Their other rows were consumed before a resume, or belong to other ranks.
         """
-        entry_ids = ((self.planned_counts == 0) & self._is_settled()).nonzero()[0]
+        entry_ids = self._find_idle_entries()
         has_left = planned_indices[self.last_queue_ids[entry_ids]] >= self.expiry_indices[entry_ids]
         if self.open_sizes[entry_ids[has_left]].sum() > max_byte_count:
             self._free_entries(entry_ids[has_left])
@@ -224,7 +226,7 @@ class BlockCache:
             rows.separate_rows()
         self._is_separated[entry_ids] = is_separated
         self._store.add_entries(entry_ids, counts, rows)
-        row_sizes = self._row_sizes[entry_ids] + self._store.slot_bytes
+        row_sizes = self._row_sizes[entry_ids] + self._store.row_overhead_bytes
         self._set_state(entry_ids, state, counts * row_sizes)
 
     def _set_state(self, entry_ids: IntArray, state: int, held_sizes: IntArray | int) -> None:
@@ -233,8 +235,10 @@ class BlockCache:
         self.states[entry_ids], self._held_sizes[entry_ids] = state, held_sizes
         self.byte_counts[state] += self._held_sizes[entry_ids].sum()
 
-    def _is_settled(self) -> Any:
-        return (self.states != FREE) & (self.states != REQUESTED)
+    def _find_idle_entries(self) -> IntArray:
+        """Return the entries that have neither planned rows nor a running read."""
+        is_idle = (self.states != FREE) & (self.states != REQUESTED)
+        return np.flatnonzero(is_idle & (self.planned_counts == 0))
 
     def _add_entries(self, keys: IntArray, blocks: list[Any], is_retained: bool) -> IntArray:
         if len(keys) > len(self._free_ids):
@@ -267,8 +271,8 @@ class BlockCache:
         self.blocks[-added_count:] = self._payloads[-added_count:] = None
 
     def _free_finished_entries(self) -> None:
-        is_finished = (self.planned_counts == 0) & (self._unread_counts <= 0) & self._is_settled()
-        if len(entry_ids := is_finished.nonzero()[0]):
+        entry_ids = self._find_idle_entries()
+        if len(entry_ids := entry_ids[self._unread_counts[entry_ids] <= 0]):
             self._free_entries(entry_ids)
 
     def _free_entries(self, entry_ids: IntArray) -> None:

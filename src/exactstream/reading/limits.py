@@ -59,7 +59,7 @@ class PrefetchLimits:
         return count_read_ahead_steps(self.depth.step_count, self.depth.steps_per_second)
 
     def record_steps(self, step_count: int, now: float) -> None:
-        """Call this first. It sets the estimates, and renews them periodically."""
+        """Update the estimates if they are due. Call this before any other method."""
         self.depth.record_steps(step_count, now)
         if now < self._estimate_time:
             return
@@ -110,6 +110,5 @@ class PrefetchLimits:
         if self._prefetch_rows is None:
             read_count = self.count_read_ahead_steps() * batch_size * self.has_high_latency
         planned_bytes = self.stored_item_bytes + PLANNED_ROW_BYTES * self.row_rate
-        return result_count, min(
-            read_count, self._max_bytes / planned_bytes
-        ) * self.is_read_ahead_allowed
+        read_count = min(read_count, self._max_bytes / planned_bytes)
+        return result_count, read_count if self.is_read_ahead_allowed else 0.0

@@ -103,9 +103,8 @@ def predict_memory(load: WorkerLoad, max_bytes: int, prefetch_rows: int | None) 
     held_bytes += min(load.lane_bytes, RESERVE_SHARE / 2 * max_bytes)
     byte_count += min(held_bytes, _BLOCK_SHARE * max_bytes)
     if not limits.extracted_bytes:
-        queue_bytes = (
-            min(queue_count, load.max_item_count) - result_count
-        ) * load.stored_item_bytes
+        stored_count = min(queue_count, load.max_item_count) - result_count
+        queue_bytes = stored_count * load.stored_item_bytes
         byte_count += max(0, min(queue_bytes, (1 - RESERVE_SHARE) * max_bytes - byte_count))
     byte_count += min(_MAX_WORKING_BYTES, 2 * result_count * load.result_item_bytes)
     return MemoryPrediction(_ALLOCATOR_FACTOR * byte_count, limits.read_amplification)

@@ -142,7 +142,7 @@ class RowPlan:
         return records
 
     def extend_queues(self, min_counts: IntArray, counts: IntArray, demands: IntArray) -> None:
-        """If a queue has under `min_counts` rows, plan all of its source's up to `counts`.
+        """Plan `counts` rows in each queue of the sources that have a queue below `min_counts`.
 
         A queue stops at a page that is not in memory, whose read is then queued.
         """
@@ -229,10 +229,8 @@ class RowPlan:
         queues = self.sequencer.queues
         source_index = queues.source_indices.item(queue_ids[0])
         positions = queues.list_positions(queue_ids, indices, counts)
-        layout, block_table = (
-            self._get_layout(source_index, positions),
-            self._get_block_table(source_index),
-        )
+        layout = self._get_layout(source_index, positions)
+        block_table = self._get_block_table(source_index)
         segment_ids, offsets = layout.locate_positions(positions)
         missing, page_ids, addresses = block_table.find_missing_pages(segment_ids, offsets)
         waiting_ids = EMPTY_INTEGERS
@@ -252,7 +250,7 @@ class RowPlan:
             located = block_table.locate_rows(layout, segment_ids, offsets)
             self._plan_rows(queue_ids, indices, counts, layout, positions, located)
             self.page_byte_count -= block_table.byte_count
-            block_table.evict_windows(*self._get_page_limits(source_index))
+            block_table.evict_slices(*self._get_page_limits(source_index))
             self.page_byte_count += block_table.byte_count
         if len(waiting_ids):
             self._queue_pages(waiting_ids, is_demanded=False)
@@ -269,7 +267,7 @@ class RowPlan:
         queues, cache = self.sequencer.queues, self.cache
         source = self.sources[source_index := queues.source_indices.item(queue_ids[0])]
         records, is_read = np.stack(located, axis=1), cast(Any, slice(None))
-        if excluded := source.selection.unread_rows:
+        if excluded := source.selection.in_place_exclusions:
             is_read = ~excluded.contains_rows(located.stored_positions)
             if excluded_count := len(records) - np.count_nonzero(is_read):
                 records[~is_read, ENTRY_ID] = cache.plan_excluded_rows(int(excluded_count))
@@ -278,10 +276,8 @@ class RowPlan:
         block_ids, table = located.block_ids[is_read], self._block_tables[source_index]
         entry_ids = cache.plan_rows(source_index, block_ids, table, is_small)
         records[is_read, ENTRY_ID] = entry_ids
-        row_queue_ids, indices = (
-            queue_ids.repeat(counts)[is_read],
-            expand_ranges(indices, counts)[is_read],
-        )
+        row_queue_ids = queue_ids.repeat(counts)[is_read]
+        indices = expand_ranges(indices, counts)[is_read]
         cache.set_expiry(entry_ids, row_queue_ids, indices + 2 * layout.lane_count)
         if self.reads_ahead[source_index]:
             offsets = expand_ranges(self.table.counts[queue_ids], counts)[is_read]

@@ -17,9 +17,8 @@ from exactstream.reading.read_queue import MAX_REQUEST_BYTES, ReadQueue, ReadReq
 FIRST_STEP_COUNT = 20
 _URGENT_SECONDS = 4.0
 _READ_AHEAD_SECONDS = 120.0
-# Read-ahead takes this multiple of the consumed bandwidth, and at least a rank's share of the next.
-_FILL_FACTOR = 10
-_MIN_FILL_BYTES_PER_SECOND = 64 << 20
+_FILL_FACTOR = 10  # The read-ahead bandwidth divided by the consumed bandwidth.
+_MIN_FILL_BYTES_PER_SECOND = 64 << 20  # The minimum read-ahead bandwidth of all ranks together.
 _MIN_CHARGED_BYTES = 256 << 10  # A smaller request costs a store about as much as this one.
 _TIMER_SLACK_SECONDS = 0.05
 
@@ -130,7 +129,7 @@ class ReadPolicy:
             return None
         rate = _FILL_FACTOR * demand.items_per_second * demand.item_bytes
         rate = max(rate, _MIN_FILL_BYTES_PER_SECOND / self._world_size)
-        if self._read_ahead_time is None:  # Ranks in lock-step take turns.
+        if self._read_ahead_time is None:  # Stagger the ranks' first requests.
             self._read_ahead_time = now + self._rank / self._world_size * MAX_REQUEST_BYTES / rate
         if now < self._read_ahead_time:
             self.next_time = self._read_ahead_time

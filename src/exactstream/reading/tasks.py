@@ -55,7 +55,8 @@ def take_task(
     sources, is_excluded = queue_sources.repeat(counts), row_indices == EXCLUDED_ROW_INDEX
     row_ids = np.where(is_excluded, stored_positions, rows[ROW_ID])
     for source in np.bincount(queue_sources).nonzero()[0].tolist():
-        if (selection := plan.sources[source].selection).excluded and not selection.unread_rows:
+        selection = plan.sources[source].selection
+        if selection.excluded and not selection.in_place_exclusions:
             part = np.flatnonzero(sources == source)
             is_excluded[part] = selection.excluded.contains_rows(
                 row_ids[part], stored_positions[part]

@@ -140,7 +140,7 @@ class ColumnarCodec:
         return results, errors
 
     def decode_columns(self, rows: RowTable) -> tuple[list[list[Any]], dict[int, Exception]]:
-        """Return the columns, with an exception for each invalid value, and each row's first."""
+        """Return the columns, with exceptions for invalid values, and each row's first error."""
         columns, row_errors = [], dict[int, Exception]()
         for key, schema, (kind, has_nulls) in self._columns:
             values, errors = self._decode_column(rows, key, kind, schema.value_dtype)

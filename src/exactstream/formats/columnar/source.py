@@ -30,19 +30,19 @@ class SourceFile(io.RawIOBase):
         self.size = scan.size
         self.last_read = (0, b"")
         self._position = 0
-        self._window_offset, self._window = 0, b""
+        self._buffer_offset, self._buffer = 0, b""
         self._read_error: Exception | None = None
 
     def read_range(self, offset: int, length: int) -> bytes:
         if not 0 <= offset <= offset + length <= self.size:
             raise ValueError(f"it has {self.size} bytes, but needs {length} at offset {offset}")
-        start = offset - self._window_offset
-        if start < 0 or start + length > len(self._window):
-            self._window = b""
-            window_size = min(max(length, _READ_AHEAD_BYTES), self.size - offset)
-            self._window, self._window_offset = self._fetch_range(offset, window_size), offset
+        start = offset - self._buffer_offset
+        if start < 0 or start + length > len(self._buffer):
+            self._buffer = b""
+            buffer_size = min(max(length, _READ_AHEAD_BYTES), self.size - offset)
+            self._buffer, self._buffer_offset = self._fetch_range(offset, buffer_size), offset
             start = 0
-        return self._window[start : start + length]
+        return self._buffer[start : start + length]
 
     def _fetch_range(self, offset: int, length: int) -> bytes:
         try:
