@@ -24,7 +24,7 @@ def collect_stall(heartbeats, exited_worker=None, seconds=4, healthy_times=()):
     settings = RunSettings(JOB, len(heartbeats))
     membership = Membership(settings, "token")
     planner = Planner(JOB, create_initial_state(JOB), len(heartbeats), lambda *_: None)
-    for worker, heartbeat in enumerate(heartbeats):
+    for worker in range(len(heartbeats)):
         member = membership.members[worker] = Member(worker, "", f"gpu-{worker}", -1)
         if worker == exited_worker:
             member.has_exited, member.leave = True, Leave(0)
