@@ -157,14 +157,17 @@ def roll_back(job, random):
         start = random.randrange(state.step_count, len(lineage.steps))
         stop = min(len(lineage.steps), start + random.randint(1, 4))
         skip_steps = range(start, stop)
-        skips = {step.number: step.get_original_tokens() for step in lineage.steps[start:stop]}
+        skips = {
+            step.number: step.get_original_tokens().union(state.skips.get(step.number, ()))
+            for step in lineage.steps[start:stop]
+        }
         lineage.skipped_numbers |= set(skip_steps)
-        replay_stop = max((n + 1 for n in skip_steps if n not in state.skips), default=0)
+        replay_stop = max((n + 1 for n in skip_steps if skips[n] != state.skips.get(n)), default=0)
         replayed_steps = lineage.steps[state.step_count : replay_stop]
         sources = (pair for step in replayed_steps for pair in step.settings.sources.items())
         states[-1] = state._replace(
             builds={name: source.build for name, source in sources} | dict(state.builds),
-            skips=skips | dict(state.skips),  # A step that is already skipped keeps its tokens.
+            skips=dict(state.skips) | skips,
             replayed_steps=(*state.replayed_steps, *replayed_steps),
         )
         job.counts["skipped_tokens"] += sum(map(len, skips.values()))

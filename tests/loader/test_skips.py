@@ -386,3 +386,29 @@ def test_an_error_in_a_skipped_step_does_not_consume_the_batch_before_it(argumen
         with pytest.raises(TransformError):
             next(loader)
         assert loader.save_checkpoint().result().step == 4
+
+
+@pytest.mark.parametrize("batch_size", [8, 16, 24])
+@pytest.mark.parametrize("second_steps", [range(6, 7), range(5, 8), range(3, 10), range(7, 9)])
+def test_skips_of_one_step_on_two_branches_withhold_both(
+    index_location, tmp_path, second_steps, batch_size
+):
+    def run_branch(size, step_count):
+        job = {"global_batch_size": size, "split_count": 8, "checkpoint_location": tmp_path}
+        with Loader(index_location, **job) as loader:
+            steps = {batch.step: batch.row_ids for batch in islice(loader, step_count)}
+            return steps, loader.save_checkpoint().result().checkpoint_id
+
+    _, base_id = run_branch(8, 2)
+    first, first_id = run_branch(8, 10)
+    roll_back_to_checkpoint(tmp_path, base_id)
+    second, _ = run_branch(16, None)
+    roll_back_to_checkpoint(tmp_path, base_id, skip_steps=second_steps)
+    roll_back_to_checkpoint(tmp_path, first_id)
+    run_branch(8, 2)
+    for _ in range(2):  # Repeating a rollback changes nothing.
+        roll_back_to_checkpoint(tmp_path, base_id, skip_steps=range(5, 8))
+    steps = run_branch(batch_size, 2)[0] | run_branch(batch_size, None)[0]
+    skipped_ids = chain(*map(first.get, range(5, 8)), *map(second.get, second_steps))
+    assert sorted(chain(*steps.values())) == sorted({*chain(*second.values())} - {*skipped_ids})
+    assert set(range(2, 14)) - steps.keys() == {*range(5, 8), *second_steps}

@@ -104,7 +104,10 @@ class Launch:
         # A worker that is late or cut off can miss the reason why its coordinator exited.
         return isinstance(error, CoordinationError | CheckpointError) and (
             self.may_fail
-            or ((self.may_be_superseded or self.cannot_replay_skips) and self.is_delayed)
+            or (
+                (self.may_be_superseded or self.cannot_replay_skips or self.may_undo_rollback)
+                and self.is_delayed
+            )
             or requested_id in self.simulation.monitor.expired_ids
         )
 

@@ -285,7 +285,8 @@ class Monitor:
             rows = {step: self._list_skipped_rows(saved, step) for step in steps}
             for step, saved_rows in saved.skipped_rows.items():
                 if steps or step < saved.state.step or step in saved.state.model.omitted_steps:
-                    rows[step] = saved_rows
+                    added_rows = [row for row in rows.get(step, ()) if row not in saved_rows]
+                    rows[step] = saved_rows + added_rows
             self.checkpoints[rollback.checkpoint_id] = saved._replace(skipped_rows=rows)
         self._takeovers.append((self.checkpoints[rollback.checkpoint_id], None))
         self._transfer_ownership(None, rollback.checkpoint_id)

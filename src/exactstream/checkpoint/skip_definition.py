@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from contextlib import suppress
+from itertools import pairwise
 
 import numpy as np
 from msgspec.structs import replace
@@ -79,10 +80,12 @@ def add_skipped_steps(
         )
     ]
     first_run_index, origin = 0, manifest
+    branch_keys = {skip.key for skip in applied_skips}  # Of the skips that the branch has obeyed.
     records = _find_descendant_runs(store, skip_store, last, entry)
     for record, resumed in records:
         if resumed.step >= steps.stop:
             break
+        branch_keys.update(skip.key for skip in resumed.skips)
         run = _describe_run(store, skip_store, record, resumed, [last.latest, records[-1][1]])
         if resumed.checkpoint_id == entry.checkpoint_id:
             runs = [run]
@@ -95,15 +98,29 @@ def add_skipped_steps(
     for run in reversed(runs):
         for skip in run.withheld_skips:
             entry = _repeat_skip(skip_store, entry, skip, steps)
-    saved, skips = origin.settings_changes[-1].settings, list(entry.skips)
-    for bounds in _list_undefined_steps(entry, [(steps.start, steps.stop)]):
+    saved, skips = origin.settings_changes[-1].settings, []
+    new_bounds = _list_undefined_steps(entry, [(steps.start, steps.stop)])
+    for skip in entry.skips:
+        start, stop = max(skip.start, steps.start), min(skip.stop, steps.stop)
+        if start < stop and skip.key not in branch_keys:
+            other = skip_store.read_definition(skip)
+            own_runs, other_runs = ([r for r in v if r.step < stop] for v in (runs, other.runs))
+            if other.runs[0].step >= entry.step and own_runs != other_runs:
+                # These steps had other rows on the branch of `skip`. Both sets are withheld, by
+                # skips with equal bounds, whose step numbers are omitted once.
+                new_bounds.append((start, stop))
+                parts = pairwise(sorted({skip.start, start, stop, skip.stop}))
+                skips += [replace(skip, start=first, stop=last) for first, last in parts]
+                continue
+        skips.append(skip)
+    for bounds in new_bounds:
         definition = SkipDefinition(
             *bounds, entry.checkpoint_id, runs, first_run_index, origin.state, saved
         )
         skips.append(skip_store.add_definition(definition))
     skip_store.write_objects()
     skipped_steps = sorted({*entry.skipped_steps, (steps.start, steps.stop)})
-    return replace(entry, skipped_steps=tuple(skipped_steps), skips=tuple(skips))
+    return replace(entry, skipped_steps=tuple(skipped_steps), skips=tuple(dict.fromkeys(skips)))
 
 
 def _list_undefined_steps(
