@@ -1,5 +1,7 @@
 """The read policy in virtual time, on a quarter of the reference job and of its slow store."""
 
+from unittest.mock import patch
+
 import pytest
 
 from tests.simulation.read_load import SimulatedJob
@@ -53,3 +55,19 @@ def test_blocks_stay_within_a_small_budget():
     for step in range(1, 200):
         job.run_until_step(step)
         assert job.ranks[0].scheduler.cache.byte_count <= 48 << 20
+
+
+def test_a_read_that_only_started_during_a_wait_is_repeated_after_its_failure():
+    job = SimulatedJob(1, 16)
+    scheduler = job.ranks[0].scheduler
+    scheduler.advance_rounds(0, 0, 0)
+    scheduler.take_task()
+    requests = list(scheduler.take_reads(0))
+    with patch.object(scheduler.read_policy, "finish_request"):  # The policy still awaits it.
+        scheduler.finish_read(requests[0], [b"block"] * len(requests[0].entry_ids))
+    for request in requests[1:]:
+        scheduler.finish_read(request, [b"block"] * len(request.entry_ids))
+    job.run_until_step(3)
+    scheduler.finish_read(requests[0], OSError("the store was unavailable"))
+    scheduler.advance_rounds(4, 4 * 16, job.clock.time)
+    assert requests[0] in list(scheduler.take_reads(job.clock.time))

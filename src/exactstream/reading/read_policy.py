@@ -75,7 +75,7 @@ class ReadPolicy:
         self._request_count = request_count
         self._rank = rank
         self._world_size = world_size
-        self._running: dict[ReadRequest, bool] = {}  # Whether the rank was starved at its start.
+        self._running: dict[ReadRequest, bool] = {}  # Whether the rank has starved throughout.
         self._failed: list[tuple[int, ReadRequest]] = []  # With the consumed items at that time.
         self._consumed_item_count = 0
         self._read_ahead_time: float | None = None
@@ -86,6 +86,7 @@ class ReadPolicy:
         urgent_deadline = demand.consumed_item_count + _URGENT_SECONDS * demand.items_per_second
         urgent_deadline = max(urgent_deadline, demand.required_deadline)
         for request in self._running:
+            self._running[request] &= demand.is_starved
             if request.deadline <= urgent_deadline or demand.is_starved:
                 request.priority.mark_blocking()
         while len(self._running) < self._request_count and (
