@@ -43,3 +43,14 @@ requests, 2 GB in all, fell due within 13 s. A request now covers 20 steps plus 
 | 20 | 0 | 0 |
 
 A commit takes about 7 s in each of these runs, because read-ahead at ten times the consumption exceeds the reduced bandwidth.
+
+That sufficed at 32 and 384 workers. With two splits per worker, as at 1,024, the cluster still stalled for 15%: the window of 8
+requests limits nothing there, so read-ahead queued in the store. Simulated waits in seconds, for 128 such workers on an eighth of the store:
+
+| Read-ahead rate over consumption | 10 | 7 | 5 | 4 |
+|---|---|---|---|---|
+| Drop at step 4 | 20.3 | 6.5 | 3.2 | 0 |
+| Drop at step 12 | 7.3 | 2.8 | 0 | 0.4 |
+
+The factor is now 4, which fills two minutes of steps in 40 s. A store with less than four times the consumed bandwidth can still
+stall such a job while its queues fill. Feedback from latency would address that, but was the part of the old pacer that misbehaved.

@@ -4,6 +4,7 @@ from unittest.mock import patch
 
 import pytest
 
+from exactstream.reading import read_policy
 from tests.simulation.read_load import SimulatedJob
 
 SPLIT_COUNT = 512
@@ -71,3 +72,12 @@ def test_a_read_that_only_started_during_a_wait_is_repeated_after_its_failure():
     scheduler.finish_read(requests[0], OSError("the store was unavailable"))
     scheduler.advance_rounds(4, 4 * 16, job.clock.time)
     assert requests[0] in list(scheduler.take_reads(job.clock.time))
+
+
+def test_workers_with_two_splits_do_not_overload_a_slowed_store(monkeypatch):
+    monkeypatch.setattr(read_policy, "_MIN_FILL_BYTES_PER_SECOND", 8 << 20)  # An eighth of the job.
+    job = SimulatedJob(128, 256)
+    job.run_until_step(4)
+    job.store.bytes_per_second /= 5
+    job.run_until_step(70)
+    assert sum(job.waits[1:]) == 0

@@ -17,7 +17,7 @@ from exactstream.reading.read_queue import MAX_REQUEST_BYTES, ReadQueue, ReadReq
 FIRST_STEP_COUNT = 20
 _URGENT_SECONDS = 4.0
 _READ_AHEAD_SECONDS = 120.0
-_FILL_FACTOR = 10  # The read-ahead bandwidth divided by the consumed bandwidth.
+_FILL_FACTOR = 4  # The read-ahead bandwidth divided by the consumed bandwidth.
 _MIN_FILL_BYTES_PER_SECOND = 64 << 20  # The minimum read-ahead bandwidth of all ranks together.
 _MIN_CHARGED_BYTES = 256 << 10  # A smaller request costs a store about as much as this one.
 _TIMER_SLACK_SECONDS = 0.05
@@ -131,7 +131,8 @@ class ReadPolicy:
         rate = _FILL_FACTOR * demand.items_per_second * demand.item_bytes
         rate = max(rate, _MIN_FILL_BYTES_PER_SECOND / self._world_size)
         if self._read_ahead_time is None:  # Stagger the ranks' first requests.
-            self._read_ahead_time = now + self._rank / self._world_size * MAX_REQUEST_BYTES / rate
+            seconds = 2 * _MIN_CHARGED_BYTES / rate  # For a page and its first blocks.
+            self._read_ahead_time = now + self._rank / self._world_size * seconds
         if now < self._read_ahead_time:
             self.next_time = self._read_ahead_time
             return None
