@@ -35,7 +35,7 @@ class MergedCheckpoint(NamedTuple):
 class _PendingCheckpoint:
     start_time: float
     reports: dict[int, CursorReport] = field(default_factory=dict)
-    are_counts_checked: bool = False
+    are_reports_checked: bool = False
 
 
 class CheckpointCollector:
@@ -122,12 +122,7 @@ class CheckpointCollector:
             phase_index = self._planner.find_phase_index(reports[0].slot, reports[0].phase_index)
             if phase_index is None:
                 return
-            if deviating := list_deviating_workers(reports, self._settings.world_size):
-                names = self._settings.describe_workers(deviating)
-                self._refuse_checkpoint(
-                    key, f"{names} consumed other rows; is the transform deterministic?"
-                )
-            elif self._audit_checkpoint(key, phase_index):
+            if self._audit_checkpoint(key, phase_index):
                 del self._pending[key]
                 yield self._merge_reports(reports, phase_index)
             elif key in self._pending:
@@ -179,8 +174,14 @@ class CheckpointCollector:
     def _audit_checkpoint(self, key: CheckpointKey, phase_index: int) -> bool:
         """Return whether the transform's checks allow the commit. Raise if they never will."""
         pending, auditor = self._pending[key], self._planner.auditor
-        if not pending.are_counts_checked:
-            pending.are_counts_checked = True
+        if not pending.are_reports_checked:  # Until the audit ends, every message causes a call.
+            pending.are_reports_checked = True
+            if deviating := list_deviating_workers(pending.reports, self._settings.world_size):
+                names = self._settings.describe_workers(deviating)
+                self._refuse_checkpoint(
+                    key, f"{names} consumed other rows; is the transform deterministic?"
+                )
+                return False
             counts, ranks = self._count_bad_rows(key), range(self._settings.world_size)
             for index, source in enumerate(self._planner.release_phases(phase_index).phase.sources):
                 name, epoch = source.settings.name, source.epoch
