@@ -50,8 +50,18 @@ def list_persistent_resources(process):
     return [p for p in paths if p.startswith(("/dev/shm", "/SYSV"))] + [*filter(None, socket_paths)]
 
 
-@pytest.mark.parametrize("stage", ["unsynced-commit", "transform"])
-def test_sigkill_leaves_no_process_file_or_shared_memory(tmp_path, stage):
+@pytest.mark.parametrize(
+    ("stage", "transform_name", "hung_count"),
+    [
+        ("unsynced-commit", None, 0),
+        ("transform", "HANGING_TRANSFORM", 2),
+        # A plain callable hangs on rank 0 alone, for whose sample rows the other rank waits.
+        ("transform", "loop_without_releasing_gil", 1),
+    ],
+)
+def test_sigkill_leaves_no_process_file_or_shared_memory(
+    tmp_path, stage, transform_name, hung_count
+):
     """Only the workers are killed, not their process groups."""
     job = ConsumeJob(tmp_path).generate_source()
     empty_directory, marker_directory = tmp_path / "empty", tmp_path / "markers"
@@ -59,12 +69,13 @@ def test_sigkill_leaves_no_process_file_or_shared_memory(tmp_path, stage):
     marker_directory.mkdir()
     variables = {"HOME": empty_directory, "TMPDIR": empty_directory, "MARKERS": marker_directory}
     if stage == "transform":
-        job.transform = f"{__name__}:HANGING_TRANSFORM"
+        job.transform = f"{__name__}:{transform_name}"
     arguments = job.get_worker_arguments("--transform-processes 1")
     with Launch(arguments, 2, {0: [Breakpoint(stage)]}, variables=variables) as launch:
         if stage == "transform":
             launch.wait_until(
-                lambda: len(list(marker_directory.iterdir())) == 2, "the transforms to hang"
+                lambda: len(list(marker_directory.iterdir())) == hung_count,
+                "the transforms to hang",
             )
         else:
             assert launch.wait_for_breakpoint(0)
@@ -89,5 +100,4 @@ def loop_without_releasing_gil(row):
     return sum(range(10**15))
 
 
-# A plain callable would hang on rank 0 alone, for whose sample rows the other rank waits.
 HANGING_TRANSFORM = TransformFactory(partial, loop_without_releasing_gil)

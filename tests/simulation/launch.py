@@ -1,5 +1,7 @@
 """One start of the job by a launcher, and the errors that its workers may raise."""
 
+import re
+
 from exactstream.checkpoint.run_log import NO_CHECKPOINT
 from exactstream.coordination.messages import RunSettings
 from exactstream.errors import (
@@ -14,6 +16,7 @@ from exactstream.options import TimeoutOptions
 from tests.simulation.monitor import check_condition
 from tests.simulation.processes import WorkerProcess
 
+_REPLAY_REFUSAL = re.compile(r"skip_steps (\d+):(\d+) by replaying them")
 _SHORT_TIMEOUTS = TimeoutOptions(
     join_seconds=10, checkpoint_seconds=10, peer_seconds=12, reconnect_seconds=6
 )
@@ -37,6 +40,7 @@ class Launch:
         self.max_fault_count = 0 if is_last else random.choice([1, 2, 3, 6])
         self.is_delayed = self.may_fail = self.may_be_superseded = False
         self.cannot_replay_skips = False
+        self._initial_object_names = set(simulation.monitor.objects)
         # By the rollback in force at this launch's start, or by a later one.
         self.discarded_ids = set(simulation.monitor.discarded_ids)
         self.has_long_timeouts = random.random() < 0.25
@@ -95,21 +99,32 @@ class Launch:
             part in text for part in _INTERNAL_ERROR_TEXTS
         ):
             return False
-        if isinstance(error, ConfigurationError) and "by replaying them" in text:
+        if isinstance(error, ConfigurationError) and (match := _REPLAY_REFUSAL.search(text)):
             self.cannot_replay_skips = True
-            jobs = (launch.settings.job for launch in self.simulation.launches)
-            return self.may_fail or any(map(self._lacks_argument, jobs))
+            return any(
+                launch._lacks_replay_argument(range(*map(int, match.groups())))
+                for launch in self.simulation.launches
+                if launch is self
+                or (self.may_fail and launch.rendezvous_key == self.rendezvous_key)
+            )
         if isinstance(error, ConfigurationError):
             return self.may_fail and "mismatch: rank 0 has" in text
         # A worker that is late or cut off can miss the reason why its coordinator exited.
+        may_be_refused = (
+            self.may_be_superseded or self.may_undo_rollback or self.cannot_replay_skips
+        )
         return isinstance(error, CoordinationError | CheckpointError) and (
             self.may_fail
-            or (
-                (self.may_be_superseded or self.cannot_replay_skips or self.may_undo_rollback)
-                and self.is_delayed
-            )
+            or (may_be_refused and self.is_delayed)
             or requested_id in self.simulation.monitor.expired_ids
         )
+
+    def _lacks_replay_argument(self, steps):
+        """Return whether this launch had to replay `steps`, and lacks what their runs had."""
+        monitor = self.simulation.monitor
+        is_unresolved = monitor.list_resolution_names(steps) - self._initial_object_names
+        jobs = (job for step in steps for job in monitor.replayed_jobs[step])
+        return bool(is_unresolved) and any(map(self._lacks_argument, jobs))
 
     def _lacks_argument(self, other_job):
         """Return whether `other_job` has a transform, a source or a filter that this one lacks."""

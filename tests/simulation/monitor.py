@@ -79,6 +79,7 @@ class Monitor:
         self.checkpoints = {None: SavedCheckpoint(ExpectedState(simulation.workload.model))}
         self.latest_ids = [None]  # Each checkpoint that has been the latest, in order.
         self.expired_ids = set()
+        self.replayed_jobs = defaultdict(list)  # By skipped step, the settings that led to it.
         self._saved_by_entry = {}  # A rollback can change the skips of a checkpoint.
         self._root_ids = {}  # Each checkpoint's oldest ancestor.
         self.discarded_ids = set()  # By the last rollback. "" stands for step 0.
@@ -98,6 +99,11 @@ class Monitor:
 
     def list_retained_ids(self):
         return [key for key in self.checkpoints if key and key not in self.expired_ids]
+
+    def list_resolution_names(self, steps):
+        """Return the objects that hold, or will hold, the rows of the skips within `steps`."""
+        skips = (skip for entry in self._saved_by_entry if entry for skip in entry.skips)
+        return {f"skipped-rows/{skip.key}" for skip in skips if skip.start in steps}
 
     def store_object(self, name, data, creator=None):
         """`creator` is the process of a conditional create, and None for a plain write."""
@@ -224,6 +230,11 @@ class Monitor:
             origin = origin.resumed.run
         if step in origin.resumed.skipped_rows:
             return origin.resumed.skipped_rows[step]
+        run = origin
+        self.replayed_jobs[step].append(run.job)
+        while run is not saved.run and run.resumed.state.step > saved.state.step:
+            run = run.resumed.run
+            self.replayed_jobs[step].append(run.job)
         if origin.expected is None:  # No worker has shown which steps it omits.
             skips = SkipStore(self).select_skips(origin.record.latest, origin.record.settings)
             steps = [range(skip.start, skip.stop) for skip in skips if skip.is_withheld]

@@ -48,6 +48,7 @@ class ModelSource:
     # By epoch and position, the identity and the token offsets of a row in skipped steps. `lengths`
     # and all other offsets count only the remaining tokens.
     withheld: dict = field(default_factory=dict)
+    partly_skipped_identities: dict = field(default_factory=dict)  # Sets, by epoch and position.
 
     def __post_init__(self):
         self.lengths = self.whole_lengths = self.get_lengths(0)
@@ -68,6 +69,10 @@ class ModelSource:
         is_whole = identity != old_identity or start + len(offsets) >= identity[1]
         entry = (None if is_whole else identity, offsets)
         self.withheld = self.withheld | {(epoch, position): entry}
+        identities = {identity, *self.partly_skipped_identities.get((epoch, position), ())}
+        self.partly_skipped_identities = self.partly_skipped_identities | {
+            (epoch, position): set() if offsets >= set(range(identity[1])) else identities
+        }
 
     def convert_offset(self, position, offset):
         """Return the offset in the whole row of a row's remaining token `offset`."""
@@ -94,6 +99,12 @@ class ModelSource:
         identity = self.get_identity(position)
         return self.started_rows.get(position, identity) != identity
 
+    def has_changed_after_skip(self, position):
+        """Return whether a partly skipped row has other tokens now, and so loses its rest."""
+        identities = self.partly_skipped_identities.get((self.epoch, position), set())
+        length = self.whole_lengths[position]
+        return bool(length and identities - {(type(length), length)})
+
     def is_empty(self, position):
         return self.get_identity(position) == (int, 0) and not self.is_dropped(position)
 
@@ -103,7 +114,9 @@ class ModelSource:
                 self.passed_rows += ((self.epoch, int(position), "bad"),)
             elif self.lengths[position] is FILTERED:
                 self.passed_rows += ((self.epoch, int(position), "filtered"),)
-            elif self.is_dropped(position) and self.lengths[position] is not EXCLUDED:
+            elif self.has_changed_after_skip(position) or (
+                self.is_dropped(position) and self.lengths[position] is not EXCLUDED
+            ):
                 self.passed_rows += ((self.epoch, int(position), "dropped"),)
 
     def count_later_positions(self):
