@@ -17,7 +17,7 @@ from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.records import CommitRecord, StartRecord
 from exactstream.storage import open_store
 from tests.promises import client, records
-from tests.promises.launch import NO_FAULT_OPTIONS, Launch, record_reference
+from tests.promises.launch import NO_FAULT_OPTIONS, record_reference, start_workers
 from tests.promises.process_faults import LAUNCH_OPTIONS, ProcessFaults
 from tests.support import minio
 from tests.support.fault_proxy import run_fault_proxy
@@ -98,7 +98,7 @@ class Campaign(ProcessFaults):
         process_count -= process_count % replica_count
         options = self.options | options
         self.launches.append(
-            Launch(name, process_count, self.record_directory, options, environment)
+            start_workers(name, process_count, self.record_directory, options, environment)
         )
         return self.launches[-1]
 

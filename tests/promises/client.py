@@ -77,11 +77,13 @@ def create_loader(start, arguments):
         arguments.record_directory / f"{start.launch_name}-{rank}.host-fault"
         for rank in (start.rank, "all")
     ]
+    transform_arguments = (job.is_packed, 0 if arguments.reference else 0.001, fault_paths)
+    factory = exactstream.TransformFactory(create_transform, *transform_arguments)
     return exactstream.Loader(
         sources if job.is_mixture else sources["web"].index_location,
         global_batch_size=start.global_batch_size,
         seed=11,
-        transform=create_transform(job.is_packed, 0 if arguments.reference else 0.001, fault_paths),
+        transform=random.choice([factory, create_transform(*transform_arguments)]),
         checkpoint_location=arguments.checkpoint_location,
         rank=start.rank,
         world_size=start.world_size,

@@ -153,6 +153,8 @@ def check_random_files(seed, directory):
         write_file = write_json_file if "json" in path.name.lower() else write_table_file
         rows += write_file(generator, path, draw_rows(generator))
     index_options = choose([{}, {}, {"block_bytes": 65536}, {"prefer_in_place": True}])
+    if seed % 2 and "prefer_in_place" not in index_options:
+        index_options["always_copy"] = True
     exactstream.build_index(
         directory / "data", directory / "index", process_count=1, **index_options
     )
@@ -206,6 +208,7 @@ def check_random_token_files(seed, directory):
         directory / "data",
         directory / "index",
         process_count=1,
+        always_copy=bool(seed % 2),
         token_files=None if kind == "megatron" else options,
     )
     transform, is_packed = choose([None, None, increment_tokens]), generator.random() < 0.7

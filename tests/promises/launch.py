@@ -14,16 +14,21 @@ ORPHAN_TIMEOUT_SECONDS = 30
 NO_FAULT_OPTIONS = {"no_faults": [], "timeout": 60}
 
 
-class Launch(WorkerProcesses):
-    """The worker processes of one launch. `options` are those of the `worker` command."""
+def start_workers(name, process_count, record_directory, options, environment=None):
+    """Return a `Launch` of the `worker` command with `options`."""
+    command = [sys.executable, "-m", "tests.promises", "worker", "--launch-name", name]
+    for option, value in (options | {"record_directory": record_directory}).items():
+        values = value if isinstance(value, list) else [value]
+        command += [f"--{option.replace('_', '-')}", *map(str, values)]
+    return Launch(name, process_count, record_directory, command, environment)
 
-    def __init__(self, name, process_count, record_directory, options, environment=None):
+
+class Launch(WorkerProcesses):
+    """The worker processes of one launch."""
+
+    def __init__(self, name, process_count, record_directory, command, environment=None):
         super().__init__(f"{name} in {record_directory}", process_count, HANG_TIMEOUT_SECONDS)
         self.name, self.record_directory = name, record_directory
-        command = [sys.executable, "-m", "tests.promises", "worker", "--launch-name", name]
-        for option, value in (options | {"record_directory": record_directory}).items():
-            values = value if isinstance(value, list) else [value]
-            command += [f"--{option.replace('_', '-')}", *map(str, values)]
         record_directory.mkdir(parents=True, exist_ok=True)
         with (record_directory / f"{name}.stderr").open("ab") as error_file:
             for _ in self.ranks:
@@ -77,7 +82,7 @@ def record_reference(job_name, corpus_location, record_directory):
             }
             if index + 1 < len(changes):
                 options["step_count"] = changes[index + 1][0] - step
-            launch = Launch(f"reference-{index}", 1, record_directory / "reference", options)
+            launch = start_workers(f"reference-{index}", 1, record_directory / "reference", options)
             try:
                 launch.wait_for_exit()
             finally:

@@ -37,8 +37,6 @@ def check_step(step, number, split_count):
     for item in list_items(step):
         if not has_expected_content(item, arguments.sequence_length):
             yield "content", f"step {number}: {item}"
-        if not get_scheduled_value(arguments.sources[item.source].weight, number):
-            yield "paused_source", f"step {number}: {item}"
         if any((item.source, entry[0]) in arguments.excluded for entry in list_token_ranges(item)):
             yield "excluded_row_delivered", f"step {number}: {item}"
 
@@ -77,6 +75,20 @@ def check_finished_epoch(recording, arguments, key, offsets):
             yield "gap", f"row {row_id} of {key} ends at {offsets.get(row_id)} of {length}"
 
 
+def check_paused_sources(recording, step, number, offsets):
+    """A later weight applies early only once every source with a positive weight has ended."""
+    arguments = step.arguments
+    weights = {name: source.weight for name, source in arguments.sources.items()}
+    active_names = {name for name in weights if get_scheduled_value(weights[name], number)}
+    for name in {item.source for item in list_items(step)} - active_names:
+        if not any(weight for start, weight in weights[name].items() if start > number):
+            yield "paused_source", f"step {number}: {name} has no later weight"
+        for active_name in active_names:
+            key = (active_name, math.ceil(arguments.sources[active_name].epoch_count) - 1)
+            if any(check_finished_epoch(recording, arguments, key, offsets.get(key, {}))):
+                yield "paused_source", f"step {number}: {name} preceded the end of {key}"
+
+
 def check_lineage(recording, lineage):
     offsets, padded_counts = defaultdict(dict), Counter()
     for number, step in enumerate(lineage):
@@ -90,6 +102,7 @@ def check_lineage(recording, lineage):
                 name = "gap" if start > offset else "duplicate"
                 yield name, f"step {number}: row {row_id} of {key} at {start}, expected {offset}"
             offsets[key][row_id] = stop
+        yield from check_paused_sources(recording, step, number, offsets)
         if step.arguments.sequence_length and step.arguments.split_documents:
             padded_counts.update(key for key, item in entries if item.value.padding_token_count)
     arguments = lineage[-1].arguments
@@ -102,9 +115,7 @@ def check_lineage(recording, lineage):
             yield "unselected_row_delivered", f"epoch {epoch} of {name}: {sorted(extra)[:5]}"
     for name, source in arguments.sources.items():
         finished_count = max((epoch for key, epoch in offsets if key == name), default=0)
-        # A job ends without a source whose weight is 0, even if a later step would activate it.
-        is_active = all(get_scheduled_value(source.weight, len(lineage) - n) for n in (0, 1))
-        if lineage is recording.lineages[-1] and is_active:
+        if lineage is recording.lineages[-1]:  # Every schedule ends with a positive weight.
             finished_count = math.ceil(source.epoch_count)
             yield from check_unlisted_rows(recording, arguments, name)
         for key in ((name, epoch) for epoch in range(finished_count)):
