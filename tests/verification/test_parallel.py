@@ -1,6 +1,7 @@
 """`map_files` with child processes."""
 
 import os
+import signal
 import time
 
 import psutil
@@ -24,6 +25,9 @@ def test_exception_is_raised_and_ends_the_other_processes():
     assert set(psutil.Process().children()) <= known_children
 
 
-def test_exit_of_a_process_names_its_file():
-    with pytest.raises(ExactStreamError, match="exited while reading 7;"):
-        map_files(os._exit, [7, 8], LARGE_BYTE_COUNT, 2)
+@pytest.mark.parametrize("fatal_index", range(3))
+def test_exit_of_a_process_names_its_file(fatal_index):
+    signal_numbers = [signal.SIGCONT.value] * 3
+    signal_numbers[fatal_index] = signal.SIGKILL.value
+    with pytest.raises(ExactStreamError, match="exited while reading 9;"):
+        map_files(signal.raise_signal, signal_numbers, LARGE_BYTE_COUNT, 2)
