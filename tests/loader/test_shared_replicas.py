@@ -15,6 +15,7 @@ import pytest
 
 from exactstream import Loader, LoaderOptions, TimeoutOptions, TransformFactory
 from exactstream.errors import CoordinationError, TransformError
+from exactstream.ipc.shared_memory import RecordReader
 from tests.support.call_log import CallLog
 from tests.support.loader_jobs import wait_until
 from tests.support.transform_jobs import TransformJob
@@ -97,6 +98,23 @@ def test_a_replica_that_lags_beyond_the_memory_limit_causes_a_timeout(arguments)
             pass
 
 
+def test_a_replica_without_a_leader_reuses_its_shared_memory(arguments, monkeypatch):
+    def fail_election(key, delay_seconds):
+        raise TimeoutError("the leader does not answer")
+
+    def record_offset(reader):
+        if (record := read_record(reader)) is not None:
+            offsets.append((reader, reader._pointer_offset))
+        return record
+
+    offsets, read_record = [], RecordReader.read_record
+    monkeypatch.setattr("exactstream.pipeline.replicas.elect_leader", fail_election)
+    monkeypatch.setattr(RecordReader, "read_record", record_offset)
+    [replicas] = read_replicas(arguments, 1, 2, prefetch_rows=32, transform=lambda row: row["id"])
+    assert list(map(sorted, replicas)) == [GOOD_IDS] * 2
+    assert len(set(offsets)) < len(offsets)
+
+
 def run_other_replica(index_location, checkpoint_location):
     """As replica 0 of rank 1, start the shared process, and close at the end of its input."""
     arguments = {"index_location": index_location, "checkpoint_location": checkpoint_location}
@@ -151,6 +169,43 @@ def test_replicas_with_other_arguments_are_refused(arguments, describe_reader):
     with pytest.raises(TransformError, match="Replicas need identical batches"):
         job.run_workers(workers, replica_count=2)
     assert job.get_committed_step() == 0
+
+
+class FailingOriginal:
+    """Fails in its first `failure_count` calls. Its copies are equal, and never fail."""
+
+    def __init__(self, failure_count=0):
+        self.failure_count = failure_count
+
+    def __reduce__(self):
+        return FailingOriginal, ()
+
+    def __call__(self, row):
+        self.failure_count -= 1
+        if self.failure_count >= 0:
+            raise RuntimeError("injected")
+        return row["id"]
+
+
+@pytest.mark.parametrize("failure_counts", [(0, 1), (1, 0), (0, 40, 3)])
+def test_a_transient_sample_failure_in_one_replica_is_tolerated(arguments, failure_counts):
+    loaders = [
+        open_replica(arguments, index, len(failure_counts), transform=FailingOriginal(count))
+        for index, count in enumerate(failure_counts)
+    ]
+    with ThreadPoolExecutor(len(loaders)) as executor:
+        first, *others = executor.map(read_epoch, loaders)
+    assert (sorted(first), others) == (GOOD_IDS, [first] * len(others))
+
+
+def test_a_persistent_sample_failure_in_one_replica_is_refused(arguments):
+    loaders = [
+        open_replica(arguments, index, transform=FailingOriginal(count), epoch_count=100)
+        for index, count in enumerate((0, sys.maxsize))
+    ]
+    with ThreadPoolExecutor(2) as executor:
+        futures = [executor.submit(read_epoch, loader) for loader in loaders]
+    assert all("different results on the replicas" in str(f.exception()) for f in futures)
 
 
 def test_replicas_that_define_equal_classes_share_a_process(arguments, tmp_path):

@@ -15,7 +15,12 @@ from exactstream.options import TransformOptions
 from exactstream.threads import DaemonThreadPool
 from exactstream.transform.call_monitor import CallTable
 from exactstream.transform.caller import TransformCaller, TransformResult
-from exactstream.transform.consistency_check import Outcome, find_difference, list_outcomes
+from exactstream.transform.consistency_check import (
+    COMPARISON_COUNT,
+    Outcome,
+    find_difference,
+    list_outcomes,
+)
 from exactstream.transform.executor import TransformPool, TransformTask
 from exactstream.transform.failures import FILTERED, Failure, FailureKind
 from exactstream.transform.results import load_transform
@@ -43,10 +48,16 @@ def log_fallback(problem: str) -> None:
 
 @dataclass(eq=False)
 class _TrainerCall:
-    """A task that every trainer runs. For a sample, their results must be equal."""
+    """A task that every trainer runs.
+
+    Attributes:
+        compared_indices: The rows of a sample whose outcomes must be equal in all replies.
+        comparison_number: 1 plus the number of earlier calls in which those rows differed.
+    """
 
     task: TransformTask
-    is_sample: bool
+    compared_indices: set[int]
+    comparison_number: int = 1
     first_reply: Future[TransformResult | BaseException] = field(default_factory=Future)
     outcomes: list[list[Outcome]] = field(default_factory=list)  # Of each reply to a sample.
 
@@ -168,7 +179,8 @@ class ChildPool(TransformPool):
         return super()._run_in_this_thread(task)
 
     def _run_in_trainers(self, task: TransformTask, *, is_sample: bool = False) -> TransformResult:
-        self._trainer_calls.add(call := _TrainerCall(task._replace(describe_row=str), is_sample))
+        indices = set(range(len(task.rows)) if is_sample else ())
+        self._trainer_calls.add(call := _TrainerCall(task._replace(describe_row=str), indices))
         try:
             for link in self._list_trainers():
                 self._send_call(call, link)
@@ -187,11 +199,26 @@ class ChildPool(TransformPool):
         link.start_call("run_task", call.task).add_done_callback(partial(self._handle_reply, call))
 
     def _handle_reply(self, call: _TrainerCall, reply: Future[TransformResult]) -> None:
-        if not (error := reply.exception()) and call.is_sample:
-            call.outcomes.append(outcomes := list_outcomes(reply.result()))
-            pairs = zip(call.outcomes[0], outcomes, strict=True)
-            if any(len(set(pair) - {FailureKind.ENVIRONMENT}) > 1 for pair in pairs):
-                for link in self._list_trainers():
-                    link.send_message("fail_run", TransformError(_REPLICA_DIFFERENCE_MESSAGE))
+        if not (error := reply.exception()) and call.compared_indices:
+            self._compare_replicas(call, list_outcomes(reply.result()))
         with suppress(InvalidStateError):  # Another trainer has replied first.
             call.first_reply.set_result(error or reply.result())
+
+    def _compare_replicas(self, call: _TrainerCall, outcomes: list[Outcome]) -> None:
+        """Repeat a sample whose replies differ. Fail the run if the same row keeps differing."""
+        with self._lock:
+            call.outcomes.append(outcomes)
+            differing_indices = {
+                index
+                for index in call.compared_indices
+                if len({call.outcomes[0][index], outcomes[index]} - {FailureKind.ENVIRONMENT}) > 1
+            }
+            call.compared_indices -= differing_indices
+        if not differing_indices:
+            return
+        next_call = _TrainerCall(call.task, differing_indices, call.comparison_number + 1)
+        for link in self._list_trainers():
+            if call.comparison_number < COMPARISON_COUNT:
+                self._send_call(next_call, link)
+            else:
+                link.send_message("fail_run", TransformError(_REPLICA_DIFFERENCE_MESSAGE))

@@ -50,6 +50,8 @@ def share_pipeline_process(
         handle.is_shared = True
         arguments, name = (listener, handle, replica_count - 1), "exactstream-replicas"
         threading.Thread(target=_accept_replicas, args=arguments, name=name, daemon=True).start()
+    else:
+        handle.link.send_message("stop_accepting_replicas")
     return handle
 
 

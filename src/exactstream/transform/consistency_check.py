@@ -8,7 +8,7 @@ from exactstream.transform.executor import TransformTask
 from exactstream.transform.failures import FILTERED, FailureKind
 
 # A difference must repeat this often. Otherwise it is a rare random choice or a transient fault.
-_ATTEMPT_COUNT = 3
+COMPARISON_COUNT = 3
 
 Outcome = int | FailureKind  # The digest of a row's result, or the kind of its failure.
 _TaskRunner = Callable[[TransformTask], TransformResult]
@@ -32,7 +32,7 @@ def find_difference(
     """
     outcomes = list_outcomes(result := run_copy(task := create_task()))
     differing_indices = set(range(len(outcomes)))
-    for _ in range(_ATTEMPT_COUNT):
+    for _ in range(COMPARISON_COUNT):
         if list_outcomes(run_copy(create_task())) != outcomes:
             return None
         for index, outcome in enumerate(list_outcomes(run_original(create_task()))):
