@@ -6,18 +6,15 @@ import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from contextlib import ExitStack, suppress
-from functools import partial
 from types import TracebackType
 from typing import Any, NoReturn, Self
 
-from exactstream.batch import Batch, collate_step, find_boundary
-from exactstream.checkpoint.log import read_last_record
+from exactstream.batch import Batch, find_boundary
 from exactstream.checkpoint.records import (
     SAVED_MODEL_STEP_KEY,
     STATE_DICT_METADATA,
     Checkpoint,
     encode_metadata,
-    is_state_dict_metadata,
 )
 from exactstream.checkpoint.run_log import NO_CHECKPOINT
 from exactstream.coordination.transport.network import RestartRequest, start_coordinator_process
@@ -25,20 +22,21 @@ from exactstream.errors import ConfigurationError
 from exactstream.ipc.child_process import ChildProcess
 from exactstream.metrics import LoaderMetrics
 from exactstream.options import LoaderOptions, PackingOptions, Source
-from exactstream.order.defaults import choose_split_count
 from exactstream.order.state import JobSettings
 from exactstream.order.steps import StepBoundary
-from exactstream.pipeline.launcher import PipelineLauncher
-from exactstream.pipeline.settings import PipelineSettings
-from exactstream.runtime import configuration, exclusions, misuse
+from exactstream.runtime import configuration, misuse
+from exactstream.runtime.configuration import MAX_SPLIT_COUNT
 from exactstream.runtime.launch_failure import broadcast_errors
 from exactstream.runtime.lifecycle import OTHER_PROCESS_MESSAGE, is_failure
 from exactstream.runtime.metrics import collect_metrics
 from exactstream.runtime.resources import LoaderResources
 from exactstream.runtime.run import Run
-from exactstream.runtime.state_dict import create_state_dict, get_checkpoint_id
-from exactstream.storage import Location, open_store
-from exactstream.transform.isolation import copy_tokenizers
+from exactstream.runtime.state_dict import (
+    create_state_dict,
+    find_state_dict_checkpoint,
+    get_checkpoint_id,
+)
+from exactstream.storage import Location
 from exactstream.validation import check_integer, check_number, check_optional_count, check_type
 
 _DEFAULT_OPTIONS = LoaderOptions()
@@ -130,7 +128,7 @@ class Loader:
         topology = configuration.resolve_topology(rank, world_size, replica_index, replica_count)
         self.rank, self.world_size = topology.rank, topology.world_size
         self.replica_index, self.replica_count = topology.replica_index, topology.replica_count
-        self._is_state_loaded = False
+        self._is_state_loaded = self._is_stop_requested = False
         self._state_metadata: dict[str, Any] = dict(STATE_DICT_METADATA)
         self._pass_tracker = misuse.PassTracker(epoch_count)
         with (
@@ -139,75 +137,39 @@ class Loader:
         ):
             if coordinator := start_coordinator_process(topology.worker, topology.worker_count):
                 cleanup.callback(coordinator.close)
-            max_count = configuration.MAX_SPLIT_COUNT
             batch_size, batch_size_changes = configuration.describe_batch_sizes(global_batch_size)
-            sources = configuration.resolve_sources(index_location, epoch_count, columns, options)
-            packing_settings = configuration.describe_packing(packing)
-            caller = configuration.create_transform_caller(
-                transform, packing, options.transform, sources
-            )
-            launcher = PipelineLauncher(caller, options, self.replica_index, self.replica_count)
-            cleanup.callback(launcher.close)
-            indexes = configuration.open_sources(sources, options, topology)
-            if packing and transform is None:
-                configuration.check_token_sources(
-                    indexes[name] for name, source in sources.items() if source.transform is None
-                )
-            requests = exclusions.describe_exclusions(sources)
-            source_settings = tuple(
-                configuration.describe_source(
-                    name, source, indexes[name], requests[name].compute_key(), transform is not None
-                )
-                for name, source in sources.items()
-            )
-            max_batch_size = max([batch_size, *(size for _, size in batch_size_changes)])
             job = JobSettings(
-                sources=source_settings,
+                sources=(),
+                default_split_count=1,
                 global_batch_size=batch_size,
                 batch_size_changes=batch_size_changes,
                 shuffle=bool(shuffle),
-                default_split_count=choose_split_count(
-                    max_batch_size, source_settings, packing_settings
-                ),
-                split_count=check_optional_count("split_count", split_count, max_count),
+                split_count=check_optional_count("split_count", split_count, MAX_SPLIT_COUNT),
                 seed=check_integer("seed", seed, -(2**63)),
                 is_mixture=isinstance(index_location, Mapping),
                 drop_last=bool(drop_last),
                 max_bad_row_fraction=check_number(
                     "max_bad_row_fraction", max_bad_row_fraction, 0, 1
                 ),
-                packing=packing_settings,
+                packing=configuration.describe_packing(packing),
                 transform_version=None if transform_version is None else str(transform_version),
                 accepted_transform_versions=configuration.describe_versions(
                     accepted_transform_versions
                 ),
             )
-            if checkpoint_location is None:
-                indexes = exclusions.apply_exclusions(job, indexes, requests)
-            pipeline = PipelineSettings(
-                job,
-                self.rank,
-                self.world_size,
-                indexes,
-                None if prefetch_rows is None else check_integer("prefetch_rows", prefetch_rows, 0),
-                options.prefetch,
-                caller is not None,
-                options.lists_as_numpy,
-            )
-            store = None
-            if checkpoint_location is not None:
-                store = open_store(checkpoint_location, options.storage)
             self._resources = LoaderResources(
-                pipeline,
-                launcher,
-                partial(collate_step, copy_tokenizers(collate)) if collate else None,
+                job,
+                configuration.resolve_sources(index_location, epoch_count, columns, options),
                 topology,
                 options,
-                store,
-                saves_checkpoints,
-                bool(supersede),
-                requests,
+                transform=transform,
+                collate=collate,
+                prefetch_rows=prefetch_rows,
+                checkpoint_location=checkpoint_location,
+                saves_checkpoints=saves_checkpoints,
+                supersede=bool(supersede),
             )
+            cleanup.callback(self._resources.close)
             cleanup = cleanup.pop_all()
         with cleanup:
             self._start_run(None, coordinator)
@@ -220,7 +182,9 @@ class Loader:
             self._run.lifecycle.wait_until_started()
         except ConfigurationError:
             # The arguments may be valid for the state that `load_state_dict` has yet to select.
-            if latest := self._find_unloaded_state():
+            store = self._resources.checkpoint_store
+            may_load_state = self._resources.saves_checkpoints and not self._is_state_loaded
+            if store and may_load_state and (latest := find_state_dict_checkpoint(store)):
                 return latest
             raise
         return self._run.resumed_checkpoint
@@ -408,6 +372,7 @@ class Loader:
 
         One worker suffices. Any thread or signal handler may call this, and it never blocks.
         """
+        self._is_stop_requested = True
         self._run.request_stop()
 
     def should_stop(self, batch: Batch) -> bool:
@@ -430,23 +395,16 @@ class Loader:
         """
         self._close_run(None)
 
-    def _find_unloaded_state(self) -> Checkpoint | None:
-        """Return the latest checkpoint, if it makes `load_state_dict` necessary before a batch."""
-        store = self._resources.checkpoint_store
-        if store is None or self._is_state_loaded or not self._resources.saves_checkpoints:
-            return None
-        record = read_last_record(store)
-        latest = record.latest.to_checkpoint() if record and record.latest else None
-        return latest if latest and is_state_dict_metadata(latest.metadata) else None
-
     def _close_run(self, error: BaseException | None) -> None:
         if self._finalizer.detach():
             _close_resources(self._run, self._resources, error)
 
     def _start_run(self, checkpoint_id: str | None, coordinator: ChildProcess | None) -> None:
         self._run = Run(self._resources, checkpoint_id, coordinator)
+        if self._is_stop_requested:
+            self._run.request_stop()
         self._batch_owner = object()
-        # Closing can wait for other ranks, which the garbage collector's caller must not.
+        # Closing can wait for other ranks, so it must not run in the garbage collector's thread.
         arguments = (self._run, self._resources, None)
         closer = threading.Thread(target=_close_resources, args=arguments, daemon=True)
         self._finalizer = weakref.finalize(self, closer.start)

@@ -34,7 +34,6 @@ class PreemptionMonitor:
         self.is_stopping = False
         self._loader = loader
         self._signals = tuple(signals)
-        self._is_signaled = False
         self._cleanup: ExitStack | None = None
 
     def __enter__(self) -> Self:
@@ -67,11 +66,8 @@ class PreemptionMonitor:
         """
         if self._cleanup is None:
             raise ConfigurationError("should_stop works only inside the monitor's `with` block")
-        if self._is_signaled:  # `load_state_dict` discards an earlier request.
-            self._loader.request_stop()
         self.is_stopping = self._loader.should_stop(batch)
         return self.is_stopping
 
     def _handle_signal(self, number: int, frame: FrameType | None) -> None:
-        self._is_signaled = True
         self._loader.request_stop()

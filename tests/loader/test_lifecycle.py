@@ -18,7 +18,9 @@ from exactstream import (
     TransformOptions,
     list_checkpoints,
 )
+from exactstream.coordination.transport.network import NetworkThread
 from exactstream.errors import ConfigurationError, CoordinationError
+from exactstream.index import Index
 from tests.support.loader_jobs import create_corpus, run_ranks, start_ranks, wait_until
 
 
@@ -48,6 +50,38 @@ def test_the_join_timeout_names_the_missing_ranks(arguments):
     loader = Loader(**arguments, rank=0, world_size=6, options=options)
     with pytest.raises(CoordinationError, match="join_seconds=2 for ranks 1-5"), loader:
         pass
+
+
+def test_closing_before_the_network_thread_runs_leaves_no_announcer(arguments, monkeypatch):
+    def run_after_close_request(network):
+        wait_until(lambda: len(network._loop._loop._ready) == 2)  # `announce_closing` and `close`.
+        run_network(network)
+
+    run_network, known_threads = NetworkThread._run, set(threading.enumerate())
+    monkeypatch.setattr(NetworkThread, "_run", run_after_close_request)
+    Loader(**arguments).close()
+    wait_until(lambda: set(threading.enumerate()) <= known_threads, 15)
+    assert not list(arguments["checkpoint_location"].glob("coordinators/*"))
+
+
+def test_load_state_dict_keeps_an_earlier_stop_request(arguments):
+    with Loader(**arguments) as loader:
+        next(loader)
+        loader.state_dict()
+    with Loader(**arguments) as loader:
+        loader.request_stop()
+        loader.load_state_dict(None)
+        assert any(loader.should_stop(batch) for batch in loader)
+
+
+def test_a_failed_constructor_closes_its_indexes(arguments, monkeypatch):
+    closed_indexes, close_index = [], Index.close
+    monkeypatch.setattr(Index, "close", lambda index: closed_indexes.append(close_index(index)))
+    with pytest.raises(ConfigurationError, match="packing needs a transform"):
+        Loader(**arguments, packing=PackingOptions(8, 0))
+    with pytest.raises(ConfigurationError, match="cannot find each other"):
+        Loader(**arguments | {"checkpoint_location": None}, rank=0, world_size=2)
+    assert len(closed_indexes) == 2
 
 
 def test_ranks_with_different_seeds_all_raise(arguments):

@@ -228,7 +228,7 @@ def check_token_sources(indexes: Iterable[Index]) -> None:
 
 def create_transform_caller(
     transform: Callable[..., Any] | None,
-    packing: PackingOptions | None,
+    packing: PackingOptions | PackingSettings | None,
     options: TransformOptions,
     sources: Mapping[str, Source] | None = None,
 ) -> TransformCaller | None:

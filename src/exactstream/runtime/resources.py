@@ -1,33 +1,98 @@
 """What a `Loader` opens once and passes to each of its runs."""
 
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from contextlib import ExitStack
+from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
+
+from exactstream.batch import collate_step
+from exactstream.checkpoint.exclusions import extend_exclusions
 from exactstream.index.exclusions import ExclusionRequest
-from exactstream.options import LoaderOptions
-from exactstream.order.steps import Step
+from exactstream.options import LoaderOptions, Source
+from exactstream.order.defaults import choose_split_count
+from exactstream.order.state import JobSettings
 from exactstream.pipeline.launcher import PipelineLauncher
 from exactstream.pipeline.settings import PipelineSettings
-from exactstream.runtime.configuration import Topology
-from exactstream.storage import Store
+from exactstream.runtime import configuration
+from exactstream.runtime.corpora import describe_corpora
+from exactstream.storage import Location, open_store
+from exactstream.transform.isolation import copy_tokenizers
+from exactstream.validation import check_integer
 
 
-@dataclass(frozen=True)
 class LoaderResources:
-    pipeline: PipelineSettings
-    launcher: PipelineLauncher
-    collate_step: Callable[[Step], Any] | None
-    topology: Topology
-    options: LoaderOptions
-    checkpoint_store: Store | None
-    saves_checkpoints: bool
-    supersede: bool
-    exclusion_requests: Mapping[str, ExclusionRequest]
+    """Starts the pipeline process, and opens the indexes and the checkpoint store.
 
-    def close(self) -> None:
-        self.launcher.close()
-        for index in self.pipeline.indexes.values():
-            index.close()
-        if self.checkpoint_store:
-            self.checkpoint_store.close()
+    `job` lacks `sources` and `default_split_count`, which depend on the indexes. `pipeline.job`
+    has them. The keyword arguments are those of `Loader`.
+    """
+
+    def __init__(
+        self,
+        job: JobSettings,
+        sources: Mapping[str, Source],
+        topology: configuration.Topology,
+        options: LoaderOptions,
+        *,
+        transform: Callable[..., Any] | None,
+        collate: Callable[[list[Any]], Any] | None,
+        prefetch_rows: int | None,
+        checkpoint_location: Location | None,
+        saves_checkpoints: bool,
+        supersede: bool,
+    ) -> None:
+        self.topology = topology
+        self.options = options
+        self.saves_checkpoints = saves_checkpoints
+        self.supersede = supersede
+        self.checkpoint_store = None
+        caller = configuration.create_transform_caller(
+            transform, job.packing, options.transform, sources
+        )
+        with ExitStack() as cleanup:
+            self.launcher = PipelineLauncher(
+                caller, options, topology.replica_index, topology.replica_count
+            )
+            cleanup.callback(self.launcher.close)
+            indexes = configuration.open_sources(sources, options, topology)
+            for index in indexes.values():
+                cleanup.callback(index.close)
+            if job.packing and transform is None:
+                configuration.check_token_sources(
+                    indexes[name] for name, source in sources.items() if source.transform is None
+                )
+            self.exclusion_requests = requests = {
+                name: ExclusionRequest.from_arguments(s.excluded_paths, s.excluded_row_ids)
+                for name, s in sources.items()
+            }
+            source_settings = tuple(
+                configuration.describe_source(
+                    name, source, indexes[name], requests[name].compute_key(), transform is not None
+                )
+                for name, source in sources.items()
+            )
+            max_batch_size = max([job.global_batch_size, *dict(job.batch_size_changes).values()])
+            split_count = choose_split_count(max_batch_size, source_settings, job.packing)
+            job = replace(job, sources=source_settings, default_split_count=split_count)
+            if checkpoint_location is None:
+                _, exclusions = extend_exclusions(
+                    None, job, {}, describe_corpora(indexes, requests)
+                )
+                indexes = {n: index.exclude_rows(exclusions.get(n)) for n, index in indexes.items()}
+            else:  # Rank 0 resolves the exclusions, and sends them with each worker's assignment.
+                self.checkpoint_store = open_store(checkpoint_location, options.storage)
+                cleanup.callback(self.checkpoint_store.close)
+            self.pipeline = PipelineSettings(
+                job,
+                topology.rank,
+                topology.world_size,
+                indexes,
+                None if prefetch_rows is None else check_integer("prefetch_rows", prefetch_rows, 0),
+                options.prefetch,
+                caller is not None,
+                options.lists_as_numpy,
+            )
+            self.collate_step = partial(collate_step, copy_tokenizers(collate)) if collate else None
+            self.close = cleanup.pop_all().close

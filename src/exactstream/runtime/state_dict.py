@@ -3,9 +3,11 @@
 from collections.abc import Mapping
 from typing import Any
 
-from exactstream.checkpoint.records import Checkpoint
+from exactstream.checkpoint.log import read_last_record
+from exactstream.checkpoint.records import Checkpoint, is_state_dict_metadata
 from exactstream.checkpoint.run_log import NO_CHECKPOINT
 from exactstream.errors import ConfigurationError
+from exactstream.storage import Store
 
 _STATE_VERSION = 1
 
@@ -16,6 +18,13 @@ def create_state_dict(checkpoint: Checkpoint | None) -> dict[str, Any]:
         "checkpoint_id": checkpoint.checkpoint_id if checkpoint else NO_CHECKPOINT,
         "step": checkpoint.step if checkpoint else 0,
     }
+
+
+def find_state_dict_checkpoint(store: Store) -> Checkpoint | None:
+    """Return the latest checkpoint of `store` if `Loader.state_dict` saved it."""
+    record = read_last_record(store)
+    latest = record.latest.to_checkpoint() if record and record.latest else None
+    return latest if latest and is_state_dict_metadata(latest.metadata) else None
 
 
 def get_checkpoint_id(state: Mapping[str, Any]) -> str:

@@ -139,7 +139,8 @@ class NetworkThread:
             self._closed.set()
 
     async def _serve(self) -> None:
-        self._loop.start_task(self._join_run())
+        # A close request can be queued already, and `_leave_run` must find `_host` to stop it.
+        await asyncio.wait([self._loop.start_task(self._join_run())])
         try:
             is_lingering = await self._leave_run(*await self._close_requests.get())
             self._finish_session(None)
