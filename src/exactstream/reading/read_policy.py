@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from exactstream.reading.block_cache import REQUESTED
-from exactstream.reading.read_queue import MAX_REQUEST_BYTES, ReadQueue, ReadRequest
+from exactstream.reading.read_queue import ReadQueue, ReadRequest
 
 FIRST_STEP_COUNT = 20
 _URGENT_SECONDS = 4.0
