@@ -1,5 +1,6 @@
 """A takedown leaves none of a file's content in the index location, and changes no other row."""
 
+import gzip
 import json
 import random
 import threading
@@ -254,3 +255,19 @@ def test_single_rows_in_blocks_that_erasure_enlarges(corpus):
         assert all(row["token_ids"].tolist() == [1, 1] for row in rows.values())
     data = b"".join(map(corpus.index.read_object, names))
     assert data.count(zstandard.FRAME_HEADER) == summary.block_count  # No old frame remains.
+
+
+def test_rebuild_does_not_restore_the_sidecar_of_an_erased_file(tmp_path):
+    data_location, index_location = tmp_path / "originals", tmp_path / "in-place"
+    data_location.mkdir()
+    for name in ("erased", "kept"):
+        lines = "".join(f'{{"{name}": {i}}}\n' for i in range(3000))
+        (data_location / f"{name}.jsonl.gz").write_bytes(gzip.compress(lines.encode()))
+    build_index(data_location, index_location, prefer_in_place=True)
+    (sidecar_name,) = remove_copies(index_location, paths=["erased.jsonl.gz"]).removed_objects
+    build_index(data_location, index_location, prefer_in_place=True)
+    assert not (index_location / sidecar_name).exists()
+    with open_index(index_location) as index:
+        assert index.read_row(3005) == {"kept": 5}
+        with pytest.raises(DataError, match="excluded_paths"):
+            index.read_row(5)

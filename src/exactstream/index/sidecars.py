@@ -4,14 +4,13 @@ import logging
 import re
 from collections.abc import Collection
 
-import numpy as np
-
 from exactstream.errors import DataError
 from exactstream.index.distributed import list_scan_results
+from exactstream.index.file_table import compute_file_offsets
 from exactstream.index.layout import SIDECAR_DIRECTORY, get_sidecar_prefix
 from exactstream.index.reader import Index, open_index
 from exactstream.index.scan import TaskInputs
-from exactstream.order.shuffle import compute_offsets
+from exactstream.index.shuffled.tombstones import read_tombstones
 from exactstream.storage import Store
 from exactstream.threads import map_requests
 
@@ -20,13 +19,12 @@ logger = logging.getLogger(__name__)
 _SIDECAR_NAME = re.compile(rf"{SIDECAR_DIRECTORY}/[0-9a-f]{{32}}")
 
 
-def find_sidecar_names(build: Index, paths: Collection[str] | None = None) -> dict[str, str]:
-    """Return the sidecars in `build` of `paths`, or of all files. This reads a page per file."""
+def find_sidecar_names(build: Index, paths: Collection[str]) -> dict[str, str]:
+    """Return the sidecars in `build` of `paths`. This reads a page per file."""
     if build.copy_reader or not build.has_copies:
         return {}
     files = build.list_files()
-    offsets = compute_offsets(np.array([file.row_count for file in files])).tolist()
-    paths = {file.path for file in files} if paths is None else paths
+    offsets = compute_file_offsets(files).tolist()
     row_ids = [offsets[i] for i, file in enumerate(files) if file.row_count and file.path in paths]
     blocks = map_requests(build.find_stored_block, row_ids, is_concurrent=build.has_high_latency)
     return {block.path: block.file.sidecar_name for block in blocks if block.file.sidecar_name}
@@ -53,14 +51,18 @@ def delete_sidecars(store: Store, names: Collection[str]) -> None:
 
 
 def delete_unused_sidecars(store: Store, inputs: TaskInputs) -> None:
-    """Delete the sidecars that no published build reads, also those of interrupted builds."""
+    """Delete the sidecars that no published build reads, and those of files that were erased."""
     infos = store.list_objects(SIDECAR_DIRECTORY)
     if not (names := {info.name for info in infos if _SIDECAR_NAME.fullmatch(info.name)}):
         return
     try:
+        erased_counts = {key: rows.row_count for key, rows in read_tombstones(store).items()}
         with open_index(inputs.index_location, storage_options=inputs.storage_options) as index:
             for build in index.list_builds():
-                names.difference_update(find_sidecar_names(build).values() if names else ())
+                if names and not build.copy_reader:
+                    files = build.list_files()
+                    paths = {f.path for f in files if erased_counts.get(f.file_id, 0) < f.row_count}
+                    names.difference_update(find_sidecar_names(build, paths).values())
     except DataError as error:
         logger.warning("cannot determine which sidecars are unused, so all are kept: %s", error)
     else:
