@@ -9,7 +9,6 @@ loads its own blocks, as if it had its own worker, and drops one that 64 positio
 import argparse
 import time
 from collections import Counter, deque
-from types import SimpleNamespace
 
 import numpy as np
 from msgspec.structs import replace
@@ -54,8 +53,8 @@ class SyntheticCorpus:
         self.block_count = row_count // _BLOCK_ROW_COUNT
         self.segment_row_counts = np.full(self.block_count, _BLOCK_ROW_COUNT)
 
-    def read_segment(self, segment_id: int) -> SimpleNamespace:
-        return SimpleNamespace(block_row_counts=self.segment_row_counts[:1])
+    def read_block_row_counts(self, segment_id: int) -> np.ndarray:
+        return self.segment_row_counts[:1]
 
 
 class MeasuredJob:

@@ -7,7 +7,6 @@ split table's positions to rows. No split is exhausted this early, so nothing is
 """
 
 import argparse
-from types import SimpleNamespace
 
 import numpy as np
 from msgspec.structs import replace
@@ -41,8 +40,8 @@ class SyntheticIndex:
         block_count // _SEGMENT_BLOCK_COUNT, _SEGMENT_BLOCK_COUNT * _BLOCK_ROW_COUNT
     )
 
-    def read_segment(self, segment_id: int) -> SimpleNamespace:
-        return SimpleNamespace(block_row_counts=np.full(_SEGMENT_BLOCK_COUNT, _BLOCK_ROW_COUNT))
+    def read_block_row_counts(self, segment_id: int) -> np.ndarray:
+        return np.full(_SEGMENT_BLOCK_COUNT, _BLOCK_ROW_COUNT)
 
 
 def create_order(seed: int, order_version: int, lane_count: int | None = None):

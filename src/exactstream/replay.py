@@ -493,7 +493,7 @@ def _find_unexcluded_tombstones(indexes: Mapping[str, Index]) -> dict[str, RowRa
     """Return the erased rows of each source that does not exclude all of them."""
     erased = {}
     for name, index in indexes.items():
-        if tombstones := read_tombstones(index.stores[0]):
+        if tombstones := read_tombstones(index.index_store):
             rows = locate_file_rows(index.list_files(), tombstones)
             if index.selection.filter_row_ids(rows.find_row_ids(np.arange(rows.row_count))):
                 erased[name] = rows
@@ -517,9 +517,7 @@ def _locate_row_ids(index: Index, layout: Layout, positions: IntArray) -> IntArr
     segment_ids, offsets = layout.locate_positions(positions)
     distinct_ids = np.unique(segment_ids).tolist()
     tables = map_requests(
-        lambda i: index.read_segment(i).block_row_counts,
-        distinct_ids,
-        is_concurrent=index.has_high_latency,
+        index.read_block_row_counts, distinct_ids, is_concurrent=index.has_high_latency
     )
     row_counts = dict(zip(distinct_ids, tables, strict=True))
     locations = layout.locate_rows(segment_ids, offsets, row_counts.__getitem__)

@@ -20,7 +20,7 @@ from exactstream.storage import Store, open_store
 from tests.support.columnar_files import generate_texts
 from tests.support.consume_job import ConsumeJob
 from tests.support.format_files import EXTENSIONS, write_texts
-from tests.support.jsonl_files import compress_zstd_with_small_window
+from tests.support.jsonl_files import compress_zstd_with_small_window, iterate_blocks
 
 SHARDS = [range(0, 1700), range(1700, 1703), range(1703, 2400)]
 BAD_ROW_IDS = [*range(300, 900, 20), 1701, 2399]
@@ -46,9 +46,7 @@ class StoredCorpus:
 
     def get_max_block_bytes(self):
         with closing(open_index(self.get_location("index"))) as index:
-            segments = map(index.read_segment, range(len(index.segment_row_counts)))
-            blocks = (s.get_block(i) for s in segments for i in range(len(s.block_row_counts)))
-            return max(block.stored_byte_count for block in blocks)
+            return max(block.stored_byte_count for block in iterate_blocks(index))
 
     def read_epoch(self, hedge_requests=True):
         """Return the row IDs and the metrics. Every delivered row must have its own content."""

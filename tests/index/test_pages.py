@@ -7,8 +7,7 @@ import pytest
 
 from exactstream.formats.base import BlockRecord, Extent, FileRecord
 from exactstream.index.layout import IndexPage
-from exactstream.index.pages import describe_block, pack_columns
-from exactstream.index.segment import LoadedPage
+from exactstream.index.pages import LoadedPage, describe_block, pack_columns
 
 
 def generate_record(generator):

@@ -45,7 +45,7 @@ def encode_rows(location, columns=None):
     with open_index(location, read_options=options) as index:
         for block in iterate_blocks(index):
             decoder = load_format(block.file.format_name).create_decoder(options)
-            encoded_rows = decoder.encode_rows(block, index.fetch_block(block))
+            encoded_rows = decoder.encode_rows(block, index.fetch_blocks([block])[0])
             rows += [(block.file, data) for data in encoded_rows]
     return rows
 

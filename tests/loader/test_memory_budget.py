@@ -19,7 +19,7 @@ from exactstream import (
 )
 from exactstream.estimation import PlanRequest, compute_plan
 from exactstream.index import open_index, publish
-from exactstream.index.segment import LoadedPage
+from exactstream.index.pages import LoadedPage
 from exactstream.reading.block_cache import BlockCache
 from exactstream.reading.memory import estimate_object_bytes
 from tests.support.loader_jobs import create_corpus, wait_until

@@ -1,7 +1,6 @@
 import math
 from collections import Counter
 from itertools import pairwise
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -22,8 +21,8 @@ class Corpus:
         self.block_count, self.row_count = block_row_counts.size, int(block_row_counts.sum())
         self.selection = RowSelection(self.row_count)
 
-    def read_segment(self, segment_id):
-        return SimpleNamespace(block_row_counts=self.block_row_counts[segment_id])
+    def read_block_row_counts(self, segment_id):
+        return self.block_row_counts[segment_id]
 
     def list_split_rows(self, split_count, order_version=2, name="default", **settings):
         sources = (SourceSettings(name, "", self.row_count),)

@@ -8,6 +8,7 @@ import pyarrow as pa
 from exactstream import build_index
 from exactstream.formats import ReadOptions
 from exactstream.index import open_index
+from tests.support.jsonl_files import iterate_blocks
 
 BLOCK_BYTES = 16 << 10
 
@@ -37,12 +38,6 @@ def create_token_table(row_count=2000, max_length=600):
 def write_arrow(table, path, batch_rows=1000, new_writer=pa.ipc.new_stream, **options):
     with new_writer(str(path), table.schema, options=pa.ipc.IpcWriteOptions(**options)) as writer:
         writer.write_table(table, batch_rows)
-
-
-def iterate_blocks(index):
-    for segment_id in range(len(index.segment_row_counts)):
-        segment = index.read_segment(segment_id)
-        yield from map(segment.get_block, range(len(segment.block_row_counts)))
 
 
 @dataclass

@@ -115,9 +115,9 @@ def index_files(directory, contents, **options):
 
 
 def iterate_blocks(index):
-    for segment_id in range(len(index.segment_row_counts)):
-        segment = index.read_segment(segment_id)
-        yield from map(segment.get_block, range(len(segment.block_row_counts)))
+    for segment_id in range(0, len(index.segment_row_counts), index.segments_per_page):
+        page = index.read_page(segment_id // index.segments_per_page)
+        yield from map(page.get_block, range(len(page.row_counts)))
 
 
 def read_all_rows(index_location, **options):

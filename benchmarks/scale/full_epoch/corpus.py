@@ -1,7 +1,5 @@
 """The shard, block and segment structure of a corpus that has no files."""
 
-from typing import NamedTuple
-
 import numpy as np
 
 from exactstream.index.publish import MAX_SEGMENT_COUNT
@@ -11,12 +9,6 @@ _MEAN_BLOCK_ROW_COUNT = 16  # 256 KiB blocks of 16 KB rows.
 _BAD_ROW_FRACTION = 0.002
 _SHARD_BAD_ROW_FRACTIONS = (0.001, 0.01, 0.05)
 _BAD_RUN_LENGTHS = (1, 1, 8, 100)
-
-
-class SyntheticSegment(NamedTuple):
-    """What a layout uses of a `Segment`."""
-
-    block_row_counts: np.ndarray
 
 
 class SyntheticCorpus:
@@ -41,11 +33,11 @@ class SyntheticCorpus:
         self.is_bad = np.zeros(row_count, bool)
         self._mark_bad_rows(generator)
 
-    def read_segment(self, segment_id: int) -> SyntheticSegment:
+    def read_block_row_counts(self, segment_id: int) -> np.ndarray:
         start = segment_id * self._blocks_per_segment
         stop = min(start + self._blocks_per_segment, self.block_count)
         first_row_ids = self._get_first_row_ids(np.arange(start, stop + 1))
-        return SyntheticSegment(np.diff(first_row_ids))
+        return np.diff(first_row_ids)
 
     def describe_bad_row(self, row_id: int) -> BadRow:
         shard = int(self._shard_first_rows.searchsorted(row_id, "right")) - 1

@@ -6,14 +6,11 @@ from collections.abc import Mapping, Sequence
 from dataclasses import asdict, dataclass
 from statistics import fmean
 
-import msgspec
-import numpy as np
-
 from exactstream.errors import ConfigurationError
 from exactstream.estimation.forecast import JobForecast, count_steps, forecast_epochs, forecast_job
 from exactstream.estimation.store_limits import StoreLimits, sample_blocks
 from exactstream.estimation.store_load import SourceReads, StoreLoad, predict_store_load
-from exactstream.formats.token_options import TokenFileOptions
+from exactstream.formats.token_blocks import load_token_layout
 from exactstream.index import Index
 from exactstream.index.layout import ROOT_NAME
 from exactstream.index.reader import read_root
@@ -24,6 +21,7 @@ from exactstream.order.changes import check_weights
 from exactstream.order.defaults import choose_lane_counts, choose_split_count
 from exactstream.order.state import JobSettings, PackingSettings
 from exactstream.reading.memory import PAGE_SHARE, WorkerLoad, divide_budget, predict_memory
+from exactstream.reading.planner import TOKEN_BYTES
 from exactstream.reading.read_policy import count_read_ahead_steps
 from exactstream.reading.row_store import OPEN_ROW_OVERHEAD_BYTES
 from exactstream.runtime.configuration import describe_batch_sizes, describe_source
@@ -31,7 +29,6 @@ from exactstream.validation import check_integer
 
 _BYTES_PER_SEGMENT = 12  # In the layout, for the worker's own segments.
 _BYTES_PER_PAGE_BLOCK = 40  # Besides its record.
-_TOKEN_BYTES = 4  # Of a packed token, and of the text that one comes from.
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -267,7 +264,7 @@ def _describe_reads(
 ) -> SourceReads:
     index, table_bytes = source.index, source.page_count * source.loaded_page_bytes
     item_row_count = index.selection.rows.row_count / source.item_count
-    # See `BlockTable.evict_windows`. The pages of a small index are in its root.
+    # See `BlockTable.evict_slices`. The pages of a small index are in its root.
     keeps_pages = table_bytes <= source.share * request.prefetch_max_bytes * PAGE_SHARE / 4
     max_page_read_count = world_size * source.page_count if keeps_pages else math.inf
     step_count = count_read_ahead_steps(sys.maxsize, 1 / request.step_seconds)
@@ -364,18 +361,17 @@ def _measure_sources(
 
 def _estimate_row_tokens(index: Index) -> float:
     """Return a row's mean tokens. Token files are assumed to have the first one's dtype."""
-    token_bytes, copy = _TOKEN_BYTES, index.copy_reader
+    token_bytes, copy = TOKEN_BYTES, index.copy_reader
     if index.has_token_rows:
         file = copy.locate_row(0)[0] if copy else index.find_block(0).file
-        dtype = msgspec.msgpack.decode(file.context, type=TokenFileOptions).dtype
-        token_bytes = np.dtype(dtype).itemsize
+        token_bytes = load_token_layout(file.context).dtype.itemsize
     row_bytes = index.decoded_byte_count / index.row_count - (TABLE_BYTES_PER_ROW if copy else 0)
     return row_bytes / token_bytes
 
 
 def _measure_source(index: Index, share: float, lane_count: int, item_count: float) -> _SourceSizes:
     blocks = sample_blocks(index)
-    root = read_root(index.stores[0])
+    root = read_root(index.index_store)
     page_count = math.ceil(len(index.segment_row_counts) / root.segments_per_page)
     table_bytes = root.table_byte_count + _BYTES_PER_PAGE_BLOCK * index.block_count
     return _SourceSizes(
@@ -383,7 +379,7 @@ def _measure_source(index: Index, share: float, lane_count: int, item_count: flo
         share,
         lane_count,
         item_count,
-        root_bytes=index.stores[0].get_object_size(ROOT_NAME),
+        root_bytes=index.index_store.get_object_size(ROOT_NAME),
         page_count=page_count,
         stored_page_bytes=0 if root.inline_table else root.table_byte_count / page_count,
         loaded_page_bytes=table_bytes / page_count,

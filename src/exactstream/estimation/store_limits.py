@@ -85,7 +85,7 @@ def _sample_objects(index: Index) -> list[_StoredObject]:
         return _StoredObject(store.unredacted_location, name, store.get_object_size(name))
 
     locations = {
-        (index.stores[0], block.file.sidecar_name or block.path)
+        (index.index_store, block.file.sidecar_name or block.path)
         if block.extents[-1].is_in_sidecar
         else (index.data_store, block.path)
         for block in sample_blocks(index)

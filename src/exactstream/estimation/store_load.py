@@ -89,9 +89,8 @@ def predict_store_load(
     request_count, byte_count = map(sum, zip(*step_reads, strict=True))
     resume_reads = [_count_resume_reads(source, world_size) for source in sources]
     resume_count, resume_bytes = map(sum, zip(*resume_reads, strict=True))
-    resume_count += (
-        _STARTUP_REQUEST_COUNT + world_size
-    )  # Each worker reads the coordinator's address.
+    # Each worker also reads the coordinator's address.
+    resume_count += _STARTUP_REQUEST_COUNT + world_size
     lost_seconds = None
     if limits:
         concurrency = world_size * PrefetchOptions.request_count

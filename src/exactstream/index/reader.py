@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator, Sequence
 from copy import copy
 from dataclasses import replace
 from functools import cached_property, lru_cache, partial
-from itertools import accumulate, groupby
+from itertools import groupby
 from typing import Any, NamedTuple, Self
 
 import numpy as np
@@ -31,8 +31,8 @@ from exactstream.index.file_table import (
     read_encoded_file_table,
     read_file_table,
 )
+from exactstream.index.pages import LoadedPage
 from exactstream.index.row_selection import IDENTITY_MAP, ExcludedRows, RowSelection
-from exactstream.index.segment import LoadedPage, Segment
 from exactstream.index.shuffled.blocks import decode_block
 from exactstream.index.shuffled.reader import CopyReader, create_tombstone_error
 from exactstream.index.subsets import select_subset
@@ -291,20 +291,14 @@ class Index:
             excluded.load_pages(*self._page_positions[page_number : page_number + 2].tolist())
         return dict(self._pages).get(page_number) or self._read_page(page_number)
 
-    def read_segment(self, segment_id: int) -> Segment:
-        """Return a segment's block table, with at most one ranged read."""
-        root = self._root
-        page_number, segment_index = divmod(segment_id, root.segments_per_page)
-        page = self.read_page(int(page_number))
-        start = segment_index * root.blocks_per_segment
-        return Segment(page.row_counts[start : start + root.blocks_per_segment], page, start)
-
-    def fetch_block(self, block: Block) -> Payload:
-        """Read a block. Raises `DataError` with the file's name if it has changed."""
-        return self.fetch_blocks([block])[0]
+    def read_block_row_counts(self, segment_id: int) -> Sequence[int]:
+        """Return the row count of each block of a segment, with at most one read."""
+        page_number, segment_index = divmod(int(segment_id), self.segments_per_page)
+        start = segment_index * self.blocks_per_segment
+        return self.read_page(page_number).row_counts[start : start + self.blocks_per_segment]
 
     def fetch_blocks(self, blocks: Sequence[Block]) -> list[Payload]:
-        """Like `fetch_block` for consecutive blocks with one path, but with fewer requests.
+        """Read consecutive blocks with one path. Raises `DataError` if that file has changed.
 
         In a shuffled copy, this loads the parts of the compiled exclusion lists for their rows.
         """
@@ -340,11 +334,10 @@ class Index:
 
     def find_stored_block(self, stored_position: int) -> Block:
         """Return the block that holds `stored_position`."""
-        segment_id = int(self.segment_row_offsets.searchsorted(stored_position, "right")) - 1
-        segment = self.read_segment(segment_id)
-        row_offset = stored_position - int(self.segment_row_offsets[segment_id])
-        block_stops = list(accumulate(segment.block_row_counts))
-        return segment.get_block(bisect_right(block_stops, row_offset))
+        page_number = int(self._page_positions.searchsorted(stored_position, "right")) - 1
+        page = self.read_page(page_number)
+        row_offset = stored_position - self._page_positions.item(page_number)
+        return page.get_block(int(np.cumsum(page.row_counts).searchsorted(row_offset, "right")))
 
     def find_block(self, row_id: int) -> Block:
         """Return the block that holds the row."""
@@ -373,7 +366,7 @@ class Index:
         file = self.copy_reader.locate_row(row_id)[0] if self.copy_reader else block.file
         if not isinstance(decoder := self._decoders[file.format_name], JsonLinesDecoder):
             return None
-        payload = self.fetch_block(block)
+        (payload,) = self.fetch_blocks([block])
         if self.copy_reader:
             if (data := decode_block(payload[0], block.row_count)[0][row_order[0]]) is None:
                 raise create_tombstone_error(file.path)

@@ -15,11 +15,6 @@ from exactstream.order.shuffle import IntArray, compute_offsets, derive_key
 from exactstream.order.state import WHOLE_SUBSET, JobSettings, Phase, SourcePhase
 
 
-class _SegmentShape(Protocol):
-    @property
-    def block_row_counts(self) -> Sequence[int] | IntArray: ...
-
-
 class _RowMap(Protocol):
     is_shuffled: bool
 
@@ -51,7 +46,7 @@ class CorpusShape(Protocol):
     @property
     def selection(self) -> _Selection: ...
 
-    def read_segment(self, segment_id: int) -> _SegmentShape: ...
+    def read_block_row_counts(self, segment_id: int) -> Sequence[int] | IntArray: ...
 
 
 class _FileOrderLayout(Layout):
@@ -111,9 +106,7 @@ class LayoutCache:
 
 
 def read_row_ids(layout: Layout, corpus: CorpusShape, positions: IntArray) -> IntArray:
-    """Return the row ID at each of `positions`, with one `read_segment` call per segment."""
+    """Return the row ID at each of `positions`, with at most one read per segment."""
     segment_ids, offsets = layout.locate_positions(positions)
-    locations = layout.locate_rows(
-        segment_ids, offsets, lambda segment_id: corpus.read_segment(segment_id).block_row_counts
-    )
+    locations = layout.locate_rows(segment_ids, offsets, corpus.read_block_row_counts)
     return corpus.selection.row_map.find_row_ids(locations.stored_positions)

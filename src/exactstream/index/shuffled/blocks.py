@@ -85,7 +85,7 @@ def replace_block(file: IO[bytes], start: int, old_block: bytes, new_block: byte
     file.write(new_block.ljust(len(old_block), b"\0"))
 
 
-def create_damage_error(store: Store, name: str, block_start: int | None = None) -> DataError:
+def create_copy_damage_error(store: Store, name: str, block_start: int | None = None) -> DataError:
     reason = f"the block at byte {block_start} fails its checksum"
     return DataError(
         f"the index object {store.location}/{name} is damaged: "

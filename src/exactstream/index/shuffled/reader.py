@@ -38,7 +38,7 @@ from exactstream.index.shuffled.blocks import (
     TABLE_BYTES_PER_ROW,
     TOMBSTONE_SIZE,
     compute_block_seed,
-    create_damage_error,
+    create_copy_damage_error,
     extract_frame,
 )
 from exactstream.index.shuffled.row_map import ShuffledRowMap
@@ -151,11 +151,11 @@ class CopyReader:
                 pairs = zip(parts, seeds, strict=True)
                 frames = [extract_frame(data[part], seed, read_range) for part, seed in pairs]
             except (FileNotFoundError, ObjectChangedError) as error:
-                raise create_damage_error(self._store, name) from error
+                raise create_copy_damage_error(self._store, name) from error
             if None not in frames:
                 # Copies let each block release its memory alone.
                 return [[bytes(f or b"")] for f in frames] if len(frames) > 1 else [frames]
-        raise create_damage_error(self._store, name, starts[frames.index(None)])
+        raise create_copy_damage_error(self._store, name, starts[frames.index(None)])
 
     def open_blocks(self, blocks: FetchedBlocks) -> Iterator[OpenBlocks]:
         """Like `BlockDecoder.open_blocks`. The rows also have their `ROW_ID`."""

@@ -12,14 +12,14 @@ import numpy as np
 import zstandard
 
 from exactstream.index import layout, pages
-from exactstream.index.file_table import IndexedFile
+from exactstream.index.file_table import IndexedFile, compute_file_offsets
 from exactstream.index.shuffled import blocks
 from exactstream.index.shuffled.buckets import GroupBuckets
 from exactstream.index.shuffled.objects import BLOCK_TABLE_SUFFIX, unpack_block_table
 from exactstream.index.subsets import compute_subset_chunks
 from exactstream.index.temporary_files import open_temporary_file
 from exactstream.order.row_ranges import RowRanges
-from exactstream.order.shuffle import IntArray, compute_offsets
+from exactstream.order.shuffle import IntArray
 from exactstream.storage import Store, open_object
 
 Tombstones = Mapping[int, RowRanges]
@@ -47,7 +47,7 @@ class _DecodedBlock(NamedTuple):
 
 def locate_file_rows(files: Sequence[IndexedFile], rows: Tombstones) -> RowRanges:
     """Convert `rows` to row IDs that count from the first of `files`."""
-    offsets = compute_offsets(np.array([file.row_count for file in files]))
+    offsets = compute_file_offsets(files)
     parts = [
         rows[file.file_id].bounds.clip(max=file.row_count) + offsets[index]
         for index, file in enumerate(files)
@@ -82,7 +82,7 @@ class GroupObjects:
     def __init__(self, group: layout.CopyGroup, files: Sequence[IndexedFile]) -> None:
         self.group, self.files = group, files
         self.buckets = GroupBuckets(group.key, compute_subset_chunks(files), group.bucket_count)
-        self.file_offsets = compute_offsets(np.array([file.row_count for file in files]))
+        self.file_offsets = compute_file_offsets(files)
 
     def locate_tombstones(self, tombstones: Tombstones, object_number: int) -> RowRanges:
         """Return the IDs of the erased rows in one object."""
@@ -175,7 +175,7 @@ class GroupObjects:
             offset += row_count
             block = read_range(start, start + size)
             if (frame := blocks.extract_frame(block, seed, read_range)) is None:
-                raise blocks.create_damage_error(store, name, start)
+                raise blocks.create_copy_damage_error(store, name, start)
             contents, file_numbers, row_indices = blocks.decode_block(frame, row_count)
             is_selected = row_ids.contains_rows(self.file_offsets[file_numbers] + row_indices)
             selected = [i for i in is_selected.nonzero()[0].tolist() if contents[i] is not None]

@@ -15,8 +15,8 @@ from exactstream.index import pages
 from exactstream.index.fetch import ExtentFetcher
 from exactstream.index.file_table import IndexedFile
 from exactstream.index.layout import CopyGroup, IndexPage, get_copy_name
+from exactstream.index.pages import LoadedPage
 from exactstream.index.scan import ScannedFile, TaskContext, read_task_results
-from exactstream.index.segment import LoadedPage
 from exactstream.index.shuffled.blocks import TABLE_BYTES_PER_ROW, compute_block_seed, encode_block
 from exactstream.index.shuffled.objects import BLOCK_TABLE_SUFFIX
 from exactstream.index.shuffled.tombstones import GroupObjects
