@@ -19,12 +19,13 @@ logger = logging.getLogger(__name__)
 _SIDECAR_NAME = re.compile(rf"{SIDECAR_DIRECTORY}/[0-9a-f]{{32}}")
 
 
-def find_sidecar_names(build: Index, paths: Collection[str]) -> dict[str, str]:
-    """Return the sidecars in `build` of `paths`. This reads a page per file."""
+def find_sidecar_names(build: Index, paths: Collection[str] | None = None) -> dict[str, str]:
+    """Return the sidecars in `build` of `paths`, or of all files. This reads a page per file."""
     if build.copy_reader or not build.has_copies:
         return {}
     files = build.list_files()
     offsets = compute_file_offsets(files).tolist()
+    paths = {file.path for file in files} if paths is None else paths
     row_ids = [offsets[i] for i, file in enumerate(files) if file.row_count and file.path in paths]
     blocks = map_requests(build.find_stored_block, row_ids, is_concurrent=build.has_high_latency)
     return {block.path: block.file.sidecar_name for block in blocks if block.file.sidecar_name}
@@ -51,19 +52,19 @@ def delete_sidecars(store: Store, names: Collection[str]) -> None:
 
 
 def delete_unused_sidecars(store: Store, inputs: TaskInputs) -> None:
-    """Delete the sidecars that no published build reads, and those of files that were erased."""
+    """Delete the sidecars that no published build reads, and the latest ones of erased files."""
     infos = store.list_objects(SIDECAR_DIRECTORY)
     if not (names := {info.name for info in infos if _SIDECAR_NAME.fullmatch(info.name)}):
         return
     try:
         erased_counts = {key: rows.row_count for key, rows in read_tombstones(store).items()}
         with open_index(inputs.index_location, storage_options=inputs.storage_options) as index:
+            files = index.list_files()
+            paths = {f.path for f in files if erased_counts.get(f.file_id, 0) >= f.row_count}
+            erased_names = find_sidecar_names(index, paths).values()
             for build in index.list_builds():
-                if names and not build.copy_reader:
-                    files = build.list_files()
-                    paths = {f.path for f in files if erased_counts.get(f.file_id, 0) < f.row_count}
-                    names.difference_update(find_sidecar_names(build, paths).values())
+                names.difference_update(find_sidecar_names(build).values() if names else ())
     except DataError as error:
         logger.warning("cannot determine which sidecars are unused, so all are kept: %s", error)
     else:
-        store.delete_objects(sorted(names))
+        store.delete_objects(sorted(names.union(erased_names)))
