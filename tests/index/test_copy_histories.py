@@ -38,17 +38,18 @@ def data_directory(tmp_path):
     return tmp_path / "data"
 
 
-def read_epoch(index_location, subset=(0, 1)):
+def read_epoch(index_location, **source_options):
     """Return the row ID and the `repr` of each delivered row, sorted."""
-    with Loader(Source(index_location, subset=subset), global_batch_size=64) as loader:
+    with Loader(Source(index_location, **source_options), global_batch_size=64) as loader:
         return sorted(p for b in loader for p in zip(b.row_ids, map(repr, b.rows), strict=True))
 
 
-def assert_equal_indexes(copy_location, in_place_location):
+def assert_equal_indexes(copy_location, in_place_location, has_edited_files=False):
     rows = read_epoch(in_place_location)
     assert read_epoch(copy_location) == rows
     if len(rows) > 100:
-        assert read_epoch(copy_location, (0.13, 0.7)) == read_epoch(in_place_location, (0.13, 0.7))
+        options = {"subset": (0.13, 0.7), "allow_repeated_rows": has_edited_files}
+        assert read_epoch(copy_location, **options) == read_epoch(in_place_location, **options)
     with open_index(copy_location) as copy, open_index(in_place_location) as in_place:
         assert copy.copy_reader
         assert [(f.path, f.row_count, f.file_id, f.damage) for f in copy.list_files()] == [
@@ -74,6 +75,7 @@ class RandomCorpus:
     def __init__(self, directory, generator):
         self._directory, self._generator, self._numbers = directory, generator, count()
         self._uids = {}
+        self.has_edited_files = False
         write_texts(directory / "unchanged.jsonl", [-1], [""])
 
     def change_files(self):
@@ -98,6 +100,7 @@ class RandomCorpus:
                 del self._uids[path]
             case "truncate":
                 path.write_bytes(path.read_bytes()[:-9])
+                self.has_edited_files = True
             case "touch":
                 path.touch()
 
@@ -144,7 +147,7 @@ def test_random_changes_and_interrupted_rebuilds(tmp_path, data_directory, seed)
         build_copy(generator, data_directory, location, options)
         if generator.random() < 0.2:
             location = shutil.move(location, tmp_path / f"moved-{build_number}")
-        assert_equal_indexes(location, tmp_path / "in-place")
+        assert_equal_indexes(location, tmp_path / "in-place", corpus.has_edited_files)
         assert not [*location.glob("sidecars/*"), *location.glob("scans/*")]
 
 
