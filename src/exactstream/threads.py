@@ -133,7 +133,7 @@ class DaemonThreadPool:
         return future
 
     def close(self) -> None:
-        """Cancel the queued tasks. Running ones finish in the background."""
+        """Running tasks finish in the background, and their threads then cancel the queued ones."""
         with self._lock:
             self._is_closed = True
             while self._idle_inboxes:

@@ -48,7 +48,7 @@ def job(tmp_path):
 
 @pytest.mark.parametrize("order_version", [1, 2])
 def test_a_deleted_file_is_never_opened_again(tmp_path, job, monkeypatch, order_version):
-    """The first file holds the transform's sample rows and its control rows."""
+    """The first file holds the transform's sample rows and its known-good rows."""
     monkeypatch.setattr("exactstream.order.resume.ORDER_VERSION", order_version)
     index_location = create_corpus(tmp_path, 900)
     job["transform"] = reject_every_tenth_row

@@ -6,8 +6,8 @@ from typing import Any
 from exactstream.cli.output import print_table
 from exactstream.errors import ExactStreamError, TransformError, format_message
 from exactstream.index import Index
-from exactstream.transform.caller import RowContext
-from exactstream.transform.executor import TransformPool, TransformTask
+from exactstream.transform.caller import RowContext, TransformTask
+from exactstream.transform.executor import TransformPool
 from exactstream.transform.failures import FILTERED, Failure, FailureKind, reclassify_quotation
 
 _MAX_TEXT_LENGTH = 2000

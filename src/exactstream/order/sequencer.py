@@ -122,7 +122,7 @@ class Sequencer:
 
     def get_required_slot(self) -> int:
         """Return the `stop_slot` that building one more step needs at least."""
-        missing_count = self.builder.count_missing_items(self._count_assured_items())
+        missing_count = self.builder.count_missing_items(self._get_min_remaining_item_count())
         stop_slot = self.assembled_slot + max(0, missing_count)
         return stop_slot + -stop_slot % self.split_count
 
@@ -277,8 +277,8 @@ class Sequencer:
         skipped_count = self._settings.get_bad_row_limit(row_count) + self._max_skipped_count
         return max(0, row_count - skipped_count) // self.split_count
 
-    def _count_assured_items(self) -> int:
-        """Return how many items each rank may assume to follow the assembled ones in the epoch."""
+    def _get_min_remaining_item_count(self) -> int:
+        """Return a lower bound, equal on all ranks, of the epoch's items not yet assembled."""
         if self._has_later_pass and not self._settings.drop_last:
             return sys.maxsize  # No step of this phase can be the last.
         stop_round = self.schedule.phase.sources[0].epoch_first_round + self._count_fixed_rounds()
@@ -314,7 +314,7 @@ class Sequencer:
             self.builder.add_filtered_rows(slots[indices], sources[indices])
         rounds = AssembledRounds(taken.items, np.array(ids), changes, occupied_slots)
         self.builder.add_rounds(rounds)
-        self.builder.build_steps(self._count_assured_items())
+        self.builder.build_steps(self._get_min_remaining_item_count())
 
     def _confirm_rounds(self, stop_round: int) -> None:
         self.confirmed_round = stop_round
@@ -383,7 +383,7 @@ class Sequencer:
             slot = self.assembled_round * self.split_count
             self.builder.end_epoch(epoch, slot, self.queues.create_snapshot(), self._phase_index)
         else:
-            self.builder.build_steps(self._count_assured_items())
+            self.builder.build_steps(self._get_min_remaining_item_count())
         return self._list_queue_ids(replaced_sources)
 
     def _discard_results(self, index: int, ends_pass: bool) -> None:

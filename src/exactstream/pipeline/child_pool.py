@@ -14,14 +14,14 @@ from exactstream.ipc.rpc import Link
 from exactstream.options import TransformOptions
 from exactstream.threads import DaemonThreadPool
 from exactstream.transform.call_monitor import CallTable
-from exactstream.transform.caller import TransformCaller, TransformResult
+from exactstream.transform.caller import TransformCaller, TransformResult, TransformTask
 from exactstream.transform.consistency_check import (
     COMPARISON_COUNT,
     Outcome,
     find_difference,
     list_outcomes,
 )
-from exactstream.transform.executor import TransformPool, TransformTask
+from exactstream.transform.executor import TransformPool
 from exactstream.transform.failures import FILTERED, Failure, FailureKind
 from exactstream.transform.results import load_transform
 

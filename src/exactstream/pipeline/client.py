@@ -22,8 +22,7 @@ from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import REQUIRED_STEP_COUNT, PipelineStatus, StepQueue
 from exactstream.pipeline.trainer_pool import TrainerPool, replace_missing_results
 from exactstream.transform.call_monitor import CallMonitor
-from exactstream.transform.caller import TransformResult
-from exactstream.transform.executor import TransformTask
+from exactstream.transform.caller import TransformResult, TransformTask
 from exactstream.transform.results import Definitions, thread_definitions
 
 # A refill holds the GIL for about 0.4 ms, plus 50 us for each step. The queue has the steps of this
@@ -165,7 +164,7 @@ class PipelineClient(StepQueue):
         return True
 
     def _release_steps(self, taken_count: int, has_more_steps: bool) -> bool:
-        """Wake the process if necessary, and schedule a refill. Return False if it is due."""
+        """Report `taken_count` if necessary. Return False if the next refill is already due."""
         step_count = self._added_step_count - taken_count
         needs_step = has_more_steps and step_count < REQUIRED_STEP_COUNT
         if needs_step or taken_count >= self._release_step_count:

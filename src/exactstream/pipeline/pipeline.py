@@ -29,7 +29,7 @@ from exactstream.transform.executor import TransformPool
 from exactstream.transform.probe_queue import ProbeQueue
 
 _STATUS_SECONDS = 0.05  # The interval of status updates while the thread is busy.
-_MAX_UNRELEASED_SHARE = 1 / 256  # Of `prefetch_rows`: the consumed rows that are not replaced yet.
+_MAX_UNRELEASED_SHARE = 1 / 256  # The fraction of `prefetch_rows` consumed between two refills.
 _CLOSE_SECONDS = 0.5  # How long `close` waits for the thread to release its memory.
 
 logger = logging.getLogger(__name__)
@@ -78,7 +78,7 @@ class Pipeline:
             job,
             state,
             indexes,
-            self._processor.resolvers,
+            self._processor.classifiers,
             settings.lists_as_numpy,
             self._submit_probe_read,
             send_event,
@@ -88,7 +88,8 @@ class Pipeline:
         self.boundary = self._scheduler.sequencer.start  # After the last released step.
         self._read_threads = DaemonThreadPool(settings.prefetch.request_count, "read", shrinks=True)
         self._inbox: SimpleQueue[PlannerEvent | _FinishedRead | None] = SimpleQueue()
-        self._unreleased_steps: deque[tuple[StepBoundary, int]] = deque()  # With all ranks' items.
+        # The `boundary` and `global_item_count` of each built step that is not released yet.
+        self._unreleased_steps: deque[tuple[StepBoundary, int]] = deque()
         self._is_closed = self._is_waiting_for_planner = False
         self._step_count = self._item_count = self._byte_count = 0  # Of all built steps.
         self._consumed_step_count = self._released_step_count = self._released_item_count = 0

@@ -21,7 +21,7 @@ from exactstream.options import TransformOptions
 from exactstream.pipeline.handle import PipelineHandle
 from exactstream.transform.call_monitor import CallTable
 
-_ACCEPT_SECONDS = 5.0  # After the first step. Until then, the process keeps every step.
+_ACCEPT_SECONDS = 5.0  # Replicas may join this long after the first step. No step is freed before.
 _POLL_SECONDS = 0.5
 _ELECTION_DELAY_SECONDS = 0.1
 
@@ -36,8 +36,8 @@ def share_pipeline_process(
 ) -> PipelineHandle:
     """Return a handle of the process that all callers on this machine with the same `key` share.
 
-    `start_process` returns a process of this caller. One that `has_process` running already is
-    preferred for a moment.
+    The caller that wins the election, or gets no answer, calls `start_process`. A caller without
+    `has_process` waits `_ELECTION_DELAY_SECONDS`, so that an already running process is preferred.
     """
     listener = None
     with suppress(OSError):

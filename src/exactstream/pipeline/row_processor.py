@@ -24,9 +24,9 @@ from exactstream.reading.row_batch import NO_TOKENS, ObjectRows, TokenRows
 from exactstream.reading.source_rows import SourceRow, describe_row
 from exactstream.reading.tasks import RowTask
 from exactstream.transform.bad_rows import BadRowRecorder, shorten_message
-from exactstream.transform.caller import RowContext, TransformResult
-from exactstream.transform.executor import RowKeys, TransformPool, TransformTask
-from exactstream.transform.failure_classifier import VerdictResolver, create_row_context
+from exactstream.transform.caller import RowContext, RowKeys, TransformResult, TransformTask
+from exactstream.transform.executor import TransformPool
+from exactstream.transform.failure_classifier import FailureClassifier, create_row_context
 from exactstream.transform.failures import FILTERED, Failure, FailureKind, describe_decode_error
 
 _MAX_CALL_ROWS = 256
@@ -76,8 +76,8 @@ class RowProcessor:
         self._source_names = names = scheduler.sequencer.source_names
         self._source_epochs = scheduler.sequencer.source_epochs
         self._indexes = {i: indexes[name] for i, name in enumerate(names) if name in indexes}
-        self.resolvers = {
-            name: VerdictResolver(pool, settings, name, index, state.samples.get(name, ()))
+        self.classifiers = {
+            name: FailureClassifier(pool, settings, name, index, state.samples.get(name, ()))
             for name, index in indexes.items()
             if pool
         }
@@ -222,10 +222,10 @@ class RowProcessor:
             values, decoded_values = np.empty(len(task.row_ids), object), values
             values[started.offsets] = decoded_values
         if self._has_filters:
-            self._suggest_controls(started, failures)
+            self._suggest_good_rows(started, failures)
         bad_rows = {}
         if failures or started.decode_errors:
-            bad_rows = self._resolve_failures(started, values, failures)
+            bad_rows = self._classify_failures(started, values, failures)
         np.add.at(self._source_row_counts, task.source_indices, 1)
         if bad_rows:
             self._recorder.check_bad_fraction(int(self._source_row_counts.sum()))
@@ -264,14 +264,14 @@ class RowProcessor:
         rows = TokenRows.from_list(values[other_offsets].tolist()).concatenate_rows(parts)
         return rows.take_rows(np.concatenate([other_offsets, *offsets]).argsort())
 
-    def _suggest_controls(self, started: _StartedTask, failures: dict[int, Failure]) -> None:
+    def _suggest_good_rows(self, started: _StartedTask, failures: dict[int, Failure]) -> None:
         offsets = np.setdiff1d(started.offsets, list(failures), assume_unique=True)
         sources, run_lengths = encode_runs(started.task.source_indices[offsets])
         row_ids = started.task.row_ids[offsets[run_lengths.cumsum() - 1]]
         for source, row_id in zip(sources.tolist(), row_ids.tolist(), strict=True):
-            self.resolvers[self._source_names[source]].suggest_control(row_id)
+            self.classifiers[self._source_names[source]].suggest_good_row(row_id)
 
-    def _resolve_failures(
+    def _classify_failures(
         self, started: _StartedTask, values: Any, failures: dict[int, Failure]
     ) -> dict[int, BadRow]:
         """Update `values` and `failures` for the rows that succeed again. Return the bad ones."""
@@ -282,13 +282,11 @@ class RowProcessor:
                 failure = describe_decode_error(error)
                 bad_rows[offset] = self._record_row(started, offset, "decode", failure)
                 continue
-            row = self._decode_source_row(
-                task, offset
-            )  # The failed call may have modified its row.
+            row = self._decode_source_row(task, offset)  # The failed call may have modified it.
             source = task.source_indices.item(offset)
             nearby_rows = self._iterate_nearby_rows(started, source)
-            resolver = self.resolvers[self._source_names[source]]
-            values[offset], cause = resolver.resolve_failure(row, failures[offset], nearby_rows)
+            classifier = self.classifiers[self._source_names[source]]
+            values[offset], cause = classifier.classify_failure(row, failures[offset], nearby_rows)
             if cause == FILTERED:
                 failures[offset] = FILTERED
             elif cause:

@@ -29,10 +29,10 @@ from exactstream.reading.read_policy import (
 from exactstream.reading.read_queue import ReadRequest
 from exactstream.reading.tasks import RowTask, take_task
 
-_PLANNED_ROW_COUNT = 16_384  # Beyond the demands, to spread the fixed cost of planning.
+_PLANNED_ROW_COUNT = 16_384  # Planned ahead of the demand, to amortize the cost of planning.
 _MIN_PLANNED_QUEUE_ROWS = 16
-_RESUME_BLOCK_SECONDS = 5.0  # The least that the blocks in a checkpoint last.
-_RESUME_BLOCK_UPDATE_COUNT = 5  # In the steps that they last.
+_RESUME_BLOCK_SECONDS = 5.0  # The training time that a checkpoint's resume blocks cover.
+_RESUME_BLOCK_UPDATE_COUNT = 5  # How often they are recomputed within that time.
 
 
 class TaskResult(NamedTuple):
@@ -77,7 +77,7 @@ class Scheduler:
         )
         self.next_resume_step_count = 0.0
         self._consumed_item_count = 0
-        self._stop_slot = 0  # Of the demands.
+        self._stop_slot = 0  # Rows are demanded for the slots before this one.
         self._is_idle = False  # Whether `take_task` would find nothing again.
         self._has_demands = False
         self._queue_item = 0.0
@@ -190,7 +190,7 @@ class Scheduler:
             stored_bytes_per_lane=(free_bytes - open_bytes) / max(1, plan.lane_counts.sum()),
             is_read_ahead_allowed=self._limits.is_read_ahead_allowed,
             is_starved=self._has_untaken_demands and not queued_step_count,
-            has_high_latency=self.has_high_latency,
+            has_high_latency=self._limits.has_high_latency,
         )
         return self.read_policy.take_requests(demand, now)
 
@@ -198,7 +198,7 @@ class Scheduler:
         """Return the blocks that a resume from the consumer's `boundary` needs, if they are due."""
         depth, is_started = self._depth, self.sequencer.builder.step_count > 0
         if (
-            not (self.has_high_latency and is_started)
+            not (self._limits.has_high_latency and is_started)
             or depth.step_count < self.next_resume_step_count
         ):
             return None
@@ -225,10 +225,6 @@ class Scheduler:
     @property
     def item_bytes(self) -> float:
         return self._limits.item_bytes
-
-    @property
-    def has_high_latency(self) -> bool:
-        return self._limits.has_high_latency
 
     def _get_batch_size(self) -> int:
         return self._settings.job.get_batch_size(self.sequencer.builder.boundary.step)
@@ -280,7 +276,7 @@ class Scheduler:
             item_counts += self._consumed_item_count - assembled_item
             row_counts = (item_counts[:, None] * plan.row_rates + 0.5).astype(np.int64)
             min_counts, counts = np.maximum(row_counts - sequencer.buffer.row_counts, demands)
-        elif step_count := self._depth.step_count * (not self.has_high_latency):
+        elif step_count := self._depth.step_count * (not self._limits.has_high_latency):
             extra_counts = plan.row_rates * (_PLANNED_ROW_COUNT / self._limits.row_rate)
             extra_counts = np.minimum(extra_counts + _MIN_PLANNED_QUEUE_ROWS, 16 * step_count)
             counts = demands + extra_counts.astype(np.int64) * (plan.row_rates > 0)

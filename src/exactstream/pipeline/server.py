@@ -233,7 +233,7 @@ class _PipelineServer:
                 trainer.link.send_message("wake_reader")
 
     def _release_consumed_steps(self) -> None:
-        """Follow the fastest trainer, and reuse the memory of the steps that all have consumed."""
+        """Prefetch for the fastest trainer, and free the steps that all trainers have taken."""
         counts = [trainer.taken_step_count for trainer in self._trainers]
         if not counts or self._pipeline is None:
             return

@@ -13,7 +13,7 @@ from exactstream.order.state import JobSettings
 from exactstream.order.steps import SOURCE_INDEX, Step, StepBoundary, compute_release_round
 
 REQUIRED_STEP_COUNT = 2  # Built whatever the limits, so that no rank can block another.
-_REFILL_SHARE = 1 / 5  # Of the queued steps. Their consumption wakes the pipeline.
+_REFILL_SHARE = 1 / 5  # The pipeline is woken after this fraction of the queued steps is taken.
 
 
 class PrefetchedStep(NamedTuple):
@@ -32,7 +32,7 @@ class PipelineStatus(NamedTuple):
         step_count: The steps built so far.
         released_step_count: The last argument of `Pipeline.release_steps`.
         item_count, byte_count: Those of all built steps, plus those in memory but in no step.
-        waiting_event_count: While it waits for other ranks, 1 plus the planner's events so far.
+        waiting_event_count: 0, or during a wait for other ranks, 1 plus the handled planner events.
         max_release_interval: The most steps between two calls of `release_steps`.
         is_waiting_for_replica: Whether the slowest replica keeps it from reading on. Only a
             pipeline process sets this field and the following ones.

@@ -16,10 +16,10 @@ from exactstream.pipeline.settings import PipelineSettings
 from exactstream.reading.source_rows import SourceRow
 from exactstream.threads import map_requests
 from exactstream.transform.call_monitor import describe_task_row
-from exactstream.transform.caller import TransformCaller, TransformResult
+from exactstream.transform.caller import TransformCaller, TransformResult, TransformTask
 from exactstream.transform.digests import compute_value_digest
-from exactstream.transform.executor import TransformPool, TransformTask
-from exactstream.transform.failure_classifier import VerdictResolver
+from exactstream.transform.executor import TransformPool
+from exactstream.transform.failure_classifier import FailureClassifier
 from exactstream.transform.isolation import isolate_tokenizers
 from exactstream.transform.results import Definitions, MissingResult, PickledResult, pickle_result
 
@@ -54,7 +54,7 @@ class TrainerPool(TransformPool):
 
         return self._threads.submit_task(compute_result)
 
-    def recompute_result(self, resolver: VerdictResolver, row: SourceRow, problem: str) -> Any:
+    def recompute_result(self, classifier: FailureClassifier, row: SourceRow, problem: str) -> Any:
         """Transform a good row again. `problem` says why its result did not reach the trainer."""
         if self._process_count:
             location = row.describe_location()
@@ -66,9 +66,9 @@ class TrainerPool(TransformPool):
                 "If that applies to most rows, TransformOptions(process_count=0) is faster",
                 problem,
             )
-        [value], failures = resolver.transform_rows([row])
+        [value], failures = classifier.transform_rows([row])
         if (failure := failures.get(0)) is not None:
-            value, failure = resolver.resolve_failure(row, failure)
+            value, failure = classifier.classify_failure(row, failure)
         if failure is not None:
             raise TransformError(
                 f"the transform accepted {row.describe_location()} in another process, but fails "
@@ -101,6 +101,6 @@ def replace_missing_results(
         problem, results[offset] = results[offset].problem, row
         if pool:
             index = indexes[names[offset]]
-            resolver = VerdictResolver(pool, settings.job, names[offset], index, ())
+            classifier = FailureClassifier(pool, settings.job, names[offset], index, ())
             source_row = SourceRow(index, row_ids[offset], epochs[offset], row)
-            results[offset] = pool.recompute_result(resolver, source_row, problem)
+            results[offset] = pool.recompute_result(classifier, source_row, problem)

@@ -39,7 +39,7 @@ def create_rendezvous(resources: LoaderResources, settings: RunSettings) -> Rend
 
 
 def release_subkey(resources: LoaderResources) -> None:
-    """Undo the count of `create_rendezvous`, which a worker whose constructor raised never made."""
+    """Decrement `_reader_counts` after a `LaunchError`: the failed worker never incremented it."""
     if not resources.saves_checkpoints:
         _reader_counts[_identify_reader(resources)] -= 1
 

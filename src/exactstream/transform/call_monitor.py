@@ -7,10 +7,9 @@ it has crashed or never releases its GIL.
 import logging
 import pickle
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
-from typing import Any, NamedTuple
 
 from exactstream.errors import ExactStreamError, TransformError
 from exactstream.index import Index
@@ -18,6 +17,7 @@ from exactstream.ipc.shared_memory import SharedMemory
 from exactstream.options import TransformOptions
 from exactstream.reading.source_rows import describe_row
 from exactstream.threads import DaemonThreadPool
+from exactstream.transform.caller import RowKeys
 
 _RECORD_BYTES = 256 << 10  # Only the pages that are written take memory.
 _HEADER_BYTES = 32
@@ -25,14 +25,6 @@ _ROW_INDEX, _TASK_NUMBER, _KEY_BYTES, _TOTAL_NANOSECONDS = range(4)
 _SLOW_CALL_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
-
-
-class RowKeys(NamedTuple):
-    """Identifies a task's rows to another process."""
-
-    source_names: Sequence[str]
-    source_indices: Any  # A list or an array, with an index into `source_names` for each row.
-    row_ids: Any
 
 
 def describe_task_row(indexes: Mapping[str, Index], keys: RowKeys | None, row_index: int) -> str:

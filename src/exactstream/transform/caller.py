@@ -43,6 +43,25 @@ RowFunction = Callable[..., Any]
 SourceRuns = Sequence[tuple[str, int]]  # The source and the count of consecutive rows.
 
 
+class RowKeys(NamedTuple):
+    """Identifies a task's rows to another process."""
+
+    source_names: Sequence[str]
+    source_indices: Any  # A list or an array, with an index into `source_names` for each row.
+    row_ids: Any
+
+
+class TransformTask(NamedTuple):
+    rows: list[Any]
+    contexts: list[RowContext] | None
+    describe_row: Callable[[int], str]
+    is_unbatched: bool = False  # Whether a batched transform gets one row per call.
+    row_keys: RowKeys | None = None
+    source_runs: SourceRuns = ()
+    is_filter_only: bool = False  # Whether the rows that a filter keeps get the result None.
+    unfiltered_sources: Collection[str] = ()  # Their filters are not applied.
+
+
 class _Call(NamedTuple):
     """The arguments of `transform_rows`, and its result so far."""
 
@@ -82,28 +101,20 @@ class TransformCaller:
         for function in self.list_functions():
             self._resolve_function(function)
 
-    def transform_rows(
-        self,
-        rows: list[Any],
-        contexts: list[RowContext] | None,
-        is_unbatched: bool,
-        source_runs: SourceRuns,
-        is_filter_only: bool,
-        unfiltered_sources: Collection[str],
-        progress: memoryview,
-    ) -> TransformResult:
+    def transform_rows(self, task: TransformTask, progress: memoryview) -> TransformResult:
         """Return a value per row, and the failures by index. `progress[0]` is the current index."""
-        call = _Call(rows, contexts, is_unbatched, progress, [None] * len(rows), {})
+        rows = task.rows
+        call = _Call(rows, task.contexts, task.is_unbatched, progress, [None] * len(rows), {})
         if not self.source_functions:
             self._call_transform(self.function, call, range(len(rows)))
             return call.values, call.failures
         start = 0
-        for source_name, row_count in source_runs:
+        for source_name, row_count in task.source_runs:
             predicate, function = self._get_functions(source_name)
             indices: Sequence[int] = range(start, start := start + row_count)
-            if predicate is not None and source_name not in unfiltered_sources:
+            if predicate is not None and source_name not in task.unfiltered_sources:
                 indices = self._call_filter(self._resolve_function(predicate), call, indices)
-            if not is_filter_only:
+            if not task.is_filter_only:
                 self._call_transform(function, call, indices)
         return call.values, call.failures
 

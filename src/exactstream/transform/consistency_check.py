@@ -2,9 +2,8 @@
 
 from collections.abc import Callable
 
-from exactstream.transform.caller import TransformResult
+from exactstream.transform.caller import TransformResult, TransformTask
 from exactstream.transform.digests import compute_value_digest
-from exactstream.transform.executor import TransformTask
 from exactstream.transform.failures import FILTERED, FailureKind
 
 # A difference must repeat this often. Otherwise it is a rare random choice or a transient fault.

@@ -1,31 +1,21 @@
 """Runs transform tasks in the calling thread, in a thread pool or in child processes."""
 
 import threading
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
-from typing import Any, NamedTuple
 
 from exactstream.errors import TransformError
 from exactstream.options import TransformOptions
 from exactstream.threads import DaemonThreadPool
-from exactstream.transform.call_monitor import CallRecord, CallTable, RowKeys
-from exactstream.transform.caller import RowContext, SourceRuns, TransformCaller, TransformResult
+from exactstream.transform.call_monitor import CallRecord, CallTable
+from exactstream.transform.caller import (
+    TransformCaller,
+    TransformResult,
+    TransformTask,
+)
 from exactstream.transform.failures import Failure
 from exactstream.transform.pool_process import TransformProcess
-
-__all__ = ["RowKeys", "TransformPool", "TransformTask"]
-
-
-class TransformTask(NamedTuple):
-    rows: list[Any]
-    contexts: list[RowContext] | None
-    describe_row: Callable[[int], str]
-    is_unbatched: bool = False  # Whether a batched transform gets one row per call.
-    row_keys: RowKeys | None = None
-    source_runs: SourceRuns = ()
-    is_filter_only: bool = False  # Whether the rows that a filter keeps get the result None.
-    unfiltered_sources: Collection[str] = ()  # Their filters are not applied.
 
 
 class TransformPool:
@@ -83,19 +73,11 @@ class TransformPool:
             if isinstance(self.caller, bytes):
                 process = TransformProcess(self.caller, self.calls.memory, record.offset)
                 self._processes[record] = process
-        arguments = (
-            task.rows,
-            task.contexts,
-            task.is_unbatched,
-            task.source_runs,
-            task.is_filter_only,
-            task.unfiltered_sources,
-        )
         record.start_task(task.row_keys)
         try:
             if isinstance(self.caller, bytes):
-                return self._processes[record].transform_rows(*arguments)
-            return self.caller.transform_rows(*arguments, record.progress)
+                return self._processes[record].transform_rows(task)
+            return self.caller.transform_rows(task, record.progress)
         except TransformError as error:
             call_size = 1 if task.is_unbatched else self.options.batch_size or 1
             row_indices = range(record.progress[0], len(task.rows))[:call_size]

@@ -1,7 +1,7 @@
 """Decides whether a failed call of the transform is the fault of the row or of the host.
 
-A *control row* is a row that the transform has accepted. For an exception of a source's filter,
-it is any row for which the filter has returned. See journal/bad-row-verdicts.md.
+A known-good row is one that the transform has accepted. For an exception of a source's filter, it
+is any row for which the filter has returned. See journal/bad-row-verdicts.md.
 """
 
 import math
@@ -21,18 +21,19 @@ from exactstream.index import Index
 from exactstream.order.shuffle import derive_key
 from exactstream.order.state import JobSettings, RowOutcome
 from exactstream.reading.source_rows import SourceRow, read_rows
-from exactstream.transform.caller import RowContext, TransformResult
-from exactstream.transform.executor import RowKeys, TransformPool, TransformTask
+from exactstream.transform.caller import RowContext, RowKeys, TransformResult, TransformTask
+from exactstream.transform.executor import TransformPool
 from exactstream.transform.failures import FILTERED, Failure, FailureKind, reclassify_quotation
 
 _FIRST_RETRY_SECONDS = 0.1
 _MAX_RETRY_SECONDS = 30.0
-# A trial calls the transform on a control row, on the failed row 2 or 3 times, and on another
-# control row. A cause that has made a row bad, and has never been transient, needs one trial.
-_NEW_CAUSE_TRIAL_COUNT = 4
-_TRANSIENT_CAUSE_TRIAL_COUNT = 12
-_MAX_TRIAL_COUNT = 64
-_MAX_CONTROL_COUNT = 32
+# An attempt transforms a known-good row, the failed row 2 or 3 times, and another known-good row.
+# A row is bad once only it has failed in this many attempts. A cause that has made an earlier row
+# bad, and has never been transient, needs one attempt.
+_NEW_CAUSE_ATTEMPT_COUNT = 4
+_TRANSIENT_CAUSE_ATTEMPT_COUNT = 12
+_MAX_ATTEMPT_COUNT = 64
+_MAX_GOOD_ROW_COUNT = 32
 # Some faults end after a number of calls instead of a time, as in a pool of stale connections.
 _RECOVERY_CALL_COUNTS = [2**exponent for exponent in range(10)]
 _MAX_RECOVERY_TASK_BYTES = 16 << 20
@@ -41,7 +42,7 @@ _SEARCH_RANGE_LENGTH = 64
 _EXPECTED_GOOD_RANGE_COUNT = 24
 
 
-class Verdict(NamedTuple):
+class RowResult(NamedTuple):
     """The transform's result for a good row, or the failure of a bad or filtered one."""
 
     value: Any
@@ -53,11 +54,11 @@ def create_row_context(seed: int, source: str, epoch: int, row_id: int) -> RowCo
     return RowContext(derive_key(source_key, seed, epoch, row_id), row_id, epoch, source)
 
 
-class VerdictResolver:
+class FailureClassifier:
     """Repeats the failed calls of one source's transform. Only the prefetch thread calls it.
 
     Attributes:
-        first_accepted_id: Resolves with the first argument of `suggest_control`.
+        first_accepted_id: Resolves with the first argument of `suggest_good_row`.
     """
 
     def __init__(
@@ -68,26 +69,26 @@ class VerdictResolver:
         index: Index,
         saved_sample: Iterable[RowOutcome],
     ) -> None:
-        """`saved_sample` provides a control row from before the resume."""
+        """`saved_sample` provides a known-good row from before the resume."""
         self.first_accepted_id: Future[int] = Future()
         self.pool = pool
         self._settings = settings
         self._source_name = source_name
         self._index = index
-        self._saved_control_ids = [
+        self._saved_good_row_ids = [
             o.row_id for o in saved_sample if not (o.error_type or o.is_filtered)
         ]
-        self._controls: deque[SourceRow] = deque(maxlen=_MAX_CONTROL_COUNT)
-        self._filter_controls: deque[SourceRow] = deque()  # Used while `_controls` is empty.
-        self._trial_counts: dict[str, int] = {}  # By cause.
+        self._good_rows: deque[SourceRow] = deque(maxlen=_MAX_GOOD_ROW_COUNT)
+        self._filter_good_rows: deque[SourceRow] = deque()  # Used while `_good_rows` is empty.
+        self._attempt_counts: dict[str, int] = {}  # By cause.
         self._recovery_time = -math.inf
 
-    def add_controls(self, rows: Iterable[SourceRow]) -> None:
-        self._controls.extend(rows)
+    def add_good_rows(self, rows: Iterable[SourceRow]) -> None:
+        self._good_rows.extend(rows)
 
-    def suggest_control(self, row_id: int) -> None:
-        """Note a row that the transform has accepted. Behind a filter, a search can be long."""
-        self._saved_control_ids = [row_id]
+    def suggest_good_row(self, row_id: int) -> None:
+        """Record a known-good row, which `find_good_row` could take long to find past a filter."""
+        self._saved_good_row_ids = [row_id]
         if not self.first_accepted_id.done():
             self.first_accepted_id.set_result(row_id)
 
@@ -120,63 +121,63 @@ class VerdictResolver:
             unfiltered_sources=unfiltered_sources,
         )
 
-    def resolve_failure(
+    def classify_failure(
         self, row: SourceRow, failure: Failure, nearby_rows: Iterable[SourceRow] = ()
-    ) -> Verdict:
-        """Transform `row` again until it succeeds, or fails between successful control rows.
+    ) -> RowResult:
+        """Transform `row` again until it succeeds, or fails between successful known-good rows.
 
-        `nearby_rows` cost no read. They are tried first if there is no control row yet.
+        `nearby_rows` cost no read. They are tried first if there is no known-good row yet.
 
         Raises:
-            TransformError: An environment error or a control row's failure outlasts the retries.
+            TransformError: An environment error or a known-good row's failure outlasts all retries.
             TooManyBadRowsError: The transform accepts no row of the source.
         """
         failure = _check_quotation(failure, row)
-        retry_count = trial_count = passed_count = 0
+        retry_count = attempt_count = confirmed_count = 0
         row_failures = [failure]
-        # The fault that failed this row may have ended while an earlier row was retried.
-        is_outdated = time.monotonic() - self._recovery_time < _MAX_RECOVERY_SECONDS
-        while passed_count < self._trial_counts.get(failure.cause, _NEW_CAUSE_TRIAL_COUNT):
+        # Skip the first delay: the fault may have ended while an earlier row was retried.
+        has_just_recovered = time.monotonic() - self._recovery_time < _MAX_RECOVERY_SECONDS
+        while confirmed_count < self._attempt_counts.get(failure.cause, _NEW_CAUSE_ATTEMPT_COUNT):
             calls, offsets = [row], range(1)
             if failure.kind is FailureKind.BAD_ROW:
-                if (trial_count := trial_count + 1) > _MAX_TRIAL_COUNT:
+                if (attempt_count := attempt_count + 1) > _MAX_ATTEMPT_COUNT:
                     raise _create_host_error(row, failure, "and intermittently on good rows")
-                is_for_filter = failure.is_in_filter and not self._controls
-                controls = self._filter_controls if is_for_filter else self._controls
-                if not controls:
-                    controls.append(self.find_good_row(row.epoch, is_for_filter, nearby_rows))
-                controls.rotate(2)
-                offsets = range(1, 4 - trial_count % 2)
-                calls = [controls[0], *[row] * len(offsets), controls[-1]]
+                is_for_filter = failure.is_in_filter and not self._good_rows
+                good_rows = self._filter_good_rows if is_for_filter else self._good_rows
+                if not good_rows:
+                    good_rows.append(self.find_good_row(row.epoch, is_for_filter, nearby_rows))
+                good_rows.rotate(2)
+                offsets = range(1, 4 - attempt_count % 2)
+                calls = [good_rows[0], *[row] * len(offsets), good_rows[-1]]
             elif failure.kind is not FailureKind.BATCH:
                 self._check_retryable(row, failure, retry_count)
-                if not is_outdated:
+                if not has_just_recovered:
                     _sleep_before_retry(retry_count)
                     retry_count += 1
                     self._poll_other_row(row, nearby_rows)
-            is_outdated = False
+            has_just_recovered = False
             values, failures = self.transform_rows(calls)
             for offset in offsets:
                 if failures.get(offset, FILTERED) == FILTERED:
                     self._record_recovery(failure)
-                    return Verdict(values[offset], failures.get(offset))
+                    return RowResult(values[offset], failures.get(offset))
             repeats = [failures.pop(offset) for offset in offsets]
             failures = {offset: f for offset, f in failures.items() if f != FILTERED}
             row_failures += repeats
             failure = next((f for f in repeats if f.kind is not FailureKind.BAD_ROW), repeats[0])
-            for offset, control_failure in failures.items():
-                self._wait_for_recovery(calls[offset], control_failure)
+            for offset, good_row_failure in failures.items():
+                self._wait_for_recovery(calls[offset], good_row_failure)
             if len(calls) > 1 and not failures and failure.kind is FailureKind.BAD_ROW:
-                passed_count += 1
+                confirmed_count += 1
             elif failure.kind is not FailureKind.BAD_ROW:
-                passed_count = 0
+                confirmed_count = 0
         failure = _select_main_failure(row_failures)
-        self._trial_counts.setdefault(failure.cause, 1)
+        self._attempt_counts.setdefault(failure.cause, 1)
         create_task = partial(self._create_task, [row])
         with suppress(RecursionError):  # As in `check_sample`.
             if result := self.pool.check_failure(self._source_name, create_task, failure):
-                return Verdict(result[0][0], result[1].get(0))
-        return Verdict(None, failure)
+                return RowResult(result[0][0], result[1].get(0))
+        return RowResult(None, failure)
 
     def find_good_row(
         self, epoch: int, may_be_filtered: bool, nearby_rows: Iterable[SourceRow] = ()
@@ -185,8 +186,8 @@ class VerdictResolver:
 
         With `may_be_filtered`, a row that the filter rejects also qualifies.
         """
-        saved_rows = read_rows(self._index, self._saved_control_ids, 0)
-        failed_rows: deque[SourceRow] = deque(maxlen=_MAX_CONTROL_COUNT)
+        saved_rows = read_rows(self._index, self._saved_good_row_ids, 0)
+        failed_rows: deque[SourceRow] = deque(maxlen=_MAX_GOOD_ROW_COUNT)
         good_fraction = max(1 - self._settings.max_bad_row_fraction, 1 / self._index.row_count)
         range_count = math.ceil(_EXPECTED_GOOD_RANGE_COUNT / good_fraction)
         example, failed_row_count = "", 0
@@ -232,23 +233,23 @@ class VerdictResolver:
 
     def _record_recovery(self, failure: Failure) -> None:
         if failure.kind is not FailureKind.BATCH:
-            self._trial_counts[failure.cause] = _TRANSIENT_CAUSE_TRIAL_COUNT
+            self._attempt_counts[failure.cause] = _TRANSIENT_CAUSE_ATTEMPT_COUNT
             self._recovery_time = time.monotonic()
 
-    def _wait_for_recovery(self, control: SourceRow, failure: Failure) -> None:
-        """Return once the transform accepts `control` again, or raise after the retries."""
-        for attempt in range(self.pool.options.retry_count + 1):
-            if attempt:
-                _sleep_before_retry(attempt - 1)
-            if self._poll_rows([control]):
+    def _wait_for_recovery(self, good_row: SourceRow, failure: Failure) -> None:
+        """Return once the transform accepts `good_row` again, or raise after the retries."""
+        for retry_count in range(self.pool.options.retry_count + 1):
+            if retry_count:
+                _sleep_before_retry(retry_count - 1)
+            if self._poll_rows([good_row]):
                 self._record_recovery(failure)
                 return
-        raise _create_host_error(control, failure, "which it accepted earlier")
+        raise _create_host_error(good_row, failure, "which it accepted earlier")
 
     def _poll_other_row(self, row: SourceRow, nearby_rows: Iterable[SourceRow]) -> None:
         """Wait for a fault that affects all rows to end, without using up the retries of `row`."""
         first_rows = next(self._iterate_search_ranges(row.epoch, 1))  # A task can have one row.
-        for other in chain(self._controls, nearby_rows, first_rows):
+        for other in chain(self._good_rows, nearby_rows, first_rows):
             if other.row_id != row.row_id and not other.decode_error:
                 self._poll_rows([other])
                 return

@@ -24,7 +24,7 @@ _MAX_CAUSE_FRAME_COUNT = 8
 
 
 class FailureKind(Enum):
-    BAD_ROW = "bad row"  # The row is bad if `VerdictResolver` can repeat the failure.
+    BAD_ROW = "bad row"  # The row is bad if `FailureClassifier` can repeat the failure.
     ENVIRONMENT = "environment"  # The row may succeed on another attempt, and is never bad.
     BATCH = "batch"  # Some row of the same call failed.
     EXIT = "exit"  # `SystemExit` or another exception that asks the program to stop.

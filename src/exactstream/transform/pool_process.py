@@ -1,13 +1,13 @@
 """Both sides of one process of a transform pool."""
 
 import pickle
-from typing import Any, cast
+from typing import cast
 
 from exactstream.errors import TransformError, describe_error
 from exactstream.ipc.child_process import ChildProcess
 from exactstream.ipc.rpc import Link, LinkClosedError
 from exactstream.ipc.shared_memory import SharedMemory
-from exactstream.transform.caller import TransformCaller, TransformResult
+from exactstream.transform.caller import TransformCaller, TransformResult, TransformTask
 from exactstream.transform.results import load_transform, pickle_results
 
 
@@ -18,9 +18,9 @@ class TransformProcess(ChildProcess):
         super().__init__(f"{__name__}:serve_transform", {"TOKENIZERS_PARALLELISM": "false"})
         self.link.send_message("set_transform", pickled_caller, progress_offset, files=[memory])
 
-    def transform_rows(self, *arguments: object) -> TransformResult:
-        """Takes the arguments of `TransformCaller.transform_rows`, except `progress`."""
-        call = self.link.start_call("transform_rows", *arguments)
+    def transform_rows(self, task: TransformTask) -> TransformResult:
+        picklable_task = task._replace(describe_row=str, row_keys=None)
+        call = self.link.start_call("transform_rows", picklable_task)
         try:
             while not call.done():
                 self.link.handle_message(None)
@@ -42,12 +42,11 @@ class _TransformService:
         self._caller: TransformCaller | bytes = pickled_caller
         self._progress = SharedMemory(descriptor).get_view(progress_offset, 8).cast("q")
 
-    def transform_rows(self, *arguments: Any) -> bytes:
+    def transform_rows(self, task: TransformTask) -> bytes:
         """Return the pickled result, or raise with `progress[0]` at the responsible row."""
         if isinstance(self._caller, bytes):
             self._caller = load_transform(self._caller)
-        arguments += (self._progress,)
-        result = self._caller.transform_rows(*arguments)
+        result = self._caller.transform_rows(task, self._progress)
         try:
             return b"".join(pickle_results(result))
         except Exception:

@@ -20,7 +20,7 @@ from exactstream.order.packing import convert_token_ids
 from exactstream.order.state import JobSettings, JobState
 from exactstream.reading.source_rows import SourceRow, read_rows
 from exactstream.transform.digests import compute_value_digest
-from exactstream.transform.failure_classifier import VerdictResolver
+from exactstream.transform.failure_classifier import FailureClassifier
 from exactstream.transform.probes import (
     answer_probe,
     choose_sample,
@@ -46,24 +46,24 @@ class ProbeQueue:
         job: JobSettings,
         state: JobState,
         indexes: Mapping[str, Index],
-        resolvers: Mapping[str, VerdictResolver],
+        classifiers: Mapping[str, FailureClassifier],
         lists_as_numpy: bool,
         submit_read: Callable[[Callable[[], Any]], Future[Any]],
         send_event: Callable[[AuditEvent], None],
     ) -> None:
         self._indexes = indexes
-        self._resolvers = resolvers
+        self._classifiers = classifiers
         self._lists_as_numpy = lists_as_numpy
         self._submit_read = submit_read
         self._send_event = send_event
         self._probes: list[_PendingProbe] = []
         self._sample_reads: dict[str, Future[list[SourceRow]]] = {}
-        self._packs_plain_rows = job.packing is not None and not resolvers
+        self._packs_plain_rows = job.packing is not None and not classifiers
         self._stored_digests = {(o.row_id, o.digest) for s in state.samples.values() for o in s}
-        needs_samples = any(resolver.pool.needs_samples for resolver in resolvers.values())
+        needs_samples = any(classifier.pool.needs_samples for classifier in classifiers.values())
         self._awaited_samples = set(list_sampled_sources(job, state) if needs_samples else ())
-        for name, resolver in resolvers.items():
-            resolver.first_accepted_id.add_done_callback(partial(self._report_accepted_row, name))
+        for name, classifier in classifiers.items():
+            classifier.first_accepted_id.add_done_callback(partial(self._report_accepted_row, name))
 
     @property
     def is_blocking(self) -> bool:
@@ -109,9 +109,9 @@ class ProbeQueue:
             if not probe.rows.done():
                 return None
         rows = probe.rows.result() if probe.rows else load_rows()
-        resolver = self._resolvers.get(request.source)
+        classifier = self._classifiers.get(request.source)
         compute_digest = self._choose_digest_function(rows)
-        report = answer_probe(request, rows, resolver, self._lists_as_numpy, compute_digest)
+        report = answer_probe(request, rows, classifier, self._lists_as_numpy, compute_digest)
         if request.is_sample:
             self._awaited_samples.discard(request.source)
         return report

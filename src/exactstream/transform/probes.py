@@ -9,7 +9,7 @@ from exactstream.index import Index
 from exactstream.order.events import ProbeReport, ProbeRequest, RowContent
 from exactstream.order.state import RowOutcome
 from exactstream.reading.source_rows import SourceRow, decode_content, encode_content, read_rows
-from exactstream.transform.failure_classifier import Verdict, VerdictResolver
+from exactstream.transform.failure_classifier import FailureClassifier, RowResult
 from exactstream.transform.failures import FILTERED, FailureKind, describe_decode_error
 
 _MAX_CANDIDATE_COUNT = 256
@@ -39,25 +39,23 @@ def load_probe_rows(request: ProbeRequest, index: Index, lists_as_numpy: bool) -
 def answer_probe(
     request: ProbeRequest,
     rows: list[SourceRow],
-    resolver: VerdictResolver | None,
+    classifier: FailureClassifier | None,
     lists_as_numpy: bool,
     compute_digest: Callable[[Any], int],
 ) -> ProbeReport:
     """Transform `rows`, on the prefetch thread. A row with an environment error has no outcome."""
-    if request.is_sample and resolver:
-        resolver.check_sample([row for row in rows if not row.decode_error])
-    verdicts = _resolve_rows(rows, resolver)
-    if request.is_sample and resolver:
-        if not request.row_ids and all(
-            v.failure not in (None, FILTERED) for v in verdicts.values()
-        ):
-            good_row = resolver.find_good_row(request.epoch, may_be_filtered=True)
-            verdicts |= _resolve_rows([good_row], resolver)
-        resolver.add_controls(row for row, verdict in verdicts.items() if not verdict.failure)
-    rows = sorted({row.row_id: row for row in verdicts}.values(), key=lambda row: row.row_id)
+    if request.is_sample and classifier:
+        classifier.check_sample([row for row in rows if not row.decode_error])
+    results = _classify_rows(rows, classifier)
+    if request.is_sample and classifier:
+        if not request.row_ids and all(v.failure not in (None, FILTERED) for v in results.values()):
+            good_row = classifier.find_good_row(request.epoch, may_be_filtered=True)
+            results |= _classify_rows([good_row], classifier)
+        classifier.add_good_rows(row for row, result in results.items() if not result.failure)
+    rows = sorted({row.row_id: row for row in results}.values(), key=lambda row: row.row_id)
     outcomes, example = [], ""
     for row in rows:
-        value, failure = verdicts[row]
+        value, failure = results[row]
         if failure == FILTERED:
             outcomes.append(RowOutcome(row.row_id, None, 0, is_filtered=True))
             continue
@@ -93,23 +91,23 @@ def choose_sample(index: Index) -> list[SourceRow]:
     return sample[:_MAX_SAMPLE_COUNT]
 
 
-def _resolve_rows(
-    rows: list[SourceRow], resolver: VerdictResolver | None
-) -> dict[SourceRow, Verdict]:
-    verdicts = {
-        row: Verdict(None, describe_decode_error(row.decode_error))
+def _classify_rows(
+    rows: list[SourceRow], classifier: FailureClassifier | None
+) -> dict[SourceRow, RowResult]:
+    results = {
+        row: RowResult(None, describe_decode_error(row.decode_error))
         for row in rows
         if row.decode_error
     }
     rows = [row for row in rows if not row.decode_error]
-    if resolver is None:
-        return verdicts | {row: Verdict(row.copy_row()) for row in rows}
-    values, failures = resolver.transform_rows(rows)
+    if classifier is None:
+        return results | {row: RowResult(row.copy_row()) for row in rows}
+    values, failures = classifier.transform_rows(rows)
     failure_count = sum(failure != FILTERED for failure in failures.values())
     good_rows = [row for offset, row in enumerate(rows) if offset not in failures]
     for offset, row in enumerate(rows):
         if failures.get(offset, FILTERED) == FILTERED:
-            verdicts[row] = Verdict(values[offset], failures.get(offset))
+            results[row] = RowResult(values[offset], failures.get(offset))
         elif failures[offset].kind is FailureKind.BAD_ROW or failure_count > len(good_rows):
-            verdicts[row] = resolver.resolve_failure(row, failures[offset], good_rows or rows)
-    return verdicts
+            results[row] = classifier.classify_failure(row, failures[offset], good_rows or rows)
+    return results

@@ -1,7 +1,7 @@
 """Recognizes the exceptions with which storage and HTTP clients report a failed request.
 
 Many derive from `Exception` alone, and a fault of their server affects only the rows that need it.
-Control rows therefore cannot distinguish such a fault from bad data.
+Known-good rows therefore cannot distinguish such a fault from bad data.
 """
 
 import re

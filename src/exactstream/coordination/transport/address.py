@@ -112,9 +112,10 @@ def _is_own_external_address(host: str) -> bool:
     address = ipaddress.ip_address(host)
     if address.is_loopback or address.is_link_local:
         return False
+    family = socket.AF_INET if address.version == 4 else socket.AF_INET6
     try:
-        with socket.socket(socket.AF_INET if address.version == 4 else socket.AF_INET6) as trial:
-            trial.bind((host, 0))
+        with socket.socket(family) as test_socket:
+            test_socket.bind((host, 0))
     except OSError:
         return False
     return True
