@@ -21,7 +21,11 @@ from exactstream import (
     iterate_bad_rows,
     roll_back_to_checkpoint,
 )
+from exactstream.checkpoint.log import read_records
+from exactstream.checkpoint.manifest import read_manifest
 from exactstream.errors import ConfigurationError, DamagedCheckpointError, DataError, TransformError
+from exactstream.order.state import OmittedSteps
+from exactstream.storage import open_store
 from tests.support.loader_jobs import create_corpus, run_ranks
 
 
@@ -412,3 +416,56 @@ def test_skips_of_one_step_on_two_branches_withhold_both(
     skipped_ids = chain(*map(first.get, range(5, 8)), *map(second.get, second_steps))
     assert sorted(chain(*steps.values())) == sorted({*chain(*second.values())} - {*skipped_ids})
     assert set(range(2, 14)) - steps.keys() == {*range(5, 8), *second_steps}
+
+
+@pytest.fixture
+def branches(index_location, tmp_path):
+    """Skip steps 5 to 7 with one batch size, and restore a branch that had another."""
+    job = {"global_batch_size": 8, "split_count": 8, "checkpoint_location": tmp_path}
+    job |= {"index_location": index_location}
+    _, base = run_steps(job, 2)
+    first_steps, child = run_steps(job, 1, global_batch_size=24)
+    restored_steps = first_steps | run_steps(job, global_batch_size=24)[0]
+    skip_steps(job, base, None)
+    other_steps, _ = run_steps(job)
+    skip_steps(job, base, range(5, 8))
+    skip_steps(job, child, None)
+    return job, base, child, restored_steps, other_steps
+
+
+def check_remaining_steps(branches, skipped_steps):
+    job, _, _, restored_steps, other_steps = branches
+    steps = run_steps(job, 2)[0] | run_steps(job)[0]
+    expected_ids = {*list_row_ids(other_steps, range(5, 8))}
+    expected_ids &= {*list_row_ids(restored_steps, skipped_steps)}
+    assert list_row_ids(steps) == sorted(expected_ids)
+    assert set(range(2, max(steps))) - steps.keys() == {*range(5, 8), *skipped_steps}
+
+
+@pytest.mark.parametrize("steps", [range(6, 7), range(4, 9)])
+def test_a_repeated_skip_adds_its_rows_to_those_of_another_branch(branches, steps):
+    job, base, child, *_ = branches
+    skip_steps(job, child, steps)
+    run_steps(job, 1, global_batch_size=16)
+    skip_steps(job, base, steps)
+    check_remaining_steps(branches, steps)
+
+
+@pytest.mark.parametrize("repeated_steps", [range(5, 8), range(6, 7)])
+def test_repeating_a_skip_of_two_branches_stores_no_definition(branches, tmp_path, repeated_steps):
+    job, base, *_ = branches
+    for steps in (range(5, 8), repeated_steps):
+        skip_steps(job, base, steps)
+        assert len(list((tmp_path / "skips").iterdir())) == 2
+    check_remaining_steps(branches, range(5, 8))
+
+
+def test_omitted_steps_count_the_rows_of_both_branches(branches, tmp_path):
+    """The count bounds the steps that a rank may release without the planner's confirmation."""
+    job, base, *_ = branches
+    skip_steps(job, base, range(5, 8))
+    run_steps(job, 1)
+    store = open_store(tmp_path)
+    *_, record = read_records(store)
+    state = read_manifest(store, record.latest).state
+    assert state.omitted_steps == (OmittedSteps(5, 8, 3 * (8 + 24)),)

@@ -41,7 +41,7 @@ def upgrade_skips(
     `other_settings`.
     """
     saved, skips = manifest.settings_changes[-1].settings, list(entry.skips)
-    for steps in _list_undefined_steps(entry, entry.skipped_steps):
+    for steps in _list_undefined_steps(entry.step, skips, entry.skipped_steps):
         settings = find_settings(entry.skip_settings, [saved, *other_settings], exclusions)
         runs = [RunOrder(entry.step, settings, exclusions, ())]
         definition = SkipDefinition(*steps, entry.checkpoint_id, runs, 0, manifest.state, saved)
@@ -80,12 +80,10 @@ def add_skipped_steps(
         )
     ]
     first_run_index, origin = 0, manifest
-    branch_keys = {skip.key for skip in applied_skips}  # Of the skips that the branch has obeyed.
     records = _find_descendant_runs(store, skip_store, last, entry)
     for record, resumed in records:
         if resumed.step >= steps.stop:
             break
-        branch_keys.update(skip.key for skip in resumed.skips)
         run = _describe_run(store, skip_store, record, resumed, [last.latest, records[-1][1]])
         if resumed.checkpoint_id == entry.checkpoint_id:
             runs = [run]
@@ -98,36 +96,45 @@ def add_skipped_steps(
     for run in reversed(runs):
         for skip in run.withheld_skips:
             entry = _repeat_skip(skip_store, entry, skip, steps)
-    saved, skips = origin.settings_changes[-1].settings, []
-    new_bounds = _list_undefined_steps(entry, [(steps.start, steps.stop)])
-    for skip in entry.skips:
-        start, stop = max(skip.start, steps.start), min(skip.stop, steps.stop)
-        if start < stop and skip.key not in branch_keys:
-            other = skip_store.read_definition(skip)
-            own_runs, other_runs = ([r for r in v if r.step < stop] for v in (runs, other.runs))
-            if other.runs[0].step >= entry.step and own_runs != other_runs:
-                # These steps had other rows on the branch of `skip`. Both sets are withheld, by
-                # skips with equal bounds, whose step numbers are omitted once.
-                new_bounds.append((start, stop))
-                parts = pairwise(sorted({skip.start, start, stop, skip.stop}))
-                skips += [replace(skip, start=first, stop=last) for first, last in parts]
-                continue
-        skips.append(skip)
-    for bounds in new_bounds:
+    saved, skips = origin.settings_changes[-1].settings, list(entry.skips)
+
+    def has_branch_rows(skip: Skip) -> bool:
+        """Return whether `skip` names the rows that its steps had on this branch."""
+        stop, skip_runs = min(skip.stop, steps.stop), skip_store.read_definition(skip).runs
+        if skip_lists := [resumed.skips for _, resumed in records if resumed.step < stop]:
+            was_applied = any(other.key == skip.key for other in skip_lists[-1])
+        else:
+            was_applied = skip in applied_skips or skip_runs[0].step < entry.step
+        own_runs, other_runs = ([r for r in v if r.step < stop] for v in (runs, skip_runs))
+        return was_applied or own_runs == other_runs
+
+    branch_skips = [s for s in skips if s.stop > steps.start and has_branch_rows(s)]
+    for bounds in _list_undefined_steps(entry.step, branch_skips, [(steps.start, steps.stop)]):
         definition = SkipDefinition(
             *bounds, entry.checkpoint_id, runs, first_run_index, origin.state, saved
         )
         skips.append(skip_store.add_definition(definition))
     skip_store.write_objects()
     skipped_steps = sorted({*entry.skipped_steps, (steps.start, steps.stop)})
-    return replace(entry, skipped_steps=tuple(skipped_steps), skips=tuple(dict.fromkeys(skips)))
+    return replace(entry, skipped_steps=tuple(skipped_steps), skips=_align_bounds(skips))
+
+
+def _align_bounds(skips: list[Skip]) -> tuple[Skip, ...]:
+    """Divide overlapping `skips` of different branches, so that bounds are equal or disjoint."""
+    bounds = sorted({step for skip in skips for step in (skip.start, skip.stop)})
+    parts = (
+        replace(skip, start=start, stop=stop)
+        for skip in skips
+        for start, stop in pairwise(step for step in bounds if skip.start <= step <= skip.stop)
+    )
+    return tuple(dict.fromkeys(parts))
 
 
 def _list_undefined_steps(
-    entry: CheckpointEntry, bounds: Iterable[tuple[int, int]]
+    first_step: int, skips: Iterable[Skip], bounds: Iterable[tuple[int, int]]
 ) -> list[tuple[int, int]]:
-    """Return the parts of the step ranges `bounds` that are ahead of `entry` and in no skip."""
-    defined = [(0, entry.step), *((skip.start, skip.stop) for skip in entry.skips)]
+    """Return the parts of the step ranges `bounds` from `first_step` on that `skips` lack."""
+    defined = [(0, first_step), *((skip.start, skip.stop) for skip in skips)]
     steps = RowRanges(*np.array([(0, 0), *bounds]).T).subtract_rows(RowRanges(*np.array(defined).T))
     return [(start, stop) for start, stop in steps.bounds.reshape(-1, 2).tolist()]
 
@@ -138,9 +145,10 @@ def _repeat_skip(
     """Add those of `steps` that a later run omitted. They still name the rows of its `skip`."""
     is_origin = skip_store.read_definition(skip).checkpoint_id == entry.checkpoint_id
     overlap = (max(skip.start, steps.start), min(skip.stop, steps.stop))
+    existing = [other for other in entry.skips if other.key == skip.key]
     added = (
         Skip(*bounds, skip.key, None if is_origin else entry.step)
-        for bounds in _list_undefined_steps(entry, [overlap])
+        for bounds in _list_undefined_steps(entry.step, existing, [overlap])
     )
     return replace(entry, skips=(*entry.skips, *added))
 

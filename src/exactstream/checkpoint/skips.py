@@ -5,7 +5,7 @@ that has the same order as the definition consumes the steps without delivering 
 steps keep their rows. Any other run withholds the stored rows and omits the steps' numbers.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 
@@ -163,15 +163,18 @@ class SkipStore:
             ConfigurationError: The settings of `run` would repeat or lose rows.
         """
         parts: defaultdict[str, list[IntArray]] = defaultdict(list)
+        row_counts: Counter[tuple[int, int]] = Counter()  # Skips of two branches can share bounds.
         for skip in run.withheld_skips:
             fragments = dict(self.iterate_fragments(skip, self._list_remaining(skip, state)))
             for name, matrix in fragments.items():
                 _check_fingerprint(run.settings, self._read_sources(skip)[name].phase.settings)
                 parts[name].append(matrix[matrix[:, step_rows.STEP] >= (skip.withheld_step or 0)])
             if not skip.is_omitted(state):
-                steps = OmittedSteps(skip.start, skip.stop, sum(map(len, fragments.values())))
-                state = replace(state, omitted_steps=tuple(sorted((*state.omitted_steps, steps))))
-                state = restart_round(state, [s.settings.name for s in state.phase.sources])
+                row_counts[skip.start, skip.stop] += sum(map(len, fragments.values()))
+        if row_counts:
+            added = (OmittedSteps(*bounds, count) for bounds, count in row_counts.items())
+            state = replace(state, omitted_steps=tuple(sorted((*state.omitted_steps, *added))))
+            state = restart_round(state, [s.settings.name for s in state.phase.sources])
         merged = (step_rows.merge_fragments(n, np.concatenate(p)) for n, p in parts.items())
         return replace(
             create_resumed_state(run.settings, saved, state),
