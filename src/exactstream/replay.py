@@ -147,7 +147,8 @@ class StepReplayer:
             )
             if skips and skips[0].start <= steps.start:
                 omitted_steps = range(steps.start, min(steps.stop, skips[0].stop))
-                yield from self._read_omitted_steps(skips[0], omitted_steps, interval, builds)
+                skips = [skip for skip in skips if skip.start <= steps.start]
+                yield from self._read_omitted_steps(skips, omitted_steps, interval, builds)
                 steps = steps[len(omitted_steps) :]
                 continue
             stop_step = min([steps.stop, *(skip.start for skip in skips)])
@@ -165,13 +166,13 @@ class StepReplayer:
             steps = steps[len(found) :]
 
     def _read_omitted_steps(
-        self, skip: Skip, steps: range, interval: _Interval, indexes: Mapping[str, Index]
+        self, skips: list[Skip], steps: range, interval: _Interval, indexes: Mapping[str, Index]
     ) -> Iterator[ReplayedStep]:
         """Yield `steps` with the rows that are withheld for them, sorted by split."""
-        fragments = dict(self._skip_store.iterate_fragments(skip, indexes))
+        fragments = [pair for s in skips for pair in self._skip_store.iterate_fragments(s, indexes)]
         for step in steps:
             items: list[StepItem] = []
-            for name, matrix in fragments.items():
+            for name, matrix in fragments:
                 matrix = matrix[matrix[:, step_rows.STEP] == step]
                 items += _group_fragments(name, matrix, interval.settings.packing is not None)
             if not items:

@@ -469,3 +469,17 @@ def test_omitted_steps_count_the_rows_of_both_branches(branches, tmp_path):
     *_, record = read_records(store)
     state = read_manifest(store, record.latest).state
     assert state.omitted_steps == (OmittedSteps(5, 8, 3 * (8 + 24)),)
+
+
+def test_a_branch_that_applied_part_of_a_skip_has_other_rows_in_the_rest(branches):
+    job, _, child, restored_steps, _ = branches
+    skip_steps(job, child, range(5, 8))
+    _, sibling = run_steps(job, 0, global_batch_size=24)
+    run_steps(job, 1, global_batch_size=16)
+    skip_steps(job, sibling, range(0))
+    skip_steps(job, sibling, range(7, 8))
+    other_steps, _ = run_steps(job)
+    skip_steps(job, child, range(5, 8))
+    expected_ids = {*list_row_ids(restored_steps, [2, 5, 6, 7])}
+    expected_ids -= {*other_steps[5], *other_steps[6]}
+    assert list_row_ids(run_steps(job)[0]) == sorted(expected_ids)

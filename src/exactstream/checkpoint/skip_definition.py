@@ -102,13 +102,16 @@ def add_skipped_steps(
         """Return whether `skip` names the rows that its steps had on this branch."""
         stop, skip_runs = min(skip.stop, steps.stop), skip_store.read_definition(skip).runs
         if skip_lists := [resumed.skips for _, resumed in records if resumed.step < stop]:
-            was_applied = any(other.key == skip.key for other in skip_lists[-1])
+            was_applied = any(
+                s.key == skip.key and s.start < stop <= s.stop for s in skip_lists[-1]
+            )
         else:
-            was_applied = skip in applied_skips or skip_runs[0].step < entry.step
+            was_applied = skip.is_omitted(state) or skip_runs[0].step < entry.step
         own_runs, other_runs = ([r for r in v if r.step < stop] for v in (runs, skip_runs))
         return was_applied or own_runs == other_runs
 
-    branch_skips = [s for s in skips if s.stop > steps.start and has_branch_rows(s)]
+    parts = _align_bounds(skips, [skip for _, resumed in records for skip in resumed.skips])
+    branch_skips = [skip for skip in parts if skip.stop > steps.start and has_branch_rows(skip)]
     for bounds in _list_undefined_steps(entry.step, branch_skips, [(steps.start, steps.stop)]):
         definition = SkipDefinition(
             *bounds, entry.checkpoint_id, runs, first_run_index, origin.state, saved
@@ -119,9 +122,9 @@ def add_skipped_steps(
     return replace(entry, skipped_steps=tuple(skipped_steps), skips=_align_bounds(skips))
 
 
-def _align_bounds(skips: list[Skip]) -> tuple[Skip, ...]:
-    """Divide overlapping `skips` of different branches, so that bounds are equal or disjoint."""
-    bounds = sorted({step for skip in skips for step in (skip.start, skip.stop)})
+def _align_bounds(skips: list[Skip], other_skips: Iterable[Skip] = ()) -> tuple[Skip, ...]:
+    """Divide `skips` at all bounds of both arguments, so that step ranges are equal or disjoint."""
+    bounds = sorted({step for skip in (*skips, *other_skips) for step in (skip.start, skip.stop)})
     parts = (
         replace(skip, start=start, stop=stop)
         for skip in skips
