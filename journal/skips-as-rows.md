@@ -53,3 +53,18 @@ comparison now ends with that round. If the batch size is a multiple of `split_c
 Sending each worker only its own splits' withheld rows was considered and not built. A rebalance or a tail moves
 positions to other ranks, so the planner would have to send the rest with a phase change. The workers also read
 and transform each withheld row once, which is 16 GB for 500 steps of the reference job, against 1.7 GB of row IDs.
+
+## One step skipped on several branches
+
+A rollback withholds the step's rows of each branch. The first version of that passed the fault schedules, which
+rarely skip one step twice. Review and `tests/simulation/test_branches.py`, which rolls back at least seven times in
+each schedule, found these faults:
+
+- Only the other branch's skip was divided, so a repeated rollback with a narrower range stored a third definition, and
+  the omitted step ranges overlapped. All skips are now divided at all bounds.
+- A skip that a later run had omitted was not repeated if another branch had skipped the same steps.
+- A branch that had applied part of a skip counted as having applied all of it (seed 39).
+- `OmittedSteps.row_count` had the rows of only one of two skips with equal bounds, and so did `exactstream show`.
+
+One fault needed no branches. At the end of a pass, the planner took the weights of the step before the next change.
+If that step was omitted, a change among the omitted steps applied too early (seeds 120 and 1149).

@@ -24,7 +24,9 @@ from exactstream import (
 from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.errors import ConfigurationError, DamagedCheckpointError, DataError, TransformError
+from exactstream.index import open_index
 from exactstream.order.state import OmittedSteps
+from exactstream.replay import StepReplayer
 from exactstream.storage import open_store
 from tests.support.loader_jobs import create_corpus, run_ranks
 
@@ -483,3 +485,28 @@ def test_a_branch_that_applied_part_of_a_skip_has_other_rows_in_the_rest(branche
     expected_ids = {*list_row_ids(restored_steps, [2, 5, 6, 7])}
     expected_ids -= {*other_steps[5], *other_steps[6]}
     assert list_row_ids(run_steps(job)[0]) == sorted(expected_ids)
+
+
+def test_a_weight_change_in_omitted_steps_does_not_apply_at_an_earlier_pass_end(tmp_path):
+    sources = {}
+    for name, row_count, weight in [("a", 12, {0: 1, 12: 2}), ("b", 200, {0: 1, 10: 0})]:
+        path = tmp_path / f"{name}-data" / "rows.jsonl"
+        path.parent.mkdir()
+        path.write_text("".join(f'{{"{name}": {i}}}\n' for i in range(row_count)))
+        build_index(path.parent, tmp_path / name)
+        sources[name] = Source(tmp_path / name, weight=weight, epoch_count=20)
+    job = {"index_location": sources, "global_batch_size": 8, "split_count": 2}
+    job["checkpoint_location"] = tmp_path / "checkpoints"
+    roll_back_finished_job(job, range(10, 12))
+    with Loader(**job | {"global_batch_size": 16}) as loader:
+        row_counts = {batch.step: batch.source_names.count("b") for batch in islice(loader, 9)}
+    assert row_counts == dict.fromkeys(range(2, 10), 8) | {12: 0}
+
+
+def test_a_replayed_step_has_the_skipped_rows_of_both_branches(branches, index_location, tmp_path):
+    job, base, _, restored_steps, other_steps = branches
+    skip_steps(job, base, range(6, 7))
+    run_steps(job, 5)
+    with open_index(index_location) as index:
+        (step,) = StepReplayer(open_store(tmp_path)).replay_steps(range(6, 7), {"default": index})
+    assert {item.row_id for item in step.items} == {*restored_steps[6], *other_steps[6]}

@@ -46,7 +46,8 @@ class Launch:
         self.has_long_timeouts = random.random() < 0.25
         self.timeouts = _LONG_TIMEOUTS if self.has_long_timeouts else _SHORT_TIMEOUTS
         self.settings = self._draw_settings(is_read_only, is_last)
-        self.retained_checkpoint_count = random.choice([None, 1, 1, 2])
+        retained_count = random.choice([None, 1, 1, 2])
+        self.retained_checkpoint_count = retained_count if simulation.has_retention else None
         self.clock_skew_seconds = random.choice([0, 0, 0, -100, 100])
         self.step_seconds = random.choice(
             [0.001, 0.05, 0.3, 1.5 if self.has_long_timeouts else 0.1]

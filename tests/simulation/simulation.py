@@ -16,6 +16,8 @@ _HANG_SECONDS = 1000  # Longer than any chain of faults and timeouts.
 
 
 class Simulation:
+    has_retention = True
+
     def __init__(self, seed):
         self.random = random.Random(seed)
         self.scheduler = Scheduler()

@@ -119,6 +119,7 @@ class RulesV2:
         self._settings = settings
         self._split_count = state.split_count
         self._change_steps = list_mix_changes(settings, state, first_item)
+        self._omitted_steps = state.omitted_steps
         # Otherwise a round takes one row from every split, and equal lengths end in one round.
         self._moves_tails = settings.is_mixture or settings.packing is not None
 
@@ -178,7 +179,10 @@ class RulesV2:
                     ended[index] = _end_pass(phase.sources[index], phase.first_round)
             phase = phase.replace_sources(ended)
             if phase.stop_item is not None:  # The ended sources may have been the last active ones.
-                phase = set_weights(self._settings, phase, self._change_steps[phase.stop_item] - 1)
+                step = self._change_steps[phase.stop_item] - 1
+                for steps in reversed(self._omitted_steps):  # Their weights are not in force yet.
+                    step = steps.start - 1 if steps.start <= step < steps.stop else step
+                phase = set_weights(self._settings, phase, step)
             if not self._settings.is_mixture and not phase.sources[0].first_position:
                 phase = replace(phase, first_item=-(-phase.first_item // split_count) * split_count)
         if (compute_shares(phase.sources), phase.period) != (
