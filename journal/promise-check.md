@@ -10,6 +10,7 @@ pytest tests/promises                               # A sample of each, and the 
 python -m tests.promises campaign OUTPUT_DIRECTORY  # Five jobs on two stores, 23 kinds of fault
 python -m tests.promises campaign OUTPUT_DIRECTORY --relayed --fault-seconds 400  # 66 to 72 workers
 python -m tests.promises.program_campaign OUTPUT_DIRECTORY  # Arguments that change during a job
+python -m tests.promises.lifecycles OUTPUT_DIRECTORY  # Kills with skips, rebuilds, takedowns and forks
 python -m tests.promises.file_variations 0 100      # Rows and tokens against json and pyarrow
 python -m tests.promises --help                     # The commands for several machines
 ```
@@ -17,7 +18,8 @@ python -m tests.promises --help                     # The commands for several m
 ## Promises
 
 The last column has violation or fault names. "Direct" means that a script tried it once,
-outside the test suite. "Programs" is `program_campaign`, and "files" is `file_variations`.
+outside the test suite. "Programs" is `program_campaign`, "files" is `file_variations`, and "lifecycles" is
+`lifecycles`. Promises 50 and 71 ended with the row cache.
 
 | | Promise | Checked by |
 |---|---|---|
@@ -70,14 +72,13 @@ outside the test suite. "Programs" is `program_campaign`, and "files" is `file_v
 | 47 | With default timeouts, all processes have exited 15 s after an exception, and 60 s after any other fatal fault. | `exit_time` |
 | 48 | A launch beside a live run waits without disturbing it, and resumes from its last checkpoint. One after a crash needs no option. | `launch_beside_live_run`, `unexpected_error`, `resume` |
 | 49 | A brief host fault in the transform costs only time, whatever its exception type. A lasting one raises. Neither makes a row bad. | `fail_host_briefly`, `fail_host_permanently`, `bad_row_entry` |
-| 50 | The row cache changes no row: present, partial, damaged or stale, or after a rollback or a fork. | Six `row_cache_` faults between launches; programs |
 | 51 | If W divides G and S, every rank has G / W items of each full step, in tails too. | `equal_batches` |
 | 52 | A small packed source can repeat hundreds of times, with each token once per epoch. | The job `packed-mixed-repeating`; programs |
 | 53 | A scheduled batch size or weight applies from its step on, through resumes. | Programs: `step_size`, `paused_source`; shares direct |
 | 54 | A fractional `epoch_count` gives that part of the rows. Raising it first delivers the rest. | Programs: `gap`, `duplicate`; raising direct |
 | 55 | `sequence_length` and `columns` may change at a resume, and no token is lost or repeated. | Programs: `gap`, `duplicate`, `content`; `columns` direct |
 | 56 | An excluded row is never delivered again, even in part, after a rollback or a fork, or without the argument. All others arrive once. | Programs: `excluded_row_delivered`, `gap` |
-| 57 | An excluded file may be gone, the row cache is purged, and an unknown path is refused. | Direct |
+| 57 | An excluded file may be gone, and an unknown path is refused. | Lifecycles; the refusal direct |
 | 58 | A row that a filter rejects is counted, but neither delivered nor listed. A source's transform replaces the loader's. | Programs: `unselected_row_delivered`, `bad_row_list`; the count direct |
 | 59 | A subset has its share of the rows at every seed. Adjacent subsets partition them. | Programs: `subset_size`, `unselected_row_delivered`; the partition direct |
 | 60 | A fork continues from its checkpoint, with its bad rows. | Programs: `step_equality`, `bad_row_list` |
@@ -90,25 +91,37 @@ outside the test suite. "Programs" is `program_campaign`, and "files" is `file_v
 | 67 | After an accepted change of the transform, exactly the partly delivered rows whose tokens changed are listed as `dropped`. | Direct |
 | 68 | A source may have exactly its limit of bad rows, a small source too. One more raises. | Direct |
 | 69 | `raise ValueError(...) from None` skips a row despite an environment error. | Direct |
-| 70 | A job ends when no source with a positive weight has rows, even if a later step would activate another. | Direct |
-| 71 | `row_cache=False` writes no cache, and `close()` right after a checkpoint leaves one otherwise. | Direct |
+| 70 | When all sources with a positive weight have ended, the next scheduled weights apply early, and never before that. | Programs: `paused_source`, `gap` |
 | 72 | Loaders listen from `EXACTSTREAM_PORT` upward, only on a loopback `EXACTSTREAM_HOST`, and delete their address at the close. | Direct |
 | 73 | Metadata above 1 MiB, and more than a million excluded ranges, are refused. | Direct |
 | 74 | A job that 0.1 started accepts exclusions, a filter and a batch size schedule. | Direct, with the source of 0.1 |
 | 75 | A launch supersedes a live run of 0.1 without waiting, and loses no row. | Direct, with the source of 0.1 |
+| 76 | A shuffled copy has the files' row IDs and values, in every format. | All MinIO jobs; files; lifecycles: `content`, `bad_row_entry`; extreme values and `columns` direct |
+| 77 | A checkpoint's resume blocks change no row, also after a rollback, fork, rebuild or takedown. | Lifecycles, with the index pages outside the root |
+| 78 | A `TransformFactory` and a plain callable give the same rows, as transform or filter. A result that cannot be pickled is delivered. | Each rank draws its own kind: `step_equality`, `content`, `gap` |
+| 79 | A skip withholds exactly the tokens that its steps had, after any change of batch size, sequence length, weights, sources, filters or exclusions. No such change is refused. | Lifecycles: `skipped_row_delivered`, `gap`, `step_numbers`, `unexpected_error` |
+| 80 | A skip survives a kill during its replay, and a fork has it, resolved or not. | Lifecycles: `kill_during_start`, forks |
+| 81 | Skips work at an epoch's end, and with `drop_last`, retention, `read_only`, `state_dict`, `after_batch` and `show --step`. One step can be skipped on two branches. | Direct |
+| 82 | Rows keep their subset values through renames, appends and `previous_index`. An edited file is refused. | Lifecycles: `subset_leak`; 14 kinds of change direct |
+| 83 | Exclusions apply to every source and build with those rows, or the run is refused. An excluded file's appended rows are excluded too. | Lifecycles: `excluded_row_delivered`, `gap`; compiled lists direct |
+| 84 | A job stays on its build when the index is rebuilt under it. | Lifecycles: `content`, `step_equality` |
+| 85 | A takedown leaves none of the file's text in any build or checkpoint location. A running job that excludes the file continues; another raises `DataError`. | Lifecycles: `erased_text_remains`, `unexpected_error`; the error direct |
+| 86 | A read-ahead that fails during an outage is read again. | Lifecycles: `fail_read_ahead` |
+| 87 | If one rank's constructor raises, all ranks exit with that cause within 30 s, and the job is unchanged. | Lifecycles: `launch_error`, `resume` |
+| 88 | `show --row` uses the job's build, and a deleted original raises `DataError` even with a subset. | Direct |
 
 The project also promises the following, which only its own tests check:
 
 - The refusals of ambiguous directories, lost checkpoint locations, undone rollbacks, renamed sources,
-  changes during pending skips and launcher environments that would repeat rows.
-- Resuming on a replaced index; table manifests; interrupted and distributed indexing; MDS and WebDataset.
-- Compiled exclusions and `remove-copies`; packed fields and `PackedCollator`; the output of `plan` and `status`.
-- Library settings in the pipeline process; a second worker's check of a bad row; what retention keeps for
+  impossible replays of skips and launcher environments that would repeat rows.
+- Table manifests; token file headers; stall reports; hedging; interrupted and distributed indexing; MDS and WebDataset.
+- Packed fields and `PackedCollator`; the output of `plan` and `status`.
+- A plain callable's fallback to the trainer; a second worker's check of a bad row; what retention keeps for
   an older model; the waits of `close()`; redaction; credential renewal.
-- The trainer integrations, and that indexes and checkpoints of 0.1 keep their order.
+- The trainer integrations, and that indexes and checkpoints of 0.1 and 503a2e6 keep their order.
 
 Neither this check nor a test that it found covers these: that the sampled bad-row limit refuses a valid
-source less than once in a million runs; that a worker above an eighth of `max_bytes` writes no row cache;
+source less than once in a million runs,
 and the default of `OMP_NUM_THREADS` in the pipeline process. The manual itself marks Kubernetes, Slurm's
 `--requeue` and `--signal`, NFS, Lustre and the cloud stores as untested.
 
