@@ -210,7 +210,7 @@ def test_command_reports_copies_and_omissions_as_text(tmp_path):
     ).communicate()
     for expected in (
         "1,100 rows in 2 files",
-        "Seekable copies",
+        "Copies and seek points",
         r"\x1b[2J",
         "b.jsonl: unsupported",
     ):

@@ -237,7 +237,7 @@ def _print_summary(summary: IndexSummary) -> None:
     print_line(f"Index: {summary.index_location} ({format_bytes(summary.table_byte_count)})")
     if summary.sidecar_byte_count:
         print_line(
-            f"Seekable copies and seek points in the index: "
+            f"Copies and seek points in the index: "
             f"{format_bytes(summary.sidecar_byte_count)} "
             f"({summary.sidecar_byte_count / summary.data_byte_count:.1%} of the data)"
         )
