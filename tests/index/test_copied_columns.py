@@ -11,6 +11,7 @@ from exactstream import Loader, build_index
 from exactstream.cli import main
 from exactstream.errors import ConfigurationError
 from exactstream.index import open_index
+from tests.support.marker_search import find_markers
 
 ROWS = [
     {"uid": uid, "html": random.Random(uid).randbytes(1000).hex(), "text": f"row {uid}"}
@@ -68,3 +69,13 @@ def test_json_row_is_bad_only_if_it_lacks_a_column_of_the_job(tmp_path):
 def test_invalid_columns_are_refused(data_location, tmp_path, options, message):
     with pytest.raises(ConfigurationError, match=message):
         build_index(data_location, tmp_path / "index", **options)
+
+
+@pytest.mark.parametrize("value", [2**64, -(10**400), "é\ud800😀", {"\udc00": [0.1, float("inf")]}])
+def test_row_without_a_messagepack_encoding_keeps_only_the_selected_columns(tmp_path, value):
+    row = {"email": "<<omitted>> ", "value": value, "text": "<<selected>> "}
+    (tmp_path / "a.jsonl").write_text(json.dumps(row))
+    build_index(tmp_path, location := tmp_path / "index", columns=["text", "value"])
+    assert find_markers(location) == {"selected"}
+    with open_index(location) as index:
+        assert index.read_row(0) == {"text": row["text"], "value": value}

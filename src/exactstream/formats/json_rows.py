@@ -242,16 +242,24 @@ def _find_line_offsets(text: bytes, expected_line_count: int) -> Any:
 
 
 def _encode_line(line: bytes, columns: Sequence[str] | None) -> bytes:
-    """Return the parsed row as MessagePack, or else the line itself in an extension value.
+    """Return the parsed row as MessagePack, or else a line in an extension value.
 
-    MessagePack cannot hold bad rows, integers beyond 64 bits and lone surrogates.
+    MessagePack cannot hold bad rows, integers beyond 64 bits and lone surrogates. Only the line of
+    a bad row keeps content outside `columns`.
     """
     try:
         row = decode_line(line)
-        if columns:
-            row = {name: row[name] for name in columns if name in row}
+    except ValueError:
+        return _encode_message(msgspec.msgpack.Ext(0, line))
+    if columns:
+        row = {name: row[name] for name in columns if name in row}
+    try:
         return _encode_message(row)
     except (ValueError, OverflowError):
+        if columns:
+            import json
+
+            line = json.dumps(row, separators=(",", ":")).encode()
         return _encode_message(msgspec.msgpack.Ext(0, line))
 
 
