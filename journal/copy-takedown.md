@@ -46,3 +46,22 @@ that is built again for repair must keep the block lengths that existing pages h
 Their objects belong to no root. Deleting everything unreferenced would discard hours of an interrupted
 build. Instead, a group's manifest is written before its objects, and a sidecar's name starts with a hash of
 its path. Scan results that name a deleted sidecar are deleted too, or the restart would fail on them.
+
+## Edited originals
+
+Tombstones name a file ID and a row index. An edit other than an append gives the file a new ID, so the next build
+copied an erased row again if the file still held it. A review reproduced this.
+
+| Option | Verdict |
+|---|---|
+| Apply the old row indices to the edited file | Erases other rows once one is inserted or deleted. Not built. |
+| Accept a file that lost as many rows as were erased | Accepts the removal of the wrong row. Not built. |
+| Store a hash of each erased row, and search edited files | Needs no confirmation, but misses a row with an added field, and the hash lets anyone test a guess of the row. Not built. |
+| **Refuse until `cleaned_paths` names the file** | Does not depend on the row's content. The confirmation is not verified, and each further edit needs it again. |
+
+A file is refused if the latest build lacks its ID, and it shares its path without the extension or its first 16 rows
+with a file that has tombstones. If a partly erased file disappears without such a successor, all new files are
+refused. A wholly erased file has that effect only if no file survives, since its deletion is routine.
+
+File IDs are known only after the scan, which has stored its sidecars by then. The refusal deletes those that can hold
+erased rows. A build that fails earlier leaves them until the next build or a takedown of that path.

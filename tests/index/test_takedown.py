@@ -22,6 +22,7 @@ from exactstream import (
     remove_copies,
     remove_file_copies,
 )
+from exactstream.cli import main
 from exactstream.errors import ConfigurationError, CoordinationError, DataError, StorageError
 from exactstream.index import builder, open_index
 from exactstream.index.shuffled import groups
@@ -271,3 +272,81 @@ def test_rebuild_does_not_restore_the_sidecar_of_an_erased_file(tmp_path):
         assert index.read_row(3005) == {"kept": 5}
         with pytest.raises(DataError, match="excluded_paths"):
             index.read_row(5)
+
+
+def erase_single_row(corpus):
+    """Index `PATH` with one row that has the marker x, and erase that row."""
+    corpus.data.write_object(PATH, encode_shard("b") + encode_shard("x", 1) + encode_shard("b", 5))
+    corpus.build_index()
+    remove_copies(corpus.index.location, row_ids=[2 * ROW_COUNT])
+
+
+@pytest.mark.parametrize("corpus", ["local", "remote"], indirect=True)
+@pytest.mark.parametrize(
+    ("path", "first_marker"), [(PATH, "c"), ("renamed.jsonl.zst", "b"), ("other.jsonl.zst", "c")]
+)
+def test_edited_file_is_refused_until_it_is_confirmed_as_cleaned(corpus, path, first_marker):
+    erase_single_row(corpus)
+    corpus.data.delete_objects([PATH])
+    corpus.data.write_object(path, encode_shard(first_marker, 200) + encode_shard("x", 1))
+    for options in ({}, {"prefer_in_place": True}, {"cleaned_paths": ["a.jsonl.zst"]}):
+        with pytest.raises(DataError, match=f"takedown.*--cleaned-path={path}"):
+            corpus.build_index(**options)
+        assert corpus.find_markers() == "abc"
+    corpus.data.write_object(path, encode_shard(first_marker, 200))
+    corpus.build_index(cleaned_paths=[path])
+    corpus.data.write_object("d.jsonl.zst", encode_shard("d"))
+    corpus.build_index()  # Later builds need no confirmation.
+    assert corpus.find_markers() == "abcd"
+    steps = corpus.read_steps(excluded_paths=())
+    assert sum(len(rows) for _, rows in steps) == 3 * ROW_COUNT + 200
+
+
+def test_refused_build_keeps_no_staged_rows_of_other_erased_files(corpus, tmp_path):
+    corpus.build_index()
+    corpus.remove_copies(PATH, "c.jsonl.zst")
+    corpus.data.write_object(PATH, encode_shard("b", 200))
+    with pytest.raises(DataError, match=f"1 edited.*{PATH}"):
+        corpus.build_index()
+    with pytest.raises(DataError, match=f"1 edited.*{PATH}"):
+        build_index(corpus.data.location, tmp_path / "other", previous_index=corpus.index.location)
+    assert (corpus.find_markers(), find_markers(tmp_path / "other")) == ("a", {"a"})
+    corpus.build_index(exclude=PATH)
+    assert corpus.find_markers() == "a"
+
+
+def test_edited_file_of_a_failed_build_is_refused(corpus):
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(StorageError, match="injected"):
+        patch.setattr(builder, "publish_index", raise_storage_error)
+        corpus.build_index()
+    corpus.remove_copies(PATH)
+    corpus.data.write_object(PATH, encode_shard("b", 200))
+    with pytest.raises(DataError, match=f"takedown.*{PATH}"):
+        corpus.build_index()
+    assert corpus.find_markers() == "ac"
+
+
+def test_all_ranks_refuse_an_edited_file(corpus):
+    def run_ranks(**options):
+        options |= {"world_size": 2, "timeout_seconds": 60}
+        with ThreadPoolExecutor() as executor:
+            futures = [executor.submit(corpus.build_index, rank=r, **options) for r in range(2)]
+        return [type(future.exception()) for future in futures if future.exception()]
+
+    erase_single_row(corpus)
+    corpus.data.write_object(PATH, encode_shard("x", 1) + encode_shard("b"))
+    for _ in range(2):
+        assert (run_ranks(), corpus.find_markers()) == ([DataError, DataError], "abc")
+    corpus.data.write_object(PATH, encode_shard("b"))
+    assert run_ranks() == [DataError, DataError]
+    assert (run_ranks(cleaned_paths="b.*"), corpus.find_markers()) == ([], "abc")
+
+
+def test_command_line_accepts_the_option_that_the_refusal_names(corpus, capsys):
+    erase_single_row(corpus)
+    corpus.data.write_object(PATH, encode_shard("b") + encode_shard("b", 5))
+    command = ["index", corpus.data.location, corpus.index.location, "--processes=1"]
+    assert main(command) != 0
+    assert (option := f"--cleaned-path={PATH}") in capsys.readouterr().err
+    assert main([*command, option]) == 0
+    assert corpus.find_markers() == "abc"

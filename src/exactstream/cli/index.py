@@ -67,6 +67,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--allow-damaged", action="store_true", help="keep the complete rows of damaged files"
     )
     parser.add_argument(
+        "--cleaned-path",
+        action="append",
+        metavar="GLOB",
+        help="confirm that files edited after a takedown hold no erased row; repeatable",
+    )
+    parser.add_argument(
         "--previous-index",
         metavar="LOCATION",
         help="index whose file IDs and subset values to keep (default: the one in index_location)",
@@ -134,6 +140,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             columns=arguments.columns,
             token_files=create_token_options(arguments),
             allow_damaged=arguments.allow_damaged,
+            cleaned_paths=arguments.cleaned_path,
             previous_index=arguments.previous_index,
             block_bytes=arguments.block_bytes,
             prefer_in_place=arguments.prefer_in_place,

@@ -90,6 +90,7 @@ def build_index(
     columns: Sequence[str] | None = None,
     token_files: TokenFileOptions | None = None,
     allow_damaged: bool = False,
+    cleaned_paths: str | Sequence[str] | None = None,
     previous_index: Location | None = None,
     block_bytes: int | None = None,
     # Saves the storage of a copy. Off because files that are read in place cost 0.7% of validation
@@ -125,6 +126,8 @@ def build_index(
         token_files: How to read flat token arrays: `.npy` files, `.bin` files without `.idx`, and
             files with an unknown extension that `pattern` or `paths` selects.
         allow_damaged: Whether to keep the complete rows of damaged files instead of raising.
+        cleaned_paths: Relative paths or `fnmatch` patterns of files that were edited after a
+            takedown. The caller confirms that they hold no erased row; this is not verified.
         previous_index: The location of the previous build, if that is not `index_location`.
         block_bytes: The target decoded size of a block. The default is 64 to 256 KiB, and less for
             a corpus of under 2,048 such blocks.
@@ -143,7 +146,8 @@ def build_index(
     Raises:
         ConfigurationError: An argument is invalid, no file is selected, or the selection is
             ambiguous. The message then ends with a command that resolves it.
-        DataError: A file is damaged or unsupported, or the corpus has no rows.
+        DataError: A file is damaged or unsupported, an edited file may hold rows that a takedown
+            erased, or the corpus has no rows.
         CoordinationError: Other ranks did not finish in time, or a concurrent build published
             another index at `index_location`.
 
@@ -155,6 +159,7 @@ def build_index(
     check_number("timeout_seconds", timeout_seconds, 0)
     if token_files is not None:
         check_type("token_files", token_files, TokenFileOptions)
+    cleaned_paths = _check_globs("cleaned_paths", cleaned_paths)
     inputs = TaskInputs(data_location, index_location, storage_options, {})
     with (
         closing(open_store(data_location, storage_options)) as data_store,
@@ -183,7 +188,9 @@ def build_index(
             inherit_tombstones(index_store, previous_index, storage_options)
         # Unlike `previous`, this is the same before and after rank 0 publishes.
         imported_fingerprint = previous.imported_fingerprint if previous else ""
-        key = compute_key(data_store.location, files, options, allow_damaged, imported_fingerprint)
+        key = compute_key(
+            data_store.location, files, options, allow_damaged, imported_fingerprint, *cleaned_paths
+        )
         digest_tasks = plan_digest_tasks(previous, data_store.location, files)
         own_build = previous if previous and previous.location == index_store.location else None
         kept_files = find_kept_files(own_build, data_store.location, files, options, finished_names)
@@ -203,6 +210,7 @@ def build_index(
             previous,
             digest_tasks,
             kept_files,
+            cleaned_paths,
         )
         RankBuilder(
             plan,

@@ -38,6 +38,7 @@ class BuildPlan(NamedTuple):
     previous_build: PreviousBuild | None
     digest_tasks: Sequence[DigestTask]
     kept_files: Mapping[str, ScannedFile]
+    cleaned_paths: Sequence[str] = ()
 
 
 def iterate_scanned_files(plan: BuildPlan, store: Store) -> Iterator[tuple[DataFile, ScannedFile]]:

@@ -26,6 +26,7 @@ from exactstream.index.shuffled.groups import plan_copy
 from exactstream.index.shuffled.objects import GroupManifest, write_group_manifests
 from exactstream.index.shuffled.writer import CopyTask, GroupInput
 from exactstream.index.sidecars import delete_unused_sidecars
+from exactstream.index.takedown_check import check_edited_files
 from exactstream.storage import Store
 
 _MIN_TASK_COUNT_FOR_PROCESSES = 4  # Fewer tasks finish sooner than a process starts.
@@ -67,6 +68,9 @@ class RankBuilder:
 
     def _run_phases(self) -> None:
         plan, store = self.plan, self.index_store
+        if self.rank == 0 and self.world_size > 1:
+            # An earlier run's stored error would end this one before `check_edited_files`.
+            store.delete_objects([f"{SCAN_DIRECTORY}/{plan.key}"])
         self._run_own_tasks(plan.digest_tasks)
         # Rank 0 cannot publish, and so cannot delete a result, while this rank has a file to scan.
         previous_files = PreviousFiles()
@@ -93,6 +97,7 @@ class RankBuilder:
         plan, store, layout = self.plan, self.index_store, None
         with distributed.share_data_errors(plan, store, self.world_size):
             files, summaries = collect_files(plan, previous_files, store)
+            check_edited_files(plan, previous_files, files, summaries, store, self.inputs)
         if self._needs_copy(summaries):
             layout, groups = plan_copy(plan, files, summaries)
             write_group_manifests([GroupManifest(item.group, item.files) for item in groups], store)

@@ -43,7 +43,7 @@ def identify_files(
     used_ids = {file.file_id for file in previous.files}
     absent_files = previous.list_absent_files(list(predecessors.values()))
     absent_ids = {file.file_id for file in absent_files}
-    absent_keys = {key for file in absent_files for key in _list_edit_keys(file)}
+    absent_keys = {key for file in absent_files for key in list_edit_keys(file)}
     # Any new file may hold earlier rows if all files were replaced, or if one was not recognizable.
     is_rewritten = bool(absent_ids) and not any(file.row_count for file in predecessors.values())
     is_rewritten |= not absent_ids.isdisjoint(previous.unreadable_ids)
@@ -54,7 +54,7 @@ def identify_files(
         else:
             is_edited = file.row_count > 0 and (
                 is_rewritten
-                or not absent_keys.isdisjoint(_list_edit_keys(file))
+                or not absent_keys.isdisjoint(list_edit_keys(file))
                 or (replaced is not None and replaced.file_id in absent_ids)
             )
             file_id = compute_file_id(file.path, file.digest)
@@ -70,7 +70,7 @@ def identify_files(
     return identified_files
 
 
-def _list_edit_keys(file: IndexedFile) -> list[str | int]:
+def list_edit_keys(file: IndexedFile) -> list[str | int]:
     """Return what an edit may preserve: the path without its extension, and the first 16 rows."""
     return [remove_extension(file.path), *file.head_digests[1:2]]
 
