@@ -60,7 +60,8 @@ copied an erased row again if the file still held it. A review reproduced this.
 | **Refuse until `cleaned_paths` names the file** | Does not depend on the row's content. The confirmation is not verified, and each further edit needs it again. |
 
 A file is refused if the latest build lacks its ID, and it shares its path without the extension or its first 16 rows
-with a file that has tombstones. If a partly erased file disappears without such a successor, all new files are
+with a file that has tombstones, or begins with all of its rows. That includes a copy under a new path.
+If a partly erased file disappears without such a successor, all new files are
 refused. A wholly erased file has that effect only if no file survives, since its deletion is routine.
 
 File IDs are known only after the scan, which has stored its sidecars by then. The refusal deletes those that can hold

@@ -350,3 +350,14 @@ def test_command_line_accepts_the_option_that_the_refusal_names(corpus, capsys):
     assert (option := f"--cleaned-path={PATH}") in capsys.readouterr().err
     assert main([*command, option]) == 0
     assert corpus.find_markers() == "abc"
+
+
+@pytest.mark.parametrize(("row_count", "appended_count"), [(3, 0), (3, 2), (ROW_COUNT, 0)])
+def test_duplicate_of_an_erased_file_is_refused(corpus, row_count, appended_count):
+    corpus.data.write_object(PATH, encode_shard("b", row_count))
+    corpus.build_index()
+    corpus.remove_copies(PATH)
+    corpus.data.write_object("d.jsonl.zst", encode_shard("b", row_count + appended_count))
+    with pytest.raises(DataError, match=r"1 edited.*--cleaned-path=d\.jsonl\.zst"):
+        corpus.build_index()
+    assert corpus.find_markers() == "ac"

@@ -35,9 +35,10 @@ def check_edited_files(
     old_files = list(previous.files)
     if tombstones.keys() - {file.file_id for file in old_files}:  # Those of failed builds.
         old_files += [file for manifest in read_group_manifests(store) for file in manifest.files]
+    origins = _find_erased_origins(plan, old_files, files, summaries, tombstones)
     origins = {
         path: origin
-        for path, origin in _find_erased_origins(plan, old_files, files, tombstones).items()
+        for path, origin in origins.items()
         if not any(path == glob or fnmatchcase(path, glob) for glob in plan.cleaned_paths)
     }
     if not origins:
@@ -65,21 +66,25 @@ def _find_erased_origins(
     plan: BuildPlan,
     old_files: Sequence[IndexedFile],
     files: Sequence[IndexedFile],
+    summaries: Sequence[ScannedFile],
     tombstones: Tombstones,
 ) -> dict[str, str]:
     """Map the path of each file that may derive from one with tombstones to that file's path."""
     latest_files = plan.previous_build.table.files if plan.previous_build else []
     latest_ids = {file.file_id for file in latest_files}
     current_ids = {file.file_id for file in files if file.row_count}
-    new_files = [file for file in files if file.row_count and file.file_id not in latest_ids]
+    new_files = []
     files_by_key: dict[str | int, list[IndexedFile]] = {}
-    for file in new_files:
-        for key in list_edit_keys(file):
-            files_by_key.setdefault(key, []).append(file)
+    for file, summary in zip(files, summaries, strict=True):
+        if file.row_count and file.file_id not in latest_ids:
+            new_files.append(file)
+            for key in {*list_edit_keys(file), file.digest, *summary.prefix_digests}:
+                files_by_key.setdefault(key, []).append(file)
     removed_ids, is_rewritten = latest_ids - current_ids, latest_ids.isdisjoint(current_ids)
     origins: dict[str, str] = {}
     for old in (file for file in old_files if file.file_id in tombstones):
-        matches = [file for key in list_edit_keys(old) for file in files_by_key.get(key, ())]
+        keys = [*list_edit_keys(old), old.digest]
+        matches = [file for key in keys for file in files_by_key.get(key, ())]
         # Deleting a wholly erased file is routine. Any other file may have been resharded.
         has_other_rows = tombstones[old.file_id].row_count < old.row_count
         if not matches and old.file_id in removed_ids and (has_other_rows or is_rewritten):
