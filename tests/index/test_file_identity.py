@@ -117,6 +117,15 @@ def test_equal_files_and_prefixes_keep_their_own_ids(tmp_path):
     assert len({file.file_id for file in new.values()}) == 4
 
 
+def test_a_rename_in_two_builds_keeps_the_subset_values(tmp_path):
+    write_rows(tmp_path / "data/a.jsonl", 50)
+    expected = compute_deciles(rebuild_index(tmp_path)["a.jsonl"])
+    write_rows(tmp_path / "data/b.jsonl", 50)
+    assert compute_deciles(rebuild_index(tmp_path)["b.jsonl"]) == expected
+    (tmp_path / "data/a.jsonl").unlink()
+    assert compute_deciles(rebuild_index(tmp_path)["b.jsonl"]) == expected
+
+
 def test_swapped_files_swap_ids_and_an_edited_file_gets_a_new_one(tmp_path):
     for name in "abc":
         write_rows(tmp_path / f"data/{name}.jsonl", 50, marker=name)

@@ -164,7 +164,9 @@ class WorkerSession:
         except CoordinationError as error:
             self.detach_connection(str(error))
             return
-        self._receive_time = now
+        # The coordinator sends this request also when the worker's messages do not reach it.
+        if not isinstance(envelope.message, HeartbeatRequest):
+            self._receive_time = now
         self.admission_count += not self.is_admitted
         self.is_admitted = True
         if is_new:

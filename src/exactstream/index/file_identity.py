@@ -47,6 +47,7 @@ def identify_files(
     # Any new file may hold earlier rows if all files were replaced, or if one was not recognizable.
     is_rewritten = bool(absent_ids) and not any(file.row_count for file in predecessors.values())
     is_rewritten |= not absent_ids.isdisjoint(previous.unreadable_ids)
+    by_digest = {file.digest: file for file in reversed(previous.files)}
     identified_files = []
     for index, (file, replaced) in enumerate(zip(files, replaced_files, strict=True)):
         if predecessor := predecessors.get(index):
@@ -62,7 +63,9 @@ def identify_files(
                 file_id = compute_file_id(file.path, file_id)
             used_ids.add(file_id)
         # An edited file is another file, but the rows at unchanged indices keep their values.
-        origin = predecessor or replaced
+        # So do the rows of a duplicate, whose original a later build may lack.
+        original = next(map(by_digest.get, reversed(prefix_digests[index])), None)
+        origin = predecessor or original or replaced
         parts = extend_subset_parts(origin, file) if origin else ()
         identified_files.append(
             replace(file, file_id=file_id, subset_parts=parts, is_edited=is_edited)
