@@ -14,6 +14,7 @@ from typing import NamedTuple
 _REQUEST_LINE = re.compile(rb"((?:GET|HEAD|PUT|POST|DELETE) /\S*) HTTP/1\.1\r\n")
 _RANGE_HEADER = re.compile(rb"\r\nrange: bytes=(\S+)", re.IGNORECASE)
 _CHUNK_BYTES = 1 << 16
+_CONNECT_TIMEOUT_SECONDS = 3  # A machine without power does not refuse connections.
 _TIMER_SLACK_SECONDS = 0.005  # Unused capacity of this duration compensates for late timers.
 _LATENCY_SIGMA = 0.8  # Log-normal: p99 is 6.4 times the median.
 _OUTLIER_PROBABILITY = 0.001
@@ -80,10 +81,13 @@ class StoreProxy:
     async def _serve_client(self, client_reader, client_writer) -> None:
         self._tasks.add(task := asyncio.current_task())
         task.add_done_callback(self._tasks.remove)
+        timeout_seconds = _CONNECT_TIMEOUT_SECONDS if self._server_count > 1 else None
         with closing(client_writer):
             for server in itertools.islice(self._servers, self._server_count):
                 try:
-                    server_reader, server_writer = await asyncio.open_connection(*server.split(":"))
+                    server_reader, server_writer = await asyncio.wait_for(
+                        asyncio.open_connection(*server.split(":")), timeout_seconds
+                    )
                 except OSError:
                     continue
                 await asyncio.gather(
