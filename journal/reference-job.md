@@ -1,6 +1,149 @@
-# The reference job at full scale
+# The reference job
 
-The tables are in [docs/performance/scale.md](../docs/performance/scale.md).
+## The instrument
+
+The first benchmark divided G and the store by 32 on one machine, and reported the first step apart from the later waits. Both hid
+[the stall](#before-the-shuffled-copy-964b4ef) that the full scale showed. The store's load depends on G and not on the worker count, so the job now
+keeps G = 2,048 on one machine, behind a proxy with a request limit.
+
+**Lost time** is the time from the workers' start to the first complete step, plus the slowest rank's wait in `save_checkpoint` and
+`next` at each step of the next two minutes. A wait that SIGKILL interrupts counts. `python -m benchmarks.reference_job --help` lists the
+schedules and faults. On several machines, start MinIO with the credentials in `tests/support/minio.py`, and run on each:
+
+```bash
+python -m benchmarks.reference_job DIRECTORY --servers $SERVERS --hosts $HOSTS --host-index $INDEX --port 7000 --name trial \
+    --epoch-count 1 --stages corpus store index launch collect report --launches 1024:55 384:130 1000:135
+```
+
+The documents come from the installed packages, so all machines need the same ones, or a copy of one machine's `DIRECTORY`.
+
+- The verifier rejected each of four changes to a real log: a repeated row, a dropped row, other content, and other rows in a repeated
+  step. It finds a dropped row only in a finished epoch or a repeated step. A packed `new-transform` changes the version but no token.
+- On 32 idle cores, the proxy serves 669, 680 and 394 requests/s at 16 KiB, 256 KiB and 1 MiB as the slow store, and 1,921, 1,885 and 526 as the
+  ordinary one. It spends about 0.4 ms on a new connection: without limits, 2,048 reads take 0.8 s on 256 connections and 1.2 to 1.5 s on 1,024.
+  Plain sockets in place of asyncio's streams took the same CPU time, so we dropped them.
+- When a storage machine vanished, the proxy hung in `connect`. It now tries the next server after 3 s.
+
+## Lost time on 32 machines
+
+32 virtual machines of 8 AMD EPYC cores ran the workers, so four workers share a core at 1,024. Processor speed varied by a factor
+of 2.9, and traffic passed through tunnels on the same cores. One distributed MinIO had 8 servers of 4 cores. Its provider took one
+back after the runs of d809b81, so later commits had 7. The corpus has 45 GB of text in 384 files (10.3 GB of zstd; the index has 11.5 GB).
+Indexing it on all machines took 157 s, and 68 CPU s on the first. Each line below is one launch. "(in N s)" marks one that was killed
+before the two minutes had passed.
+
+| The store alone | Requests/s at 16 KiB, 256 KiB, 1 MiB | 2,048 reads of 128 KiB, s |
+|---|---|---|
+| 8 servers, before and after the epoch | 704, 897, 580; 1,012, 954, 622 | Median 3.0 (2.4-3.9; 12 bursts) |
+| 7 servers, before the run of 4,096 workers | 629, 775, 301 | 8,192 reads: 8.8-42 (6 bursts) |
+| 7 servers, beside the runs of 159f00c | 1,305, 1,224, 784 | Median 4.0 (1.9-5.4; 6 bursts) |
+
+The target for a resume, apart from imports, is 1.5 times the burst: 4.5 s with 8 servers.
+
+### A whole epoch at d809b81
+
+It was exact in every rank's log: 1,371 steps, 2,806,850 rows once each, 5,650 listed bad rows, and 143 repeated steps with equal rows.
+
+| Workers | Fault | Lost time, s | Without imports | Requests per split | Stall | Longest wait, ms | Slowest commit, s |
+|---|---|---|---|---|---|---|---|
+| 1,024 | None; first launch | 9.8 (in 45 s) | 6.3 | 2.55 | 0.27% | 5.7 | 0.22 |
+| 384 | | 4.7 (in 40 s) | 3.7 | 1.67 | 0.15% | 3.7 | 0.19 |
+| 1,024 | | 8.1 (in 42 s) | 4.7 | 1.61 | 0.22% | 3.8 | 0.32 |
+| 1,000 | | 8.2 | 4.7 | 1.45 | 0.23% | 4.9 | 0.35 |
+| 384 | | 6.6 | 5.5 | 1.82 | 0.17% | 3.2 | 0.23 |
+| 1,024 | Ends when 640 workers lose power | 8.4 (in 38 s) | 5.1 | 1.52 | 0.23% | 3.8 | 0.38 |
+| 384, on 12 machines | Ends when rank 0's machine is partitioned from the others | 7.2 (in 35 s) | 4.1 | 1.65 | 0.22% | 3.1 | 0.39 |
+| 1,000 | That machine is not killed, reaches the store, and returns after 30 s | 6.8 (in 55 s) | 3.5 | 1.50 | 0.26% | 3.7 | 0.37 |
+| 1,024 | A storage server is killed after 11 s | 6.9 | 3.7 | 1.45 | 0.26% | 18 | 0.34 |
+| 384 | The bandwidth falls to 121 MB/s after 11 s | 33.7 (in 60 s) | 32.7 | 1.70 | 48% | 13,837 | 9.8 |
+| 1,000 | None; ends the epoch | 8.8 | 5.4 | 1.54 | 0.55% | 19 | 0.31 |
+
+Four of the ten resumes met the 4.5 s. Full queues needed 10 to 14 requests/s. A sampled worker with its pipeline process took at most 170 MiB.
+
+### Packed, and the later commits
+
+Every launch was verified, except the one that failed. The longest document has 252,090 characters. Launches lasted 32 to 55 s, and 100 s at 4,096 workers.
+
+| Commit | Resumes | Lost time, s | Without imports | Requests per split | Stall, % | Longest wait, s | Slowest commit, s |
+|---|---|---|---|---|---|---|---|
+| d809b81 | Packed, 384 | 7.9, 7.2, 5.5 | 6.6, 6.1, 4.2 | 1.8-2.0 | 2.6, 2.7, 2.0 | 0.90 | 0.15 |
+| d809b81 | Packed, 1,024 | 8.5, 9.0, 9.6 | 4.9, 5.7, 6.2 | 1.7-1.9 | 2.1, 1.1, 5.6 | 1.7 | 0.20 |
+| 159f00c | Rows, 1,024 | 6.6 | 2.7 | 1.5 | 0.96 | 0.04 | 0.31 |
+| 159f00c | Rows, 1,024, 121 MB/s after 10 s | 7.5, 7.5 | 4.1, 4.5 | 1.5 | 0.77, 0.91 | 0.07 | 0.37 |
+| 159f00c | Packed, 1,024 and 384 | 8.7, 7.2 | 5.4, 6.0 | 1.7, 1.9 | 2.2, 5.9 | 1.4 | 0.28 |
+| 3e292e5 | 4,096 on 128 machines, G = 8,192 | 16.2 (in 55 s); first step 10.2 | 10.9 | 1.4 | 11 | 2.9 | **None; the job failed** |
+| e95b19e with the fix of adeb183 | 4,096 on 32 machines, G = 8,192 | 26.4 (in 76 s); first step 24.3 | 11.3 | 9.3 | 2.8 | 0.53 | 3.0, then 0.4-0.9 |
+
+### What remains
+
+- **Requests before the first step** miss the target of 1.25 per split. Three analyzed launches had 2,061 to 2,069 distinct data reads;
+  the two resumes among them also had 640 and 1,242 hedges. Listings for rank 0's address add up to 0.5 per split.
+- **Packed resumes wait near their tenth step.** Nearly all second reads and their pages start within 4 s, at up to 2,300 requests/s.
+- **The slowest rank's ordinary `next()`** took 1.0 ms at d809b81 and 2.3 to 3.0 ms at 159f00c, and a step 536 and 570 ms. These runs
+  were an hour apart and not alternated, and one machine showed 23% of stolen CPU time in between. On one busy machine, a worker of either
+  commit takes 10 to 12 CPU ms/s. A regression is neither shown nor excluded.
+- **No data is read until all ranks have joined,** 0.2 to 2.4 s after the last import. The two slow joins that we examined had a late rank 0.
+- **With 128 workers on 8 cores,** workers sent 33,676 listings, apparently because their machine's shared lookup timed out.
+- The whole epoch, and 4,096 workers on 128 machines, were not repeated after the fixes.
+
+## Validation loss
+
+`python -m benchmarks.validation_loss DIRECTORY` at d809b81: a two-layer byte model, 15,360 steps of 32 rows, 1,024 files in 16 groups,
+about 5,900 segments and 4 rows a block, through the real index and loader. Eight seeds, against a full permutation, with standard errors.
+
+| Order | Rows | Packed |
+|---|---|---|
+| Shuffled copy | +0.18% ± 0.07 | +0.10% ± 0.06 |
+| In place, in file order | +0.77% ± 0.10 | Not completed |
+
+Rows miss the target of 0.15%, by less than one standard error.
+
+## What the machines found
+
+### A bandwidth drop right after a resume
+
+Every split needs its second read 20 to 36 steps after a resume. At 1 MiB each, that is 2 GB within 13 s, for a job that consumes 20 MB/s.
+Behind a limit of 121 MB/s they became urgent together, 1,270 hedges followed, and some connections hung until their timeout of 30 s.
+Each cell is one resume, with the limit from about its tenth second.
+
+| A request covers | Stall at 384 workers | At 1,024 |
+|---|---|---|
+| 1 MiB (d809b81) | 48% | |
+| 20 steps, plus ten times the consumed steps | 33% | |
+| A third of 1 MiB if due in the first 40 steps, else 1 MiB | 39% | 54% |
+| 20 steps, plus twice the steps until its deadline | 0.26% | |
+| 20 steps, plus the steps until its deadline (3e292e5) | 0.24% | 15% |
+| The same, and read-ahead pauses while over 4 s of rows are in flight (`experiments/read_ahead_backlog.patch`) | 0.40% | 0.96%, 3.6% |
+| **The same without that pause, filling at 4 instead of 10 times the consumption (159f00c)** | | 0.77%, 0.91% |
+
+The last line equals that commit's stall without any limit. We had expected the third of 1 MiB to win: it was the best of the first four
+in the simulator, and stalled 0.32% in a first launch. But its third round of requests overloads the link just as the second did.
+The simulator showed the 15% only with many ranks, because the limit on concurrent requests is per rank. Its test had 8.
+A factor of 4 has no feedback, so a store below 80 MB/s would still build a queue; that was not measured.
+
+### Hedges
+
+Uneven servers do not answer in order, so a burst triggers many hedges. We guessed that they cost time. They save it.
+Eight alternated resumes each, at d809b81:
+
+| Policy | Join to first step, s: median (range) | Requests per split |
+|---|---|---|
+| **Default** | 3.4 (2.8-4.3) | 1.5-1.8 |
+| The delay is at least the time until the later answer | 3.2 (2.7-4.3) | 1.3-1.6 |
+| No hedged reads | 4.5 (2.9-5.9; one had no step 9 s after its start) | 1.1-1.3 |
+
+The second policy's time is within the noise, and we left the default.
+
+### A quadratic coordinator
+
+With 4,096 workers, no checkpoint committed, and rank 0 ended the job because its coordinator "did not answer for 30 s". The same
+workers on 32 machines reproduced it, and 15 consecutive stack dumps were in `list_deviating_workers`. While a complete checkpoint waited
+for the transform audit, every message, heartbeats included, compared all reports again. The awaited answer was queued behind them.
+The reports are now compared once.
+
+## Before the shuffled copy (964b4ef)
+
+The tables are in [measurements-503a2e6/scale.md](measurements-503a2e6/scale.md).
 
 | Target | Result at 964b4ef |
 |---|---|
@@ -10,14 +153,14 @@ The tables are in [docs/performance/scale.md](../docs/performance/scale.md).
 | Commit in 0.5 s | Missed: up to 2.6 s. |
 | First launch in 3 s and 6 requests a worker | Missed: 7 and 13 s, 9 and 15 requests. |
 
-## What smaller scales hid
+### What smaller scales hid
 
 At 1/32 and 1/4 scale, stall was under 0.2%. Both stores had far more requests for each split: the
 quarter-scale job had 8 servers, and the full one only 24. In a test with ranged reads, 8 servers gave
 1,400 to 2,000 requests/s at any size up to 256 KB, and 770 MB/s at 1 MB. Erasure sets of 4 instead of 8
 changed nothing. We assumed that 24 servers would give 5,000 requests/s, and did not test that alone.
 
-## The stall after a resume
+### The stall after a resume
 
 What we saw:
 
@@ -44,7 +187,7 @@ To try next, first at 1/32 scale with 55 requests/s and a long tail of latencies
 3. Read a page once per machine or job. In this corpus, about 15 lanes share each page.
 4. Give a hedge to the read that the whole job awaits, whatever the worker's budget.
 
-## What was not completed
+### What was not completed
 
 The packed variant had one resume each way instead of three. The rows job was verified up to step 1,036
 of 1,398: a launch timeout that we had set too low ended it, and the machines were released while one more
