@@ -94,7 +94,7 @@ about 5,900 segments and 4 rows a block, through the real index and loader. Eigh
 | Order | Rows | Packed |
 |---|---|---|
 | Shuffled copy | +0.18% ± 0.07 | +0.10% ± 0.06 |
-| In place, in file order | +0.77% ± 0.10 | Not completed |
+| In place, in file order | +0.77% ± 0.10 | +0.72% ± 0.07 |
 
 Rows miss the target of 0.15%, by less than one standard error.
 
