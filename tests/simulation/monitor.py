@@ -213,7 +213,7 @@ class Monitor:
                 if step not in omitted_steps:
                     check_equal(run.expected.list_rows(step), rows, f"the skipped step {step}")
 
-    def _list_skipped_rows(self, saved, step):
+    def _list_skipped_rows(self, saved, step, object_names):
         """Return the rows of `step` on the most recent branch that has the checkpoint `saved`."""
         origin = saved.run
         for target, run in self._takeovers:
@@ -222,7 +222,7 @@ class Monitor:
             if run is None:
                 origin = origin if _has_checkpoint(origin, target) else target.run
             elif all(
-                f"skipped-rows/{s.key}" in self.objects
+                f"skipped-rows/{s.key}" in object_names
                 for s in run.record.latest.list_pending_skips()
             ):
                 origin = run
@@ -293,7 +293,9 @@ class Monitor:
             launch.discarded_ids |= self.discarded_ids
         if (steps := rollback.skip_steps) is not None:
             saved = self.checkpoints[rollback.checkpoint_id]
-            rows = {step: self._list_skipped_rows(saved, step) for step in steps}
+            # A live run can store a resolution between the rollback's read and its record.
+            names = self.objects.keys() - rollback.store.missing_names
+            rows = {step: self._list_skipped_rows(saved, step, names) for step in steps}
             for step, saved_rows in saved.skipped_rows.items():
                 if steps or step < saved.state.step or step in saved.state.model.omitted_steps:
                     added_rows = [row for row in rows.get(step, ()) if row not in saved_rows]

@@ -225,7 +225,7 @@ class RollbackProcess(Process):
         self.checkpoint_id = checkpoint_id
         self.skip_steps = skip_steps
         self.record_count = 0
-        store = SimulatedStore(launch.simulation, self)
+        store = self.store = SimulatedStore(launch.simulation, self)
         self.submit_task(
             partial(append_rollback, store, checkpoint_id, skip_steps), self._check_result
         )

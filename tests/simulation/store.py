@@ -18,9 +18,13 @@ class SimulatedStore:
         self._simulation = simulation
         self._process = process
         self._monitor = simulation.monitor
+        self.missing_names = set()  # The objects that did not exist at their latest read.
 
     def read_object(self, name):
-        return self._perform_operation("read", name, lambda _: self._monitor.read_object(name))
+        self.missing_names.add(name)
+        data = self._perform_operation("read", name, lambda _: self._monitor.read_object(name))
+        self.missing_names.discard(name)
+        return data
 
     def get_object_size(self, name):
         return len(self.read_object(name))

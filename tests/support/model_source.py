@@ -71,7 +71,7 @@ class ModelSource:
         self.withheld = self.withheld | {(epoch, position): entry}
         identities = {identity, *self.partly_skipped_identities.get((epoch, position), ())}
         self.partly_skipped_identities = self.partly_skipped_identities | {
-            (epoch, position): set() if offsets >= set(range(identity[1])) else identities
+            (epoch, position): identities
         }
 
     def convert_offset(self, position, offset):
@@ -103,7 +103,9 @@ class ModelSource:
         """Return whether a partly skipped row has other tokens now, and so loses its rest."""
         identities = self.partly_skipped_identities.get((self.epoch, position), set())
         length = self.whole_lengths[position]
-        return bool(length and identities - {(type(length), length)})
+        _, offsets = self.withheld.get((self.epoch, position), (None, set()))
+        has_rest = any(set(range(token_count)) - offsets for _, token_count in identities)
+        return bool(length and has_rest and identities - {(type(length), length)})
 
     def is_empty(self, position):
         return self.get_identity(position) == (int, 0) and not self.is_dropped(position)

@@ -52,7 +52,8 @@ def merge_fragments(source_name: str, matrix: IntArray) -> Iterator[WithheldRows
         fragments = matrix[matrix[:, EPOCH] == epoch]
         row_ids, numbers = np.unique(fragments[:, ROW_ID], return_inverse=True)
         row_lengths, checksums = np.zeros((2, len(row_ids)), np.int64)
-        row_lengths[numbers], checksums[numbers] = fragments[:, [ROW_LENGTH, CHECKSUM]].T
+        np.maximum.at(row_lengths, numbers, fragments[:, ROW_LENGTH])
+        checksums[numbers] = fragments[:, CHECKSUM]
         # If a row had other tokens in two skipped steps, its ranges apply to neither version.
         checksums[numbers[fragments[:, CHECKSUM] != checksums[numbers]]] = CHANGED_TOKENS_CHECKSUM
         bounds = fragments[:, [START, STOP]].T + (numbers << _TOKEN_BITS)
