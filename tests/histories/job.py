@@ -59,6 +59,7 @@ class Job:
         self.corpora = Corpora(directory, self.call_api)
         self.lineage = Lineage(directory / "run")
         self.other_lineages = []
+        self.skip_builds = {}  # By a skipped step's number and tokens, the builds of its replay.
         self.sources = {}
         self.is_mixture = random.random() < 0.6
         self.batch_sizes = {0: random.randint(2, 10)}

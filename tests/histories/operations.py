@@ -164,9 +164,15 @@ def roll_back(job, random):
         lineage.skipped_numbers |= set(skip_steps)
         replay_stop = max((n + 1 for n in skip_steps if skips[n] != state.skips.get(n)), default=0)
         replayed_steps = lineage.steps[state.step_count : replay_stop]
-        sources = (pair for step in replayed_steps for pair in step.settings.sources.items())
+        builds = {}
+        for number, tokens in skips.items():
+            steps = lineage.steps[state.step_count : number + 1]
+            if number not in steps[-1].skips:  # A repeated skip pins only its original builds.
+                sources = (pair for step in steps for pair in step.settings.sources.items())
+                job.skip_builds[number, tokens] = {name: source.build for name, source in sources}
+            builds |= job.skip_builds.get((number, tokens), {})
         states[-1] = state._replace(
-            builds={name: source.build for name, source in sources} | dict(state.builds),
+            builds=builds | dict(state.builds),
             skips=dict(state.skips) | skips,
             replayed_steps=(*state.replayed_steps, *replayed_steps),
         )

@@ -28,7 +28,7 @@ class Dataset:
         self.row_scale = generator.choice([15, 60])
         self.text_scale = generator.choice([20, 1500])
         self.row_count = self.file_count = 0
-        self.rows, self.subset_row_ids = {}, {}
+        self.rows, self.subset_row_ids, self.fingerprints = {}, {}, {}
         self.erased_keys = set()
         self.add_source("default", [self.generate_file() for _ in range(generator.choice([7, 20]))])
         self.add_source("code", [self.generate_file() for _ in range(5)])
@@ -81,13 +81,13 @@ class Dataset:
             )
         # A resume uses the checkpoint's block records only if the pages are outside the root.
         with patch("exactstream.index.publish._MAX_INLINE_TABLE_BYTES", choose([0, 0, 1 << 19])):
-            exactstream.build_index(
+            return exactstream.build_index(
                 f"{self.location}/{name}", self.get_index_location(name), process_count=1, **options
             )
 
     def add_source(self, name, files, **options):
         self.write_files(name, files)
-        self.build_index(name, **options)
+        self.fingerprints[name] = self.build_index(name, **options).fingerprint
         self.rows[name] = sorted(itertools.chain(*files), key=lambda row: row.path)
         self.subset_row_ids[name] = read_subset(self.get_index_location(name), SUBSETS[name])
 

@@ -48,6 +48,16 @@ class Job:
                 "subset": SUBSETS[name],
                 "filter": settings.filter_moduli.get(name),
             }
+            if self.seed % 3 == 0 and (row_ids := sources[name].get("excluded_row_ids")):
+                location = sources[name]["excluded_row_ids"] = (
+                    f"{self.dataset.location}/{name}-list"
+                )
+                exactstream.compile_excluded_row_ids(
+                    sources[name]["index_location"],
+                    row_ids,
+                    location,
+                    fingerprint=self.dataset.fingerprints[name],
+                )
         keywords = self.fixed_keywords | {
             "global_batch_size": settings.global_batch_size,
             "checkpoint_location": self.checkpoint_location,

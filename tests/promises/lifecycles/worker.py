@@ -71,7 +71,10 @@ def create_loader(arguments, process_index, process_count):
             keywords["index_location"] += "-absent"
         sources[name] = exactstream.Source(**keywords | {"filter": row_filter})
     packing = arguments.packing_keywords
-    transform = wrap_function(create_transform, bool(packing), choose([0, 1]), "batch_size" in pool)
+    # The manual exempts the reread for an unpicklable result from the promise on failed read-ahead.
+    has_unpicklable_results = choose([False, True]) and arguments.retry_timeout_seconds > 1
+    flags = (bool(packing), has_unpicklable_results, "batch_size" in pool)
+    transform = wrap_function(create_transform, *flags)
     return exactstream.Loader(
         sources if len(sources) > 1 else sources["default"],
         transform=transform if arguments.has_transform else None,
