@@ -5,7 +5,7 @@ import pytest
 from tests.simulation.processes import RollbackProcess
 from tests.simulation.simulation import Simulation
 
-REGRESSION_SEEDS = [39, 120, 1024, 1149, 3017, 10343]
+REGRESSION_SEEDS = [39, 120, 1024, 1149, 3017, 10343, 50036]
 
 
 class BranchSimulation(Simulation):

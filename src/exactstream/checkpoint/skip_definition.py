@@ -113,8 +113,9 @@ def add_skipped_steps(
     parts = _align_bounds(skips, [skip for _, resumed in records for skip in resumed.skips])
     branch_skips = [skip for skip in parts if skip.stop > steps.start and has_branch_rows(skip)]
     for bounds in _list_undefined_steps(entry.step, branch_skips, [(steps.start, steps.stop)]):
+        earlier_runs = [run for run in runs if run.step < bounds[1]]
         definition = SkipDefinition(
-            *bounds, entry.checkpoint_id, runs, first_run_index, origin.state, saved
+            *bounds, entry.checkpoint_id, earlier_runs, first_run_index, origin.state, saved
         )
         skips.append(skip_store.add_definition(definition))
     skip_store.write_objects()
