@@ -135,7 +135,7 @@ class WorkerProcess(Process):
     def lose_power(self):
         self.send_blocked_until = self.receive_blocked_until = math.inf
         for endpoint in self.endpoints:
-            endpoint.is_dropping = self.simulation.random.random() < 0.5
+            endpoint.is_dropping |= self.simulation.random.random() < 0.5
         self.terminate()
         self.launch.handle_failure()
 

@@ -10,6 +10,7 @@ from contextlib import contextmanager
 import msgspec
 
 from tests.promises import records
+from tests.promises.campaign import TIMEOUT_ERROR_TYPES
 from tests.promises.launch import Launch
 
 PROXY_FAILURES = ("reset", "unavailable", "short_body")
@@ -87,7 +88,7 @@ class FaultRunner:
 
     def fail_read_ahead(self):
         """Reads exhaust their retries while the loop is suspended. Later steps must not raise."""
-        error_types = {"StorageError", "CoordinationError", "CheckpointError"}
+        error_types = {"StorageError", *TIMEOUT_ERROR_TYPES}
         reads = {"method": "GET", "path_substring": "/default"}
         self.proxy.set_faults(latency_seconds=0.1, **reads)  # Keeps read-ahead requests queued.
         with self.run_launch(0.02, error_types, retry_timeout_seconds=1) as launch:

@@ -243,6 +243,6 @@ class Job:
         bad_rows = list(exactstream.iterate_bad_rows(self.checkpoint_location))
         self.violations += self.checker.check_bad_rows(bad_rows, self.settings)
         if self.dataset.erased_keys:
-            stored_keys = set(map(int, find_markers(self.dataset.location)))
-            if remaining := stored_keys & self.dataset.erased_keys:
+            erased_markers = set(map(str, self.dataset.erased_keys))
+            if remaining := find_markers(self.dataset.location) & erased_markers:
                 self.violations.append(("erased_text_remains", f"{len(remaining)} rows"))
