@@ -20,3 +20,8 @@ def test_histories_deliver_exactly_the_expected_tokens(first_seed):
     for name in ("skipped_tokens", "excluded_rows", "forks", "refused_repeats", "repeated_steps"):
         assert counts[name], f"no history has any {name}"
     assert counts["impossible_replays"] < SEED_COUNT / 2, "too many histories ended early"
+
+
+def test_history_with_a_filtered_divided_row_is_not_refused():
+    outcome = run_history(2096)
+    assert outcome.failure_kind is None, outcome.report

@@ -98,6 +98,7 @@ class RowProcessor:
         self._source_row_counts = np.zeros(len(names), np.int64)
         # By source and row ID, the results of rows that a tail has divided among several queues.
         self._divided_rows: dict[tuple[int, int], Any] = {}
+        self._skipped_divided_rows: dict[tuple[int, int], BadRow | None] = {}  # None: filtered.
 
     @property
     def has_capacity(self) -> bool:
@@ -110,6 +111,7 @@ class RowProcessor:
         if isinstance(event, PhaseChange):
             self.finish_tasks(should_wait=True)
             self._divided_rows.clear()
+            self._skipped_divided_rows.clear()
         self._scheduler.handle_event(event)
 
     def start_task(self, task: RowTask, notify: Callable[[Any], None] | None = None) -> None:
@@ -230,9 +232,10 @@ class RowProcessor:
         if bad_rows:
             self._recorder.check_bad_fraction(int(self._source_row_counts.sum()))
         filtered = [i for i, failure in failures.items() if failure.kind is FailureKind.FILTERED]
+        self._skip_later_parts(task, bad_rows, filtered)
         skipped = SkippedRows(
             task.excluded_offsets,
-            np.array(filtered, np.int64),
+            np.array(sorted(filtered), np.int64),
             partial(self._create_bad_row, started, DROPPED_STAGE, _TOKEN_CHANGE),
         )
         if not is_packed:
@@ -243,6 +246,19 @@ class RowProcessor:
         if started.stored_tokens:
             row_bytes = NO_TOKENS.itemsize * int(rows.lengths.sum()) / len(values)
         return TaskResult(rows, bad_rows, row_bytes, started.seconds, skipped)
+
+    def _skip_later_parts(
+        self, task: RowTask, bad_rows: dict[int, BadRow], filtered: list[int]
+    ) -> None:
+        """Add the later parts of bad or filtered divided rows. Only first parts are transformed."""
+        for offset in task.divided_offsets.tolist():
+            key = (task.source_indices.item(offset), task.row_ids.item(offset))
+            if offset in bad_rows or offset in filtered:
+                self._skipped_divided_rows[key] = bad_rows.get(offset)
+            elif bad_row := self._skipped_divided_rows.get(key):
+                bad_rows[offset] = bad_row
+            elif key in self._skipped_divided_rows:
+                filtered.append(offset)
 
     def _collect_tokens(self, started: _StartedTask, values: Any) -> TokenRows:
         """Return all rows of the task. `values` has those that are not in `stored_tokens`."""
