@@ -109,6 +109,7 @@ outside the test suite. "Programs" is `program_campaign`, "files" is `file_varia
 | 86 | A read-ahead that fails during an outage is read again. | Lifecycles: `fail_read_ahead` |
 | 87 | If one rank's constructor raises, all ranks exit with that cause within 30 s, and the job is unchanged. | Lifecycles: `launch_error`, `resume` |
 | 88 | `show --row` uses the job's build, and a deleted original raises `DataError` even with a subset. | Direct |
+| 89 | A takedown of single rows erases them from the copy and from bad-row messages, while the job runs. | Direct |
 
 The project also promises the following, which only its own tests check:
 
@@ -311,14 +312,99 @@ There was no violation.
 
 No relay and no checkpoints on a file system were part of it. Their last power losses were on 9efa92e.
 
+## The check of index 3 and checkpoint 3
+
+Every known wrong result had been outside the commit protocol, so this check added `lifecycles`. One job
+goes through random rollbacks with skips, changed settings, exclusions, rebuilds, takedowns and forks. Each launch
+is real processes that end by SIGKILL, three jobs in four on MinIO behind the fault proxy. The checker has no
+model of the order: a skip must withhold the tokens that the clients logged for those steps, and all other
+tokens of the generated corpus must arrive once. A model that wrote none of the source wrote and ran it.
+
+### Findings
+
+| Finding | Found by | Outcome |
+|---|---|---|
+| A skip was ignored for a step number that the checkpoint already skipped on another branch. Its rows arrived again, without an error. | Review: the history oracle had been changed to accept this | Fixed |
+| A read that started while its rank had no queued step raised after an outage, even with 21 steps queued by then. | Lifecycles | Fixed |
+| One transient `RuntimeError` on a sample row in one replica ended the job. | Fault histories | Fixed |
+| The stall report's request for a heartbeat delayed the reconnect of a worker whose messages were lost, so a checkpoint was refused: 3 of 43 injections, and none of 72 with the fix. | `tests.faults.campaign` | Fixed |
+| A file that was copied, indexed and then deleted under its old name got new subset values: all 40 validation rows had been training rows. | Direct | Fixed |
+| A rebuild restored the rows of a taken-down file that was kept and then shortened. | Direct | That build is refused. |
+| A filter that was added inside a packed tail was refused as a changed transform. A rank transforms a divided row once, and its other parts lacked the filter's result. | `tests.histories`, seed 2096 | Fixed in a07ef2f |
+| The second read of a row with an unpicklable result raises after an outage, although steps are queued. | Lifecycles | Documented. Launches with that outage now have no such results. |
+| In one failed launch of about 330, a replica named the exit of its shared pipeline process instead of the cause. | Lifecycles | Documented |
+| JSON Lines that is converted to Parquet under another stem gets new subset values, without a refusal. | Direct | Documented |
+| If a skip covers an epoch's last step with `drop_last`, `loader.dropped_row_ids` reports the dropped rows again after a resume. | Direct | Open |
+
+The long checks had drifted from the product, because only their samples run in CI. The sequential model did not
+list the dropped rest of a partly skipped row (3 of 3,000 schedules), and the programs forbade weights that apply
+early (4 of 60). The history oracle expected a repeated skip to pin a later source's build. A simulated power loss
+could revive a dropping connection, which left a gap in a TCP stream (seed 31814). The lifecycles wrongly flagged two
+documented errors during an outage: a failed read for a rank's very next step, and for a checkpoint's sample rows.
+
+### Review of the changed fault tests
+
+| Change | Judgment |
+|---|---|
+| The history oracle kept only a step's first skip. | It hid the first finding. Reverted. |
+| The simulator accepted a refused replay after any fault, or if any launch had other arguments. | Too weak. The skip must now be unresolved, and the launch must lack an argument of the runs that it replays. |
+| The SIGKILL test's hanging transform became a factory. | It lost the plain callable. Both run now. |
+| A delayed worker may miss the reason for a refusal (seeds 294 and 459). | Right: the manual states that limit. |
+| The simulated consumer stops after three unknown outcomes (seed 2576). | Right: the loader stops after any three failures. |
+| A repeated skip pins no build (history 150). | Right, but incomplete: history 1183 failed for the same reason. |
+| Hedging, exit waits, library settings and the row cache | Their mechanisms are gone or changed by design. The replacements assert exact counts or results. |
+| Mutations of moved code | All 13 are detected, on commit 29f9461. |
+
+### Results on commit 7639184
+
+These ran together from an unchanged copy, on a 32-core machine with a load of up to 156.
+
+```sh
+python -m tests.promises campaign faults --fault-seconds 60 --epoch-count 14 --max-process-count 4 --seed 3
+python -m tests.promises campaign relayed --relayed --stores minio --jobs relayed-packed-mixed --fault-seconds 20
+python -m tests.promises.lifecycles lifecycles --first-seed 300 --seed-count 60
+python -m tests.promises.program_campaign programs --first-seed 3000 --seed-count 100
+python -m tests.promises.file_variations 600 640
+python -m tests.faults.campaign --seed 0 --job-count 56 --host-fault-job-count 10
+python -m tests.simulation --first-seed 30000 --schedule-count 10000
+python -m tests.histories --first-seed 2000 --seed-count 400
+```
+
+| Campaign | Checked | Failures |
+|---|---|---|
+| Faults | 10 jobs, 196 runs, 153 faults of 22 kinds, 621,570 rows or sequences, 4,557 checkpoints | 0 |
+| `--relayed`, 66 to 72 workers | 10 runs, 7 faults, 318 checkpoints | 0 |
+| Lifecycles | 60 jobs, 661 launches, 597 skipped steps, 68 forks, 45 takedowns, 71 rebuilds, 85 failed launches, 26 outages with failed reads | 0 |
+| Programs | 100, with 91 rollbacks, 84 forks and 115 exclusions | 0 |
+| Files | 40 corpora of JSON Lines, Parquet and Arrow, and 40 of token files | 0 |
+| `tests.faults.campaign` | 70 jobs, 894 runs, 706 faults, 1,491,840 rows | 0 |
+| Simulator | 10,000 schedules, 53,574 faults | 1: seed 31814, the simulator's own fault |
+| Histories | 400, with 3,646 runs | 1: seed 2096, the refused filter |
+
+### The same commit on nine machines
+
+One AMD EPYC virtual machine ran MinIO, and eight ran the workers; each had 8 cores. Three jobs of 8 to 24 workers and
+six lifecycles of 8 or 16 saved to MinIO. Each worker machine also ran a job of two workers with checkpoints on its own
+disk. Their 80 runs delivered 567,098 rows or sequences and saved 5,021 checkpoints, through 16 rollbacks, 6 takedowns,
+12 rebuilds and 2 forks. There was no violation.
+
+| Launch | Faults | Observed |
+|---|---|---|
+| 1 | Power loss of all nine machines | The next launch resumed from the last commit. |
+| 2, with other settings | Power loss of rank 0's machine, later of all workers | All other ranks had raised after 22 s. |
+| 3 | Takedowns and rebuilds; four machines cut off for 6 s; a one-way partition from rank 0, and rank 0 cut off from MinIO, for 5 s each; power loss of MinIO | No worker raised. |
+| 4, three jobs only | It took over while launch 3 was paused for 15 s; power loss of all workers | Launch 3 raised `RunSupersededError`. The paused lifecycles did not raise. |
+| 5, after rollbacks with skips | 5% packet loss for 25 s from its start; takedowns; power loss of all nine | Launch 6 finished every job. |
+
 ## Not covered
 
 The histories have no `ends_job`, endless source, `after_batch` or batched transform, and no launch
 with several relays, which takes more than 4,096 workers. `state_dict` jobs ran on one machine only.
 No machine was replaced and no clock was skewed. The trainer integrations, distributed indexing and
 stores other than MinIO and the local file system have only their own tests. Programs lose steps
-after a checkpoint, but no process of theirs is killed. The checks require the same rows with any row
-cache, but do not observe how many rows a resume took from it.
+after a checkpoint, but no process of theirs is killed. Lifecycles have no schedules, undone rollbacks or changed
+transforms, and do not observe whether a resume used its resume blocks. The simulator reads no shuffled copy.
+The direct checks of promises 27 to 75 were not repeated for index 3.
 
 ## The CI version failed on two overloaded cores
 
