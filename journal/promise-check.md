@@ -396,6 +396,12 @@ disk. Their 80 runs delivered 567,098 rows or sequences and saved 5,021 checkpoi
 | 4, three jobs only | It took over while launch 3 was paused for 15 s; power loss of all workers | Launch 3 raised `RunSupersededError`. The paused lifecycles did not raise. |
 | 5, after rollbacks with skips | 5% packet loss for 25 s from its start; takedowns; power loss of all nine | Launch 6 finished every job. |
 
+### The repeat on commit a07ef2f
+
+After the last fix, the eight commands ran again with the same seeds, but only the first 5,000 schedules. None had a
+failure, including history 2096 and schedule 31814. The lifecycles made 648 launches, and `tests.faults.campaign`
+injected 707 faults. The nine machines and the direct checks were not repeated.
+
 ## Not covered
 
 The histories have no `ends_job`, endless source, `after_batch` or batched transform, and no launch
