@@ -2,6 +2,7 @@
 
 import gc
 import json
+import threading
 import weakref
 
 import numpy as np
@@ -142,6 +143,23 @@ def test_close_releases_the_prefetched_rows_without_a_garbage_collection(argumen
         wait_until(lambda: not any(reference() for reference in references))
     finally:
         gc.enable()
+
+
+def test_a_step_that_is_finished_after_close_is_released(arguments):
+    references, closed_event = [], threading.Event()
+
+    def collate_rows(rows):
+        references.append(weakref.ref(result := Result(rows)))
+        if len(references) == 2:
+            closed_event.wait()
+        return result
+
+    options = LoaderOptions(transform=TransformOptions(process_count=0))
+    with Loader(**arguments, collate=collate_rows, options=options) as loader:
+        next(loader)
+        wait_until(lambda: len(references) == 2)
+    closed_event.set()
+    wait_until(lambda: references[1]() is None)
 
 
 @pytest.mark.parametrize(

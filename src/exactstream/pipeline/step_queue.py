@@ -1,5 +1,6 @@
 """The consumer's end of a pipeline."""
 
+import weakref
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 from queue import Empty, SimpleQueue
@@ -74,6 +75,7 @@ class StepQueue(ABC):
         self._collate_step = collate_step
         self._split_count = split_count
         self._entries: SimpleQueue[PrefetchedStep | BaseException | None] = SimpleQueue()
+        self._get_open_entries = weakref.ref(self._entries)  # Steps can arrive after `close`.
         self._added_step_count = self._taken_step_count = 0
         self._taken_item_count = self._taken_byte_count = 0
         self._source_names: tuple[str, ...] = ()
@@ -111,7 +113,8 @@ class StepQueue(ABC):
         if self._collate_step:
             entry = entry._replace(collated=self._collate_step(entry.step))
         self._added_step_count += 1
-        self._entries.put(entry)
+        if (entries := self._get_open_entries()) is not None:
+            entries.put(entry)
 
     def end_steps(self, error: BaseException | None) -> None:
         if isinstance(error, StopIteration | Empty):  # They would pass for the end or a timeout.
