@@ -59,7 +59,7 @@ class IndexSummary:
     Attributes:
         data_byte_count: The size of the data files.
         table_byte_count: The size of the block tables.
-        sidecar_byte_count: The size of the seekable copies and decompression windows.
+        sidecar_byte_count: The size of the shuffled or seekable copies and decompression windows.
         ignored_paths: The sorted paths under the data location that are not in the index.
         ignored_files: The same files with their sizes and the reasons, largest first.
         damaged_files: The files of which only the complete rows are in the index.
