@@ -398,9 +398,23 @@ disk. Their 80 runs delivered 567,098 rows or sequences and saved 5,021 checkpoi
 
 ### The repeat on commit a07ef2f
 
-After the last fix, the eight commands ran again with the same seeds, but only the first 5,000 schedules. None had a
+After the fix of seed 2096, the eight commands ran again with the same seeds, but only the first 5,000 schedules. None had a
 failure, including history 2096 and schedule 31814. The lifecycles made 648 launches, and `tests.faults.campaign`
 injected 707 faults. The nine machines and the direct checks were not repeated.
+
+One source fix followed, e3f190a. Under load, CI showed that steps finished after `close` stayed in memory as long as
+the loader. It reproduced in 1 of about 400 trials, and now has a deterministic test.
+
+### Review of this check's own corrections
+
+A second reviewer found the changes for seeds 31814 and 1183 sound, and these gaps:
+
+| Gap | State |
+|---|---|
+| The program check accepted any later weight, and a premature one with a fractional `epoch_count` and a filter. | It requires the next weight, and no later item of the ended sources. The same 100 programs pass. |
+| Lifecycles passed even if every failed read-ahead raised. | A campaign fails unless a launch continues after one. A scripted outage that permits no error is still missing. |
+| Outage launches omit unpicklable results, whose second read can raise after the store has recovered. | Open. The read needs a retry, and the launches need those results again. |
+| `merge_fragments` and the model's `has_rest` merge skipped offsets across token versions. After skips of `[0, 6)` of 8 tokens and `[6, 10)` of 10, neither lists the row as dropped. | Open. Both need the coverage per version. |
 
 ## Not covered
 

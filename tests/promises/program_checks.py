@@ -75,18 +75,33 @@ def check_finished_epoch(recording, arguments, key, offsets):
             yield "gap", f"row {row_id} of {key} ends at {offsets.get(row_id)} of {length}"
 
 
-def check_paused_sources(recording, step, number, offsets):
-    """A later weight applies early only once every source with a positive weight has ended."""
-    arguments = step.arguments
-    weights = {name: source.weight for name, source in arguments.sources.items()}
-    active_names = {name for name in weights if get_scheduled_value(weights[name], number)}
-    for name in {item.source for item in list_items(step)} - active_names:
-        if not any(weight for start, weight in weights[name].items() if start > number):
+def check_paused_sources(recording, lineage, number, offsets):
+    """A later weight applies early only once all sources with an earlier weight have ended."""
+    arguments = lineage[number].arguments
+    first_steps = {
+        name: find_next_active_step(source.weight, number)
+        for name, source in arguments.sources.items()
+    }
+    for name in {item.source for item in list_items(lineage[number])}:
+        if first_steps[name] == math.inf:
             yield "paused_source", f"step {number}: {name} has no later weight"
-        for active_name in active_names:
+        for active_name in (
+            other for other in first_steps if first_steps[other] < first_steps[name]
+        ):
             key = (active_name, math.ceil(arguments.sources[active_name].epoch_count) - 1)
-            if any(check_finished_epoch(recording, arguments, key, offsets.get(key, {}))):
+            later_items = (item for step in lineage[number + 1 :] for item in list_items(step))
+            continues = any(item.source == active_name for item in later_items)
+            missing = check_finished_epoch(recording, arguments, key, offsets.get(key, {}))
+            if continues or any(missing):
                 yield "paused_source", f"step {number}: {name} preceded the end of {key}"
+
+
+def find_next_active_step(weight, number):
+    if get_scheduled_value(weight, number):
+        return number
+    return min(
+        (step for step, value in weight.items() if step > number and value), default=math.inf
+    )
 
 
 def check_lineage(recording, lineage):
@@ -102,7 +117,7 @@ def check_lineage(recording, lineage):
                 name = "gap" if start > offset else "duplicate"
                 yield name, f"step {number}: row {row_id} of {key} at {start}, expected {offset}"
             offsets[key][row_id] = stop
-        yield from check_paused_sources(recording, step, number, offsets)
+        yield from check_paused_sources(recording, lineage, number, offsets)
         if step.arguments.sequence_length and step.arguments.split_documents:
             padded_counts.update(key for key, item in entries if item.value.padding_token_count)
     arguments = lineage[-1].arguments

@@ -66,6 +66,8 @@ def main():
         check = partial(check_seed, server, directory, arguments.round_count)
         counts = sum(pool.map(check, seeds), Counter())
     print(json.dumps(counts))
+    if counts["read_ahead_outages"] and not counts["survived_read_ahead_failures"]:
+        return "no launch continued after a failed read-ahead request"
     return bool(counts["failed"])
 
 

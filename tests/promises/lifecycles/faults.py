@@ -102,6 +102,7 @@ class FaultRunner:
             recovery_time = time.time()
             launch.send_signal(signal.SIGUSR2)
             launch.wait_for_steps(30)
+            self.job.counts["read_ahead_outages"] += 1
             logs = records.read_logs(self.record_directory, launch.name)
             batch_lists = (records.select_records([log], records.Received) for log in logs)
             if all(batches and batches[-1].time > recovery_time for batches in batch_lists):
