@@ -25,6 +25,13 @@ def use_loopback(monkeypatch):
     monkeypatch.setenv("EXACTSTREAM_HOST", "127.0.0.1")
 
 
+@pytest.fixture(autouse=True)
+def limit_torch_threads():
+    """On a loaded machine, a thread per core makes the small models take minutes."""
+    if torch := sys.modules.get("torch"):
+        torch.set_num_threads(1)
+
+
 @pytest.fixture(scope="session")
 def corpus(tmp_path_factory):
     """1,153 good rows: 72 steps of 16 rows, and a last step of one."""
