@@ -403,7 +403,9 @@ failure, including history 2096 and schedule 31814. The lifecycles made 648 laun
 injected 707 faults. The nine machines and the direct checks were not repeated.
 
 One source fix followed, e3f190a. Under load, CI showed that steps finished after `close` stayed in memory as long as
-the loader. It reproduced in 1 of about 400 trials, and now has a deterministic test.
+the loader. It reproduced in 1 of about 400 trials, and now has a deterministic test. After it, the fault jobs,
+`tests.faults.campaign`, the 100 programs and the first 16 lifecycles passed again with the same seeds. The other
+campaigns were not repeated.
 
 ### Review of this check's own corrections
 
