@@ -331,7 +331,7 @@ tokens of the generated corpus must arrive once. A model that wrote none of the 
 | A file that was copied, indexed and then deleted under its old name got new subset values: all 40 validation rows had been training rows. | Direct | Fixed |
 | A rebuild restored the rows of a taken-down file that was kept and then shortened. | Direct | That build is refused. |
 | A filter that was added inside a packed tail was refused as a changed transform. A rank transforms a divided row once, and its other parts lacked the filter's result. | `tests.histories`, seed 2096 | Fixed in a07ef2f |
-| The second read of a row with an unpicklable result raises after an outage, although steps are queued. | Lifecycles | Documented. Launches with that outage now have no such results. |
+| The second read of a row with an unpicklable result raises after an outage, although steps are queued. | Lifecycles | Fixed later: see the last table of this section. |
 | In one failed launch of about 330, a replica named the exit of its shared pipeline process instead of the cause. | Lifecycles | Documented |
 | JSON Lines that is converted to Parquet under another stem gets new subset values, without a refusal. | Direct | Documented |
 | If a skip covers an epoch's last step with `drop_last`, `loader.dropped_row_ids` reports the dropped rows again after a resume. | Direct | Open |
@@ -414,8 +414,8 @@ A second reviewer found the changes for seeds 31814 and 1183 sound, and these ga
 | Gap | State |
 |---|---|
 | The program check accepted any later weight, and a premature one with a fractional `epoch_count` and a filter. | It requires the next weight, and no later item of the ended sources. The same 100 programs pass. |
-| Lifecycles passed even if every failed read-ahead raised. | A campaign fails unless a launch continues after one. A scripted outage that permits no error is still missing. |
-| Outage launches omit unpicklable results, whose second read can raise after the store has recovered. | Open. The read needs a retry, and the launches need those results again. |
+| Lifecycles passed even if every failed read-ahead raised. | A campaign fails unless a launch continues after one. `tests/loader/test_outages.py` has scripted outages that permit no error. |
+| Outage launches omit unpicklable results, whose second read can raise after the store has recovered. | Fixed. The trainer keeps the step, repeats the read after each step that it takes, and raises only if the consumer waited during a whole attempt. The launches have those results again. |
 | `merge_fragments` and the model's `has_rest` merge skipped offsets across token versions. After skips of `[0, 6)` of 8 tokens and `[6, 10)` of 10, neither lists the row as dropped. | Open. Both need the coverage per version. |
 
 ## Not covered

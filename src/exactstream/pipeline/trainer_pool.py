@@ -86,7 +86,10 @@ class TrainerPool(TransformPool):
 def replace_missing_results(
     step: Step, settings: PipelineSettings, pool: TrainerPool | None
 ) -> None:
-    """Replace each `MissingResult` in `step` by reading and transforming its row again."""
+    """Replace each `MissingResult` in `step` by reading and transforming its row again.
+
+    After an exception, another call replaces the remaining ones.
+    """
     if not isinstance(results := step.rows, list) or MissingResult not in map(type, results):
         return
     offsets = [i for i, result in enumerate(results) if type(result) is MissingResult]
@@ -98,9 +101,9 @@ def replace_missing_results(
         is_concurrent=any(index.has_high_latency for index in indexes.values()),
     )
     for offset, row in zip(offsets, rows, strict=True):
-        problem, results[offset] = results[offset].problem, row
         if pool:
             index = indexes[names[offset]]
             classifier = FailureClassifier(pool, settings.job, names[offset], index, ())
             source_row = SourceRow(index, row_ids[offset], epochs[offset], row)
-            results[offset] = pool.recompute_result(classifier, source_row, problem)
+            row = pool.recompute_result(classifier, source_row, results[offset].problem)
+        results[offset] = row

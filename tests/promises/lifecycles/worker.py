@@ -71,8 +71,7 @@ def create_loader(arguments, process_index, process_count):
             keywords["index_location"] += "-absent"
         sources[name] = exactstream.Source(**keywords | {"filter": row_filter})
     packing = arguments.packing_keywords
-    # The manual exempts the reread for an unpicklable result from the promise on failed read-ahead.
-    has_unpicklable_results = choose([False, True]) and arguments.retry_timeout_seconds > 1
+    has_unpicklable_results = choose([False, True])
     flags = (bool(packing), has_unpicklable_results, "batch_size" in pool)
     transform = wrap_function(create_transform, *flags)
     return exactstream.Loader(

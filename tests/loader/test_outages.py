@@ -1,0 +1,130 @@
+"""Outages of MinIO that outlast `retry_timeout_seconds` while the consumer has queued steps."""
+
+import random
+import threading
+import time
+from contextlib import closing, contextmanager
+from itertools import count
+
+import pytest
+
+from exactstream import Loader, LoaderOptions, StorageOptions, build_index
+from exactstream.errors import StorageError
+from exactstream.storage import open_store
+from tests.support.loader_jobs import create_corpus, wait_until
+
+RETRY_TIMEOUT_SECONDS = 0.3
+INDEX_READS = {"method": "GET", "path_substring": "/index/"}
+
+
+class UnpicklableId(int):
+    def __reduce__(self):
+        raise TypeError("injected pickling failure")
+
+
+@pytest.fixture
+def create_loader(tmp_path, bucket, fault_proxy):
+    generator = random.Random(0)
+    create_corpus(tmp_path, 1200, create_row=lambda _: {"text": generator.randbytes(4000).hex()})
+    with closing(open_store(f"{bucket.url}/data", bucket.get_options())) as store:
+        for path in (tmp_path / "data").iterdir():
+            store.upload_file(path.name, path)
+    build_index(f"{bucket.url}/data", f"{bucket.url}/index", storage_options=bucket.get_options())
+    return lambda **arguments: Loader(
+        f"{bucket.url}/index",
+        global_batch_size=8,
+        split_count=1,
+        options=LoaderOptions(storage=StorageOptions(retry_timeout_seconds=RETRY_TIMEOUT_SECONDS)),
+        **arguments,
+    )
+
+
+@contextmanager
+def inject_outage(proxy, failure):
+    """Fail all reads, until one has exceeded its retry timeout and no other is being retried."""
+    proxy.clear_requests()
+    proxy.set_faults(failure=failure, **INDEX_READS)
+    yield
+
+    def have_retries_ended():
+        times = [request.start_time for request in proxy.get_requests() if request.failure]
+        return times and time.time() - max(times) > 3 * RETRY_TIMEOUT_SECONDS
+
+    wait_until(have_retries_ended, 30)
+    proxy.set_faults()
+
+
+def list_rows(batches):
+    return [row for batch in batches for row in batch.rows]
+
+
+def list_expected_ids(create_loader):
+    with create_loader() as loader:
+        row_ids = [row["id"] for row in list_rows(loader)]
+    assert sorted(row_ids) == list(range(1200))
+    return row_ids
+
+
+def create_reread_arguments(unpicklable_ids, is_reread_allowed):
+    """`collate` blocks at step 5, and thus the rereads of later steps, until the event is set."""
+    steps = count()
+
+    def collate_rows(rows):
+        assert next(steps) != 5 or is_reread_allowed.wait(60)
+        return rows
+
+    def transform_row(row):
+        return UnpicklableId(row["id"]) if row["id"] in unpicklable_ids else row["id"]
+
+    return {"transform": transform_row, "collate": collate_rows, "prefetch_rows": 2000}
+
+
+def take_two_steps(loader):
+    """Also wait for the rows of step 6, so that only its reread can fail."""
+    rows = list_rows(next(loader) for _ in range(2))
+    wait_until(lambda: loader.get_metrics().queued_batch_count >= 5)
+    return rows
+
+
+@pytest.mark.parametrize(("failure", "transform"), [("reset", None), ("unavailable", dict)])
+def test_failed_read_ahead_raises_no_error(create_loader, fault_proxy, failure, transform):
+    expected_ids = list_expected_ids(create_loader)
+    with create_loader(transform=transform, prefetch_rows=480) as loader:
+        rows = list_rows(next(loader) for _ in range(10))
+        wait_until(lambda: loader.get_metrics().queued_batch_count >= 55)
+        with inject_outage(fault_proxy, failure):
+            rows += list_rows(next(loader) for _ in range(45))  # More than one request holds.
+        rows += list_rows(iter(lambda: next(loader, None), None))
+    assert [row["id"] for row in rows] == expected_ids
+
+
+@pytest.mark.parametrize("queued_step_count", [0, 3])
+def test_failed_reread_of_an_unpicklable_result_raises_no_error(
+    create_loader, fault_proxy, queued_step_count
+):
+    expected_ids = list_expected_ids(create_loader)
+    unpicklable_ids = expected_ids[8 * 6 + 1 : 8 * 9 : 3]
+    is_reread_allowed = threading.Event()
+    with create_loader(**create_reread_arguments(unpicklable_ids, is_reread_allowed)) as loader:
+        rows = take_two_steps(loader)
+        with inject_outage(fault_proxy, "reset"):
+            is_reread_allowed.set()
+            rows += list_rows(next(loader) for _ in range(4 - queued_step_count))
+        rows += list_rows(iter(lambda: next(loader, None), None))
+    assert rows == expected_ids
+    assert [row for row in rows if type(row) is UnpicklableId] == unpicklable_ids
+
+
+def test_reread_raises_if_the_consumer_waits_for_a_whole_retry_timeout(create_loader, fault_proxy):
+    expected_ids = list_expected_ids(create_loader)
+    is_reread_allowed = threading.Event()
+    with create_loader(
+        **create_reread_arguments([expected_ids[8 * 6]], is_reread_allowed)
+    ) as loader:
+        rows = take_two_steps(loader)
+        fault_proxy.set_faults(failure="reset", **INDEX_READS)
+        is_reread_allowed.set()
+        rows += list_rows(next(loader) for _ in range(4))
+        with pytest.raises(StorageError, match=r"retry_timeout_seconds=0\.3 exceeded"):
+            next(loader)
+    assert rows == expected_ids[: 8 * 6]
