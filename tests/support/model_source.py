@@ -48,7 +48,7 @@ class ModelSource:
     # By epoch and position, the identity and the token offsets of a row in skipped steps. `lengths`
     # and all other offsets count only the remaining tokens.
     withheld: dict = field(default_factory=dict)
-    partly_skipped_identities: dict = field(default_factory=dict)  # Sets, by epoch and position.
+    skipped_offsets: dict = field(default_factory=dict)  # By epoch and position, then identity.
 
     def __post_init__(self):
         self.lengths = self.whole_lengths = self.get_lengths(0)
@@ -63,16 +63,13 @@ class ModelSource:
                 self.lengths[position] = (is_same and length - len(offsets)) or EXCLUDED
 
     def withhold_tokens(self, epoch, position, identity, offsets):
-        old_identity, old_offsets = self.withheld.get((epoch, position), (identity, set()))
-        offsets = old_offsets | offsets
+        versions = dict(self.skipped_offsets.get((epoch, position), {}))
+        versions[identity] = offsets = offsets | versions.get(identity, set())
         start = self.list_first_offsets().get(position, 0) if epoch == self.epoch else 0
-        is_whole = identity != old_identity or start + len(offsets) >= identity[1]
+        is_whole = len(versions) > 1 or start + len(offsets) >= identity[1]
         entry = (None if is_whole else identity, offsets)
         self.withheld = self.withheld | {(epoch, position): entry}
-        identities = {identity, *self.partly_skipped_identities.get((epoch, position), ())}
-        self.partly_skipped_identities = self.partly_skipped_identities | {
-            (epoch, position): identities
-        }
+        self.skipped_offsets = self.skipped_offsets | {(epoch, position): versions}
 
     def convert_offset(self, position, offset):
         """Return the offset in the whole row of a row's remaining token `offset`."""
@@ -101,11 +98,10 @@ class ModelSource:
 
     def has_changed_after_skip(self, position):
         """Return whether a partly skipped row has other tokens now, and so loses its rest."""
-        identities = self.partly_skipped_identities.get((self.epoch, position), set())
+        versions = self.skipped_offsets.get((self.epoch, position), {})
         length = self.whole_lengths[position]
-        _, offsets = self.withheld.get((self.epoch, position), (None, set()))
-        has_rest = any(set(range(token_count)) - offsets for _, token_count in identities)
-        return bool(length and has_rest and identities - {(type(length), length)})
+        has_rest = all(len(offsets) < count for (_, count), offsets in versions.items())
+        return bool(length and has_rest and versions.keys() - {(type(length), length)})
 
     def is_empty(self, position):
         return self.get_identity(position) == (int, 0) and not self.is_dropped(position)

@@ -9,12 +9,12 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 import zstandard
 
+from exactstream.order.ragged import encode_runs
 from exactstream.order.row_ranges import RowRanges, encode_ascending
 from exactstream.order.shuffle import IntArray
 from exactstream.order.splits import count_positions, slice_ranges
 from exactstream.order.state import JobState, WithheldRows
 from exactstream.order.steps import Step
-from exactstream.order.token_ranges import CHANGED_TOKENS_CHECKSUM
 
 # `SEQUENCE_OFFSET` is 0 for an item's first fragment. `CHECKSUM` can be 0 for a whole row.
 STEP, SPLIT_ID, EPOCH, SEQUENCE_OFFSET, ROW_ID, START, STOP, ROW_LENGTH, CHECKSUM = range(9)
@@ -47,22 +47,25 @@ def decode_fragments(data: bytes) -> IntArray:
 
 
 def merge_fragments(source_name: str, matrix: IntArray) -> Iterator[WithheldRows]:
-    """Yield the union of one source's fragments for each of their epochs."""
+    """Yield the union of one source's fragments for each of their epochs.
+
+    Token offsets refer to one version of a row's tokens, so only those with equal checksums merge.
+    """
     for epoch in np.unique(matrix[:, EPOCH]).tolist():
         fragments = matrix[matrix[:, EPOCH] == epoch]
-        row_ids, numbers = np.unique(fragments[:, ROW_ID], return_inverse=True)
-        row_lengths, checksums = np.zeros((2, len(row_ids)), np.int64)
-        np.maximum.at(row_lengths, numbers, fragments[:, ROW_LENGTH])
-        checksums[numbers] = fragments[:, CHECKSUM]
-        # If a row had other tokens in two skipped steps, its ranges apply to neither version.
-        checksums[numbers[fragments[:, CHECKSUM] != checksums[numbers]]] = CHANGED_TOKENS_CHECKSUM
+        _, row_numbers = np.unique(fragments[:, ROW_ID], return_inverse=True)
+        versions = (row_numbers << _TOKEN_BITS) + fragments[:, CHECKSUM]
+        _, first_indices, numbers = np.unique(versions, return_index=True, return_inverse=True)
         bounds = fragments[:, [START, STOP]].T + (numbers << _TOKEN_BITS)
         bounds = RowRanges(*bounds).bounds.reshape(-1, 2).T
         (numbers, _), (starts, stops) = np.divmod(bounds, 1 << _TOKEN_BITS)
-        is_whole = stops - starts >= row_lengths[numbers]
-        ranges = np.stack([row_ids[numbers], starts, stops, checksums[numbers]], axis=1)
-        whole_ids, partial_ranges = ranges[is_whole, 0], map(tuple, ranges[~is_whole].tolist())
-        yield WithheldRows(source_name, epoch, encode_ascending(whole_ids), tuple(partial_ranges))
+        fields = fragments.T[[ROW_ID, ROW_LENGTH, CHECKSUM]]
+        row_ids, row_lengths, checksums = fields.take(first_indices[numbers], axis=1)
+        whole_ids, _ = encode_runs(row_ids[stops - starts == row_lengths])
+        is_whole = RowRanges(whole_ids, whole_ids + 1).contains_rows(row_ids)
+        ranges = np.stack([row_ids, starts, stops, checksums], axis=1)
+        partial_ranges = tuple(map(tuple, ranges[~is_whole].tolist()))
+        yield WithheldRows(source_name, epoch, encode_ascending(whole_ids), partial_ranges)
 
 
 def list_positions(state: JobState, source_index: int, *, are_started: bool) -> RowRanges:

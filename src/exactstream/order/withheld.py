@@ -48,18 +48,18 @@ class WithheldRowTable:
     ) -> tuple[IntArray, list[int]]:
         """Return how much of each row's `lengths` is withheld, and the offsets of changed rows.
 
-        A changed row was skipped only in part, and had other tokens then. The stored ranges do not
-        apply to its new tokens, so all of them are withheld.
+        A changed row was skipped only in part, and had other tokens in at least one skip. Those
+        ranges do not apply to its new tokens, so all of them are withheld.
         """
         counts, changed_offsets = np.zeros_like(lengths), []
         for key, offsets in self._group_rows(sources):
             offsets = offsets[_count_occurrences(self._row_ids[key], row_ids[offsets]) > 0]
             counts[offsets] = lengths[offsets]
-        for offset, ranges, checksum in self._iterate_token_ranges(sources, row_ids):
+        for offset, ranges, checksums in self._iterate_token_ranges(sources, row_ids):
             if not lengths[offset]:
                 continue
             (token_ids,) = tokens.list_rows(np.array([offset]))
-            if compute_token_checksum(row_ids.item(offset), token_ids) == checksum:
+            if (checksums == compute_token_checksum(row_ids.item(offset), token_ids)).all():
                 counts[offset] = ranges.row_count
             else:
                 counts[offset] = lengths[offset]
@@ -90,13 +90,13 @@ class WithheldRowTable:
 
     def _iterate_token_ranges(
         self, sources: IntArray, row_ids: IntArray
-    ) -> Iterator[tuple[int, RowRanges, int]]:
-        """Yield the offset, withheld token offsets and checksum of each partly withheld row."""
+    ) -> Iterator[tuple[int, RowRanges, IntArray]]:
+        """Yield the offset, withheld token offsets and checksums of each partly withheld row."""
         for key, offsets in self._group_rows(sources):
             table = self._token_ranges[key]
             for offset in offsets[_count_occurrences(table[:, 0], row_ids[offsets]) > 0].tolist():
                 _, starts, stops, checksums = table[table[:, 0] == row_ids[offset]].T
-                yield offset, RowRanges(starts, stops), checksums.item(0)
+                yield offset, RowRanges(starts, stops), checksums
 
 
 def _count_occurrences(sorted_ids: IntArray, row_ids: IntArray) -> IntArray:
