@@ -53,6 +53,15 @@ class _StartedTask:
         return sum(isinstance(result, Future) and not result.done() for result in self.results)
 
 
+@dataclass(slots=True)
+class _DividedRow:
+    """The outcome of a row that a tail has divided among queues. Only its first part is decoded."""
+
+    value: Any
+    bad_row: BadRow | None
+    is_filtered: bool
+
+
 def _remove_separator(tokens: Any, separator_token_id: int | None) -> Any:
     """Return a token file's row without a final separator, which packing appends again."""
     if isinstance(tokens, dict):
@@ -96,9 +105,8 @@ class RowProcessor:
         self._recorder = recorder
         self._started_tasks: deque[_StartedTask] = deque()
         self._source_row_counts = np.zeros(len(names), np.int64)
-        # By source and row ID, the results of rows that a tail has divided among several queues.
-        self._divided_rows: dict[tuple[int, int], Any] = {}
-        self._skipped_divided_rows: dict[tuple[int, int], BadRow | None] = {}  # None: filtered.
+        # By source and row ID. The value is None until the first part's task has finished.
+        self._divided_rows: dict[tuple[int, int], _DividedRow | None] = {}
 
     @property
     def has_capacity(self) -> bool:
@@ -111,7 +119,6 @@ class RowProcessor:
         if isinstance(event, PhaseChange):
             self.finish_tasks(should_wait=True)
             self._divided_rows.clear()
-            self._skipped_divided_rows.clear()
         self._scheduler.handle_event(event)
 
     def start_task(self, task: RowTask, notify: Callable[[Any], None] | None = None) -> None:
@@ -232,7 +239,11 @@ class RowProcessor:
         if bad_rows:
             self._recorder.check_bad_fraction(int(self._source_row_counts.sum()))
         filtered = [i for i, failure in failures.items() if failure.kind is FailureKind.FILTERED]
-        self._skip_later_parts(task, bad_rows, filtered)
+        if self._packs_token_files:
+            for offset in started.offsets.tolist():
+                if isinstance(task.rows[CODEC][offset], TokenLayout) and values[offset] is not None:
+                    values[offset] = _remove_separator(values[offset], self._separator)
+        self._complete_later_parts(task, values, bad_rows, filtered)
         skipped = SkippedRows(
             task.excluded_offsets,
             np.array(sorted(filtered), np.int64),
@@ -247,30 +258,24 @@ class RowProcessor:
             row_bytes = NO_TOKENS.itemsize * int(rows.lengths.sum()) / len(values)
         return TaskResult(rows, bad_rows, row_bytes, started.seconds, skipped)
 
-    def _skip_later_parts(
-        self, task: RowTask, bad_rows: dict[int, BadRow], filtered: list[int]
+    def _complete_later_parts(
+        self, task: RowTask, values: Any, bad_rows: dict[int, BadRow], filtered: list[int]
     ) -> None:
-        """Add the later parts of bad or filtered divided rows. Only first parts are transformed."""
+        """Give the later parts of divided rows the outcome of their first part."""
         for offset in task.divided_offsets.tolist():
             key = (task.source_indices.item(offset), task.row_ids.item(offset))
-            if offset in bad_rows or offset in filtered:
-                self._skipped_divided_rows[key] = bad_rows.get(offset)
-            elif bad_row := self._skipped_divided_rows.get(key):
-                bad_rows[offset] = bad_row
-            elif key in self._skipped_divided_rows:
+            if (row := self._divided_rows[key]) is None:
+                row = _DividedRow(values[offset], bad_rows.get(offset), offset in filtered)
+                self._divided_rows[key] = row
+            elif row.bad_row:
+                bad_rows[offset] = row.bad_row
+            elif row.is_filtered:
                 filtered.append(offset)
+            else:
+                values[offset] = row.value
 
     def _collect_tokens(self, started: _StartedTask, values: Any) -> TokenRows:
         """Return all rows of the task. `values` has those that are not in `stored_tokens`."""
-        task = started.task
-        for offset in started.offsets.tolist() if self._packs_token_files else ():
-            if isinstance(task.rows[CODEC][offset], TokenLayout):
-                values[offset] = _remove_separator(values[offset], self._separator)
-        for offset in task.divided_offsets.tolist():
-            key = (task.source_indices.item(offset), task.row_ids.item(offset))
-            if values[offset] is None:
-                values[offset] = self._divided_rows[key]
-            self._divided_rows[key] = values[offset]
         if not started.stored_tokens:
             return TokenRows.from_list(values.tolist())
         offsets, parts = zip(*started.stored_tokens, strict=True)
