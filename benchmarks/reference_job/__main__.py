@@ -29,6 +29,7 @@ from benchmarks.reference_job.report import print_details, print_report
 from benchmarks.reference_job.schedule import EVENTS, SCHEDULES, parse_launches
 from benchmarks.reference_job.store import (
     connect_to_store,
+    count_lanes,
     delete_prefix,
     list_object_sizes,
     open_prefix,
@@ -167,7 +168,7 @@ def report_job(
     logs = read_logs(machine.directory, job)
     for log in logs if has_details else ():
         print_details(log)
-    print_report(logs, machine.store_limits)
+    print_report(logs, count_lanes(logs[-1].job), machine.store_limits)
     if job.variant == "packed":
         print(f"The longest document has {max(map(len, pool.texts)):,} characters.")
     print(verify_job(logs, pool, run_operation(checkout, list_bad_rows, logs[-1].job)))

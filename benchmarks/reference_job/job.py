@@ -42,6 +42,7 @@ class Job(NamedTuple):
     transform_number: int = 0
     excluded_paths: tuple[str, ...] = ()
     has_exclusion_list: bool = False
+    skipped_steps: tuple[int, ...] = ()
 
     @property
     def source_names(self) -> list[str]:
@@ -52,8 +53,12 @@ class Job(NamedTuple):
         return f"jobs/{self.name}"
 
     @property
+    def checkpoint_prefix(self) -> str:
+        return f"{self.prefix}/checkpoints-{self.fork_count}"
+
+    @property
     def checkpoint_location(self) -> str:
-        return get_url(f"{self.prefix}/checkpoints-{self.fork_count}")
+        return get_url(self.checkpoint_prefix)
 
     @property
     def exclusion_list_location(self) -> str:

@@ -21,6 +21,7 @@ from benchmarks.reference_job.machine import Machine
 from benchmarks.reference_job.proxy import StoreLimits
 from benchmarks.reference_job.schedule import (
     OUTAGE_INTERVAL_SECONDS,
+    SKIPPED_STEP_OFFSETS,
     SLOWDOWN_START_SECONDS,
     Launch,
 )
@@ -49,8 +50,10 @@ def run_launch(machine: Machine, checkout: Path, job: Job, number: int, launch: 
 
 
 def _apply_changes(machine: Machine, checkout: Path, job: Job, launch: Launch) -> LaunchSettings:
-    def run_once(function):
-        return None if machine.host_index else operations.run_operation(checkout, function, job)
+    def run_once(function, **arguments):
+        if machine.host_index == 0:
+            return operations.run_operation(checkout, function, job, **arguments)
+        return None
 
     if "fork" in launch.events:
         job = job._replace(fork_count=job.fork_count + 1)
@@ -63,7 +66,12 @@ def _apply_changes(machine: Machine, checkout: Path, job: Job, launch: Launch) -
     if "exclude-rows" in launch.events:
         job = job._replace(has_exclusion_list=True)
         run_once(operations.compile_exclusion_list)
-    rollback_step = run_once(operations.roll_back_job) if "rollback" in launch.events else None
+    rollback_step, skips_steps = None, "skip-steps" in launch.events
+    if skips_steps or "rollback" in launch.events:
+        rollback_step = run_once(operations.roll_back_job, skips_steps=skips_steps)
+    if skips_steps and rollback_step is not None:
+        steps = (rollback_step + offset for offset in SKIPPED_STEP_OFFSETS)
+        job = job._replace(skipped_steps=(*job.skipped_steps, *steps))
     return LaunchSettings(job, launch, rollback_step)
 
 

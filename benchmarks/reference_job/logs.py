@@ -40,7 +40,8 @@ class LaunchLog:
 
     Attributes:
         machines: The samples of each machine.
-        steps: The steps whose rows every rank has logged.
+        steps: From the resumed checkpoint to the last step whose rows every rank has logged.
+        delivered_steps: Those of them that are not skipped.
         batches: The values of their `BATCH_RECORD`s. The axes are rank, step and value.
         fragments: The step and the values of each of their `FRAGMENT_RECORD`s.
     """
@@ -57,7 +58,9 @@ class LaunchLog:
         self._ranks = list(map(_read_records, paths))
         self._first_step = int(self.select_records(START_RECORD)[:, 0].max(initial=0))
         self.batches = self.stack_step_values(BATCH_RECORD)
-        self.steps = range(self._first_step, self._first_step + self.batches.shape[1])
+        self.delivered_steps = self.list_expected_steps(self.batches.shape[1])
+        last_step = self.delivered_steps.max(initial=self._first_step - 1)
+        self.steps = range(self._first_step, last_step + 1)
         fragments = self.select_records(FRAGMENT_RECORD).astype(np.int64)
         self.fragments = fragments[fragments[:, 0] < self.steps.stop]
 
@@ -69,6 +72,11 @@ class LaunchLog:
         main_epochs = self.fragments[self.fragments[:, 1] == 0, 2]
         return main_epochs.max() + 1 == self.job.epoch_count
 
+    def list_expected_steps(self, step_count: int) -> np.ndarray:
+        """Return the first `step_count` steps that this launch must deliver."""
+        steps = self._first_step + np.arange(step_count + len(self.job.skipped_steps))
+        return steps[~np.isin(steps, self.job.skipped_steps)][:step_count]
+
     def select_records(self, kind: int) -> np.ndarray:
         """Return the step and the values of all ranks' records of `kind`."""
         return np.concatenate([records[records[:, 0] == kind, 1:] for records in self._ranks])
@@ -78,8 +86,8 @@ class LaunchLog:
         selected = [records[records[:, 0] == kind] for records in self._ranks]
         step_count = min(map(len, selected))
         stacked = np.stack([records[:step_count] for records in selected])
-        expected_steps = self._first_step + np.arange(step_count)
-        check_answer((stacked[:, :, 1] == expected_steps).all(), "consecutive steps on all ranks")
+        expected_steps = self.list_expected_steps(step_count)
+        check_answer((stacked[:, :, 1] == expected_steps).all(), "each unskipped step on all ranks")
         return stacked[:, :, 2:]
 
 

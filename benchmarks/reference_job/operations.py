@@ -11,6 +11,7 @@ import exactstream
 from benchmarks.harness.processes import run_trial
 from benchmarks.reference_job.corpus import draw_excluded_row_ids
 from benchmarks.reference_job.job import MAIN_SOURCE_NAME, SEPARATOR_TOKEN_ID, Job, get_url
+from benchmarks.reference_job.schedule import SKIPPED_STEP_OFFSETS
 
 # With 2.4 billion rows, each index page that a worker reads needs another page of the list. This
 # page size gives the reference job's smaller corpus the same ratio.
@@ -50,13 +51,17 @@ def build_source_index(job: Job, source_name: str, **options) -> str:
     )
 
 
-def roll_back_job(job: Job) -> int:
+def roll_back_job(job: Job, skips_steps: bool) -> int:
     """Return the step of the checkpoint that becomes the latest."""
     checkpoints = exactstream.list_checkpoints(job.checkpoint_location)
     if len(checkpoints) < 2:
         raise RuntimeError(f"a rollback needs 2 checkpoints, but the job has {len(checkpoints)}")
-    exactstream.roll_back_to_checkpoint(job.checkpoint_location, checkpoints[-2].checkpoint_id)
-    return checkpoints[-2].step
+    checkpoint, offsets = checkpoints[-2], SKIPPED_STEP_OFFSETS
+    steps = range(checkpoint.step + offsets.start, checkpoint.step + offsets.stop)
+    exactstream.roll_back_to_checkpoint(
+        job.checkpoint_location, checkpoint.checkpoint_id, skip_steps=steps if skips_steps else None
+    )
+    return checkpoint.step
 
 
 def fork_job(job: Job) -> None:

@@ -14,7 +14,9 @@ from benchmarks.reference_job.worker import ARRIVAL_RECORD, CALL_RECORD, COMMIT_
 _LOST_TIME_WINDOW_SECONDS = 120
 _STEADY_WINDOW_SECONDS = 30
 _LONG_WAIT_SECONDS = 0.05
+_NEAR_STEP_COUNT = 20  # An epoch's rebalances and its tail are in its last steps.
 _PATH_PREFIX = re.compile(r"/\w+/(?:(data)(?:/[^/]+){3}|(indexes)(?:/[^/]+){4}|jobs/[^/]+/)")
+_PAGE_PATH = re.compile(r"/tables/\w+/blocks-")
 _PATH_VARIABLES = re.compile(r"[0-9a-f]{8,}|\d+|[?%].*")
 
 
@@ -26,10 +28,15 @@ def compute_waits(log: LaunchLog) -> tuple[np.ndarray, np.ndarray]:
     arrivals = log.stack_step_values(ARRIVAL_RECORD)
     times, waits = arrivals[:, :, :2].max(axis=0).T
     calls = log.select_records(CALL_RECORD)
-    call_times = calls[calls[:, 0] == log.steps.start + len(times), 1]
+    call_times = calls[calls[:, 0] == _get_called_step(log, len(times)), 1]
     if not log.is_finished and call_times.min(initial=np.inf) < log.end_time:
         return np.append(times, log.end_time), np.append(waits, log.end_time - call_times.min())
     return times, waits
+
+
+def _get_called_step(log: LaunchLog, step_count: int) -> int:
+    """Return the step of the `CALL_RECORD`s that follow `step_count` steps. It may be skipped."""
+    return log.list_expected_steps(step_count).max(initial=log.steps.start - 1) + 1
 
 
 def list_commit_seconds(log: LaunchLog) -> list[float]:
@@ -49,12 +56,16 @@ def _count_downloaded_bytes(log: LaunchLog, times) -> np.ndarray:
     )
 
 
+def _compute_lost_seconds(log: LaunchLog, times: np.ndarray, waits: np.ndarray) -> float:
+    """Return the time to the first step, plus the waits of the next two minutes."""
+    excess_seconds = (times - times[0] - _LOST_TIME_WINDOW_SECONDS).clip(0)
+    return times[0] - log.start_time + (waits - excess_seconds).clip(0)[1:].sum()
+
+
 def _describe_waits(log: LaunchLog, times: np.ndarray, waits: np.ndarray) -> dict[str, str]:
-    """Lost time is the time to the first step, plus the waits of the next two minutes."""
     first_seconds = times[0] - log.start_time
     duration = (times[-1] if log.is_finished else max(log.end_time, times[-1])) - times[0]
-    excess_seconds = (times - times[0] - _LOST_TIME_WINDOW_SECONDS).clip(0)
-    lost_time = format_number(first_seconds + (waits - excess_seconds).clip(0)[1:].sum())
+    lost_time = format_number(_compute_lost_seconds(log, times, waits))
     if duration < _LOST_TIME_WINDOW_SECONDS:
         lost_time += f" (in {duration:.0f} s)"
     start_seconds = log.select_records(START_RECORD)[:, 1:3].max(axis=0) - log.start_time
@@ -67,10 +78,40 @@ def _describe_waits(log: LaunchLog, times: np.ndarray, waits: np.ndarray) -> dic
         cells["Stall"] = f"{waits[1:].sum() / (times[-1] - times[0]):.3%}"
         cells["Median, longest wait, ms (step)"] = (
             f"{_join_numbers([np.median(waits[1:]) * 1e3, waits[index] * 1e3])} "
-            f"({log.steps.start + index})"
+            f"({log.list_expected_steps(len(times))[index]})"
         )
         cells["Median step, ms"] = format_number(np.median(np.diff(times)) * 1e3)
     return cells
+
+
+def _describe_phase_changes(log: LaunchLog, waits: np.ndarray) -> dict[str, str]:
+    """Count the source epochs that start after the first step, and the rebalances if known."""
+    steps, sources, epochs = log.fragments[log.fragments[:, 0].argsort(), :3].T
+    keys, indices = np.unique(sources << 32 | epochs, return_index=True)
+    if not len(first_steps := steps[indices[1:][np.diff(keys >> 32) == 0]]):
+        return {}
+    distances = abs(log.list_expected_steps(len(waits))[1:, None] - first_steps).min(axis=1)
+    figures = [len(first_steps), waits[1:][distances <= _NEAR_STEP_COUNT].max() * 1e3]
+    cells = {"New source epochs, longest wait near one, ms": _join_numbers(figures)}
+    if log.job.variant == "rows":
+        phase_count = log.batches[:, :, 3].max()
+        cells["Rebalances"] = format_number(phase_count - log.batches[0, :, 2].sum())
+    return cells
+
+
+def _describe_lane_limit(
+    log: LaunchLog, times: np.ndarray, waits: np.ndarray, lane_count: int, limits: StoreLimits
+) -> dict[str, str]:
+    """Compare the lost time with the store's time for one request per lane and distinct page."""
+    stop_time = times[0] + _LOST_TIME_WINDOW_SECONDS
+    pages = [r[1:] for r in _list_requests(log) if r[0] <= stop_time and _PAGE_PATH.search(r[1])]
+    counts = [lane_count, len(set(pages)), len(pages)]
+    seconds = sum(counts[:2]) / limits.requests_per_second
+    ratio = _compute_lost_seconds(log, times, waits) / seconds
+    return {
+        "Lanes, pages, page requests": _join_numbers(counts),
+        "Store's time for lanes and pages, s; lost time over it": _join_numbers([seconds, ratio]),
+    }
 
 
 def _describe_commits(log: LaunchLog) -> str:
@@ -100,7 +141,7 @@ def _describe_traffic(log: LaunchLog, first_step_time: float) -> dict[str, str]:
     return cells
 
 
-def describe_launch(log: LaunchLog) -> dict[str, str]:
+def describe_launch(log: LaunchLog, lane_count: int, limits: StoreLimits) -> dict[str, str]:
     times, waits = compute_waits(log)
     cells = {
         "Launch": " ".join([str(log.launch.world_size), *log.launch.events]),
@@ -108,14 +149,17 @@ def describe_launch(log: LaunchLog) -> dict[str, str]:
     }
     if not len(times):
         return cells | {"Lost time, s": f"over {log.end_time - log.start_time:.0f}"}
-    cells |= _describe_waits(log, times, waits)
+    cells |= _describe_waits(log, times, waits) | _describe_phase_changes(log, waits)
+    if lane_count and limits != StoreLimits():
+        cells |= _describe_lane_limit(log, times, waits, lane_count, limits)
     cells["Slowest commit, s"] = _describe_commits(log)
     cells["Worker MiB"] = format_number(max(s[-1].resident_bytes for s in log.machines) / 2**20)
     return cells | _describe_traffic(log, times[0])
 
 
-def print_report(logs: list[LaunchLog], limits: StoreLimits) -> None:
-    job, rows = logs[0].job, list(map(describe_launch, logs))
+def print_report(logs: list[LaunchLog], lane_count: int, limits: StoreLimits) -> None:
+    """`lane_count` is the result of `count_lanes`."""
+    job, rows = logs[0].job, [describe_launch(log, lane_count, limits) for log in logs]
     header = list(dict.fromkeys(name for row in rows for name in row))
     title = (
         f"{job.name}: {job.variant}, {job.gigabytes:g} GB of {job.format_name}, "
@@ -144,7 +188,8 @@ def print_details(log: LaunchLog) -> None:
     print(f"\nLaunch of {log.launch.world_size} workers at step {log.steps.start}")
     print("  Requests before the first step:", dict(kinds.most_common(12)))
     long_indices = 1 + np.flatnonzero(waits[1:] > _LONG_WAIT_SECONDS)[:30]
-    print("  Long waits, step:s:", *(f"{log.steps.start + i}:{waits[i]:.2f}" for i in long_indices))
+    steps = log.list_expected_steps(len(waits))
+    print("  Long waits, step:s:", *(f"{steps[i]}:{waits[i]:.2f}" for i in long_indices))
     print("  Commits, s:", _join_numbers(list_commit_seconds(log)))
     edges = log.start_time + np.append(np.arange(20), np.arange(20, log.launch.seconds + 1, 10))
     request_counts, _ = np.histogram([time for time, _, _ in requests], edges)

@@ -4,8 +4,10 @@ from typing import NamedTuple
 
 SLOWDOWN_START_SECONDS = 10
 OUTAGE_INTERVAL_SECONDS = (120, 180)
+SKIPPED_STEP_OFFSETS = range(10, 15)  # From the checkpoint of the rollback.
 EVENTS = {
     "rollback": "before the launch, roll back to the checkpoint before the latest",
+    "skip-steps": f"roll back likewise, and skip the steps at offsets {SKIPPED_STEP_OFFSETS}",
     "fork": "before the launch, fork the latest checkpoint into a new location",
     "new-transform": "pass another transform_version; with rows, the results also change",
     "exclude-file": "exclude one more file of the main source",
@@ -14,7 +16,7 @@ EVENTS = {
     "outage": "the store closes every connection from {} to {} s".format(*OUTAGE_INTERVAL_SECONDS),
     "hang": "the store transfers nothing from {} to {} s".format(*OUTAGE_INTERVAL_SECONDS),
 }
-_CHANGES = ["rollback", "fork", "new-transform", "exclude-file", "exclude-rows"]
+_CHANGES = ["rollback", "skip-steps", "fork", "new-transform", "exclude-file", "exclude-rows"]
 # A launch of 130 s covers the two minutes of lost time if its first step takes at most 10 s.
 SCHEDULES = {
     "quick": ["32:25", "24:25", "32:25"],
@@ -22,6 +24,12 @@ SCHEDULES = {
     "changes": ["32:25", "24:130", *(f"32:130:{change}" for change in _CHANGES)],
     "quick-changes": ["32:25", "24:25", *(f"32:25:{change}" for change in _CHANGES)],
     "faults": ["32:25", "24:130:slowdown", "32:200:outage"],
+    "resume": ["32:130", "24:130"],
+    "events": [
+        *("32:130", "24:25", "32:200:outage", "24:130:slowdown", "32:130:skip-steps"),
+        *("24:130:fork:new-transform:exclude-file", "32:130:exclude-rows"),
+    ],
+    "lanes": ["32:100", "24:130"],
 }
 
 

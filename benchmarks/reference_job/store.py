@@ -3,9 +3,11 @@
 import os
 from contextlib import suppress
 
+import msgspec
+import zstandard
 from obstore.store import S3Store
 
-from benchmarks.reference_job.job import BUCKET_NAME
+from benchmarks.reference_job.job import BUCKET_NAME, Job
 from benchmarks.reference_job.proxy import StoreProxy
 from tests.support.minio import Bucket, MinioServer
 
@@ -31,3 +33,15 @@ def list_object_sizes(prefix: str) -> dict[str, int]:
 
 def delete_prefix(prefix: str) -> None:
     open_prefix(prefix).delete(list(list_object_sizes(prefix)))
+
+
+def count_lanes(job: Job) -> int:
+    """Count the lanes of the splits that have several in the first manifest, or else return 0."""
+    prefix = f"{job.checkpoint_prefix}/manifests"
+    if not (names := list_object_sizes(prefix)):
+        return 0
+    body = bytes(open_prefix(prefix).get(min(names)).bytes()).partition(b"\n")[2]
+    state = msgspec.json.decode(body if body[:1] == b"{" else zstandard.decompress(body))["state"]
+    lane_counts = (source.get("lane_count", 0) for source in state["phase"]["sources"])
+    pairs = zip(lane_counts, state["split_tables"], strict=True)
+    return sum(lane_count * sum(map(bool, table)) for lane_count, table in pairs)

@@ -26,12 +26,17 @@ def verify_job(logs: list[LaunchLog], pool: DocumentPool, bad_rows: list[list]) 
         _check_steps(log, pool)
     repeated_step_count = _check_resumes(logs)
     fragments = logs[0].fragments
-    for log in logs[1:]:  # Keep what the final model was trained on.
-        fragments = np.concatenate([fragments[fragments[:, 0] < log.steps.start], log.fragments])
+    for log in logs[1:]:
+        # Keep what the final model was trained on, and the skipped rows, which must not return.
+        skipped_steps = [step for step in log.job.skipped_steps if step in log.steps]
+        check_answer(np.isin(skipped_steps, fragments[:, 0]).all(), "a log of each skipped step")
+        is_kept = (fragments[:, 0] < log.steps.start) | np.isin(fragments[:, 0], skipped_steps)
+        fragments = np.concatenate([fragments[is_kept], log.fragments])
     row_count, epoch_count = _check_epochs(logs[-1], pool, fragments)
     _check_bad_rows(logs[-1], bad_rows)
     return (
         f"Exact: {logs[-1].steps.stop} steps, {repeated_step_count} repeated after a resume, "
+        f"{len(logs[-1].job.skipped_steps)} skipped, "
         f"{row_count} whole rows, {epoch_count} whole source epochs, {len(bad_rows)} listed bad "
         f"rows. The job is {'not ' * (not logs[-1].is_finished)}finished."
     )
@@ -79,7 +84,7 @@ def _check_resumes(logs: list[LaunchLog]) -> int:
         if (compute_exclusion_mask(log.job) != compute_exclusion_mask(previous_log.job)).any():
             step_rows.clear()  # An exclusion moves later rows to earlier steps.
         rows = log.fragments[np.lexsort(log.fragments.T[::-1]), :-1]
-        for part in np.split(rows, rows[:, 0].searchsorted(log.steps[1:])):
+        for part in np.split(rows, rows[:, 0].searchsorted(log.delivered_steps[1:])):
             repeated_step_count += (step := part[0, 0]) in step_rows
             is_equal = np.array_equal(step_rows.setdefault(step, part), part)
             check_answer(is_equal, f"the same rows in step {step} of every launch")

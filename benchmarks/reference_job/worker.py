@@ -29,7 +29,7 @@ START_RECORD = 0  # The times after the imports and after joining the run; the s
 CALL_RECORD = 1  # The time at which the previous step ended, before `save_checkpoint` and `next`.
 ARRIVAL_RECORD = 2  # The time at which `next` returned; the seconds in both calls.
 FRAGMENT_RECORD = 3  # Source index, source epoch, row ID, token offset, token count, digest.
-BATCH_RECORD = 4  # Item count, global item count, is last in epoch. It follows the fragments.
+BATCH_RECORD = 4  # Item count, global item count, is last in epoch, phase. It follows fragments.
 COMMIT_RECORD = 5  # The seconds from `save_checkpoint` to its outcome; whether that is a commit.
 _RECORD = struct.Struct(f"{LOG_COLUMN_COUNT}d")
 _BARRIER_TIMEOUT_SECONDS = 600
@@ -95,6 +95,11 @@ def list_fragments(batch, variant: str) -> list[tuple]:
     return fragments
 
 
+def get_phase_index(batch) -> int:
+    """Return the run's rebalances and epochs so far at the end of an epoch, and otherwise 0."""
+    return batch._boundary.phase_index or 0
+
+
 def encode_record(*values: float) -> bytes:
     return _RECORD.pack(*values, *[0] * (LOG_COLUMN_COUNT - len(values)))
 
@@ -129,7 +134,8 @@ def run_worker(job_fields: list, tokenizer_path: str, log_path: str, barrier_add
             fragments = list_fragments(batch, job.variant)
             records = [encode_record(FRAGMENT_RECORD, batch.step, *entry) for entry in fragments]
             counts = (len(batch.rows), batch.global_row_count, batch.is_last_in_epoch)
-            log_file.write(b"".join([*records, encode_record(BATCH_RECORD, batch.step, *counts)]))
+            records.append(encode_record(BATCH_RECORD, batch.step, *counts, get_phase_index(batch)))
+            log_file.write(b"".join(records))
             time.sleep(max(0, arrival_time + STEP_SECONDS - time.time()))
             barrier.wait()
             log_file.write(encode_record(CALL_RECORD, batch.step + 1, time.time()))
