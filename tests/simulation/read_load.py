@@ -1,13 +1,13 @@
 """Runs the real `Scheduler` of each rank of a lock-step job against a store with limits.
 
-    python -m tests.simulation.read_load [WORLD_SIZE [STEP_COUNT]]
+    python -m tests.simulation.read_load [WORLD_SIZE [STEP_COUNT]] [--packed] [--unordered]
 
 Time is virtual, and decoding takes none. The corpus is a shuffled copy of 40 TB.
 """
 
+import argparse
 import math
 import random
-import sys
 from dataclasses import dataclass
 from functools import partial
 from types import SimpleNamespace
@@ -19,12 +19,13 @@ from exactstream.formats.row_table import CODEC, ROW_ID, OpenBlocks, RowTable
 from exactstream.index.row_selection import RowSelection
 from exactstream.options import PrefetchOptions
 from exactstream.order.layout import create_layout
+from exactstream.order.planner import Planner
 from exactstream.order.resume import create_initial_state
-from exactstream.order.state import JobSettings, SourceSettings
+from exactstream.order.state import JobSettings, PackingSettings, SourceSettings
 from exactstream.pipeline.scheduler import Scheduler, TaskResult
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.reading.read_policy import FIRST_STEP_COUNT
-from exactstream.reading.row_batch import ObjectRows
+from exactstream.reading.row_batch import ObjectRows, TokenRows
 from exactstream.storage import ReadPriority
 from exactstream.storage.hedging import POLL_INTERVAL_SECONDS, HedgePolicy
 from tests.simulation.scheduler import Scheduler as Clock
@@ -34,6 +35,9 @@ _BLOCK_BYTES = 100_000
 _PAGE_BYTES = 4096
 _BLOCK_ROW_COUNTS = np.random.default_rng(0).integers(1, 34, 4600)  # Of each segment.
 _BLOCK_OFFSETS = _BLOCK_ROW_COUNTS.cumsum() - _BLOCK_ROW_COUNTS
+_SEQUENCE_LENGTH = 4096
+_TOKEN_IDS = np.zeros(1 << 17, np.uint16)
+_MEAN_ROW_SEQUENCE_COUNT = 1.7  # As in the reference job. Row lengths are log-normal.
 _COMMIT_REQUEST_COUNT = 2  # In sequence: the manifest, then the log record.
 
 
@@ -90,15 +94,19 @@ class SimulatedCopy:
 
 @dataclass
 class LimitedStore:
-    """Queues requests, then their bytes. Latency is log-normal, and one in 200 takes 5 s."""
+    """Queues requests, then their bytes. Latency is log-normal, and one in 200 takes 5 s.
+
+    Unless it `is_ordered`, it serves its queue in random order, as a distributed MinIO does.
+    """
 
     clock: Clock
     requests_per_second: float
     bytes_per_second: float
+    is_ordered: bool = True
     is_failing: bool = False
 
     def __post_init__(self):
-        self.request_times = []
+        self.request_times, self._handlers = [], []
         self._random = random.Random(0)
         self._request_idle_time = self._byte_idle_time = 0.0
 
@@ -112,7 +120,12 @@ class LimitedStore:
         self._byte_idle_time = max(self._byte_idle_time, self._request_idle_time)
         self._byte_idle_time += byte_count / self.bytes_per_second
         seconds = 0.03 * self._random.lognormvariate(0, 0.8) + 5 * (self._random.random() < 0.005)
-        self.clock.call_at(self._byte_idle_time + seconds, handle_answer, None)
+        self._handlers.append(handle_answer)
+        self.clock.call_at(self._byte_idle_time, self._serve_request, seconds)
+
+    def _serve_request(self, latency_seconds):
+        index = 0 if self.is_ordered else self._random.randrange(len(self._handlers))
+        self.clock.call_later(latency_seconds, self._handlers.pop(index), None)
 
 
 class SimulatedRank:
@@ -120,9 +133,16 @@ class SimulatedRank:
 
     def __init__(self, job, rank, state):
         settings = PipelineSettings(
-            job.settings, rank, job.world_size, {"web": job.source}, None, job.options, False
+            job.settings,
+            rank,
+            job.world_size,
+            {"web": job.source},
+            None,
+            job.options,
+            job.is_packed,
         )
-        self.scheduler = Scheduler(settings, state, lambda event: None)
+        send_event = partial(job.clock.call_later, 0, job.planner.handle_event, rank)
+        self.scheduler = Scheduler(settings, state, send_event if job.is_packed else lambda _: None)
         self._job, self._hedges, self._timer_time = job, HedgePolicy(), math.inf
 
     def advance_scheduler(self):
@@ -131,7 +151,7 @@ class SimulatedRank:
             item_count = job.step_count * job.settings.global_batch_size
             scheduler.advance_rounds(job.step_count, item_count, now)
             if task := scheduler.take_task():
-                rows = ObjectRows(np.empty(len(task.row_ids), object))
+                rows = job.transform_rows(len(task.row_ids))
                 scheduler.finish_task(task, TaskResult(rows, {}, 16_000, 0.0))
             for request in scheduler.take_reads(now):
                 byte_count = request.byte_count or _PAGE_BYTES
@@ -143,6 +163,10 @@ class SimulatedRank:
             job.clock.call_at(time, self.advance_scheduler)
         if scheduler.sequencer.builder.steps:
             job.report_ready(self)
+
+    def handle_event(self, event):
+        self.scheduler.handle_event(event)
+        self.advance_scheduler()
 
     def send_request(self, byte_count, priority, handle_answer, is_write=False):
         clock, answers = self._job.clock, []
@@ -174,14 +198,19 @@ class SimulatedRank:
 class SimulatedJob:
     """`waits` has the slowest rank's wait for each step. The slow store is scaled with the job."""
 
-    def __init__(self, world_size, batch_size=2048, *, is_resume=True, max_bytes=640 << 20):
+    def __init__(
+        self, world_size, batch_size=2048, *, is_resume=True, is_packed=False, max_bytes=640 << 20
+    ):
         self.clock, self.source, self.world_size = Clock(), SimulatedCopy(), world_size
         self.store = LimitedStore(self.clock, 700 * batch_size / 2048, 450e6 * batch_size / 2048)
         self.options = PrefetchOptions(max_bytes=max_bytes)
         source = SourceSettings("web", "", self.source.row_count, has_shuffled_copy=True)
-        self.settings = JobSettings((source,), batch_size, batch_size)
+        packing = PackingSettings(_SEQUENCE_LENGTH, None) if is_packed else None
+        self.settings = JobSettings((source,), batch_size, batch_size, packing=packing)
+        self.is_packed, self._generator = is_packed, np.random.default_rng(0)
         self.step_count, self.waits, self.commit_seconds = 0, [], []
         state = create_initial_state(self.settings)
+        self.planner = Planner(self.settings, state, world_size, self._send_event)
         if is_resume:
             state = replace(state, resume_blocks={"web": self._list_first_blocks(state)})
         self.ranks = [
@@ -203,9 +232,19 @@ class SimulatedJob:
             if not self._awaited_ranks:
                 self.clock.call_later(0, self._take_step)
 
+    def transform_rows(self, row_count):
+        if not self.is_packed:
+            return ObjectRows(np.empty(row_count, object))
+        lengths = self._generator.lognormal(-0.5, 1, row_count) * _MEAN_ROW_SEQUENCE_COUNT
+        return TokenRows.from_list([_TOKEN_IDS[: 1 + int(n * _SEQUENCE_LENGTH)] for n in lengths])
+
+    def _send_event(self, rank, event):
+        self.clock.call_later(0, lambda: self.ranks[rank].handle_event(event))
+
     def _list_first_blocks(self, state):
         layout = create_layout(self.settings, state.phase, 0, self.source)
-        offsets = np.arange(FIRST_STEP_COUNT - 4)  # What remains of the oldest records.
+        step_count = FIRST_STEP_COUNT - 4  # What remains of the oldest records.
+        offsets = np.arange(math.ceil(step_count / _MEAN_ROW_SEQUENCE_COUNT**self.is_packed))
         return {
             split_id: self.source.find_block_ids(*layout.locate_positions(ranges[0][0] + offsets))
             for split_id, ranges in enumerate(state.split_tables[0])
@@ -236,16 +275,23 @@ class SimulatedJob:
             self.commit_seconds.append(self.clock.time - start_time)
 
 
-def print_figures(world_size=1024, step_count=240):
-    job = SimulatedJob(world_size)
+def print_figures(world_size, step_count, packed, unordered):
+    job = SimulatedJob(world_size, is_packed=packed)
+    job.store.is_ordered = not unordered
     job.run_until_step(1)
     print(f"first step: {job.waits[0]:.2f} s, {len(job.store.request_times)} requests")
     job.run_until_step(step_count)
     print(
         f"later waits: {sum(job.waits[1:]):.3f} s; slowest commit: {max(job.commit_seconds):.2f} s"
     )
+    print("requests by second:", *np.bincount(np.array(job.store.request_times, int))[:30])
     print(f"requests/s in the last minute: {job.count_requests_per_second(60):.1f}")
 
 
 if __name__ == "__main__":
-    print_figures(*map(int, sys.argv[1:]))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("world_size", nargs="?", type=int, default=1024)
+    parser.add_argument("step_count", nargs="?", type=int, default=240)
+    parser.add_argument("--packed", action="store_true")
+    parser.add_argument("--unordered", action="store_true", help="see LimitedStore")
+    print_figures(**vars(parser.parse_args()))
