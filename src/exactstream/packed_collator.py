@@ -1,6 +1,6 @@
 """Turns packed sequences into the inputs of a causal language model."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from importlib import import_module
 from typing import Any, Literal
@@ -36,7 +36,8 @@ class PackedCollator:
 
     Attributes:
         shift_labels: If True, `labels[i, t]` is the target of the logits at `t`, as in Megatron
-            and torchtitan. If False, the model shifts the labels, as Hugging Face models do.
+            and torchtitan, and the last is `next_token_id`. If False, the model shifts the labels,
+            as Hugging Face models do.
         flatten: Whether to concatenate the sequences to the shape `(1, token_count)`, which the
             variable-length kernels of linear attention require.
         return_tensors: "pt" for PyTorch tensors, or "np" for NumPy arrays.
@@ -68,15 +69,17 @@ class PackedCollator:
             ConfigurationError: An item is no `PackedSequence`, or lacks another one's field.
         """
         arrays, is_start = stack_sequences(sequences)
+        arrays["labels"][is_start] = IGNORED_LABEL
+        if self.shift_labels:
+            arrays["labels"] = shift_left(arrays["labels"], map(get_next_label, sequences))
         if self.flatten:
             arrays = {name: array.reshape(1, -1) for name, array in arrays.items()}
             is_start = is_start.reshape(1, -1)
-        arrays["labels"][is_start] = IGNORED_LABEL
         arrays["position_ids"] = compute_positions(is_start)
         offsets = _compute_segment_offsets(is_start).astype(np.int32)
         scalars = {}
         if self.shift_labels:
-            arrays |= {"labels": np.roll(arrays["labels"], -1), "cu_seqlens": offsets}
+            arrays["cu_seqlens"] = offsets
         else:
             arrays["cu_seq_lens_q"] = arrays["cu_seq_lens_k"] = offsets
             arrays["seq_idx"] = is_start.cumsum(dtype=np.int32).reshape(is_start.shape) - 1
@@ -107,6 +110,18 @@ def stack_sequences(
     if "loss_mask" in arrays:
         labels[arrays["loss_mask"] == 0] = IGNORED_LABEL
     return arrays | {"labels": labels}, is_start
+
+
+def get_next_label(sequence: PackedSequence) -> int:
+    """Return the target of the sequence's last position, or -100."""
+    if sequence.next_token_id is None or not sequence.next_fields.get("loss_mask", 1):
+        return IGNORED_LABEL
+    return int(sequence.next_fields.get(LABELS_FIELD, sequence.next_token_id))
+
+
+def shift_left(values: NDArray[Any], last_column: Iterable[Any]) -> NDArray[Any]:
+    """Return `values` without its first column, and with `last_column` appended."""
+    return np.column_stack([values[:, 1:], list(last_column)])
 
 
 def compute_positions(is_start: NDArray[np.bool_]) -> NDArray[np.int64]:

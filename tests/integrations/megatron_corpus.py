@@ -45,8 +45,12 @@ def index_in_dataset_order(dataset, directory, global_batch_size):
 
 def assert_batches_equal_samples(iterator, dataset, microbatch_size):
     samples = [dataset[index] for index in np.argsort(dataset.shuffle_index)[:72]]
+    row_ends = np.cumsum(dataset.dataset.sequence_lengths[dataset.document_index])
+    ends_with_row = np.isin(np.arange(1, 73) * dataset.config.sequence_length, row_ends)
+    assert 0 < ends_with_row.sum() < 18
+    for index in np.flatnonzero(ends_with_row):  # That target is the first token of another row.
+        samples[index]["loss_mask"] = samples[index]["loss_mask"].index_fill(0, torch.tensor(-1), 0)
     for start in range(0, 72, microbatch_size):
         batch, expected = next(iterator), default_collate(samples[start : start + microbatch_size])
-        expected["loss_mask"][:, -1] = 0  # That target is the first token of the next sequence.
         expected["labels"] *= expected["loss_mask"].long()
         torch.testing.assert_close(batch, expected, rtol=0, atol=0)

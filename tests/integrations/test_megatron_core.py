@@ -65,6 +65,28 @@ def test_batches_equal_those_of_gpt_dataset(
         assert_batches_equal_samples(loader.create_iterator(), dataset, 3)
 
 
+def test_no_token_is_a_target_twice(tmp_path):
+    """At an epoch's end, a row continues in the middle of a sequence, after another row."""
+    create_loader = partial(
+        Loader,
+        create_corpus(tmp_path, 40),
+        global_batch_size=8,
+        split_count=8,
+        transform=lambda row: 100 * row["id"] + 1 + np.arange(2 + row["id"] % 23),
+        packing=PackingOptions(16, None),
+    )
+    options = SampleOptions(eod_mask_loss=False)
+    with MegatronLoader(
+        create_loader, microbatch_size=2, state=None, sample_options=options
+    ) as loader:
+        batches = list(loader.create_iterator())
+    labels = [t for batch in batches for t in batch["labels"][batch["loss_mask"] > 0].tolist()]
+    tokens = np.concatenate([batch["tokens"] for batch in batches])
+    assert ((np.diff(tokens) != 1) & (tokens[:, 1:] % 100 > 1)).any()
+    assert len(labels) == len(set(labels))
+    assert set(labels) >= set(tokens[tokens % 100 > 1].tolist())
+
+
 def tokenize_conversation(field_name, row):
     """Return two turns. Prompt tokens are below 100, and the second response has weight 0.5."""
     turns = [[10] * (1 + row["id"] % 3), [100 + row["id"]] * 2, [11, 12], [200 + row["id"]]]
@@ -77,13 +99,16 @@ def tokenize_conversation(field_name, row):
 @pytest.mark.parametrize("field_name", ["labels", "loss_mask"])
 @pytest.mark.parametrize("eod_mask_loss", [False, True])
 @pytest.mark.parametrize("masks_documents", [False, True])
-def test_only_responses_are_targets(tmp_path, field_name, eod_mask_loss, masks_documents):
+@pytest.mark.parametrize(("sequence_length", "split_documents"), [(20, False), (5, True)])
+def test_only_responses_are_targets(
+    tmp_path, field_name, eod_mask_loss, masks_documents, sequence_length, split_documents
+):
     create_loader = partial(
         Loader,
         create_corpus(tmp_path, 13),
         global_batch_size=4,
         transform=partial(tokenize_conversation, field_name),
-        packing=PackingOptions(20, EOD_TOKEN_ID, split_documents=False),
+        packing=PackingOptions(sequence_length, EOD_TOKEN_ID, split_documents=split_documents),
     )
     with MegatronLoader(
         create_loader,

@@ -1,6 +1,8 @@
 """`PackedCollator`, and the equal microbatches that torchtitan and Megatron take."""
 
 from dataclasses import replace
+from functools import partial
+from itertools import islice
 
 import numpy as np
 import pytest
@@ -55,6 +57,81 @@ def test_loss_mask_applies_to_the_labels(shift_labels, expected_labels):
     tensors = PackedCollator(shift_labels=shift_labels)([sequence])
     assert tensors["labels"].tolist() == [expected_labels]
     assert tensors["loss_mask"].tolist() == [loss_mask]
+
+
+def tokenize_uniquely(field_name, row):
+    """Return 1 to 37 token IDs that no other row has. A field masks every third one."""
+    tokens = 100 * row["id"] + 1 + np.arange(1 + row["id"] % 37)
+    fields = {"labels": np.where(tokens % 3, tokens + 50, -100), "loss_mask": tokens % 3 / 2}
+    return {"input_ids": tokens} | {name: fields[name] for name in fields if name == field_name}
+
+
+@pytest.mark.parametrize("field_name", [None, "labels", "loss_mask"])
+@pytest.mark.parametrize(
+    ("separator", "split_documents", "flatten"),
+    [(None, True, False), (0, True, True), (0, False, False)],
+)
+def test_shifted_labels_are_those_of_unpacked_rows(
+    tmp_path, field_name, separator, split_documents, flatten
+):
+    """The job resumes with another rank count, and its last rows are divided among the ranks."""
+    transform = partial(tokenize_uniquely, field_name)
+
+    def list_targets(step_count, loader):
+        targets = []
+        for batch in islice(loader, step_count):
+            if arrays := batch.collated:
+                targets += zip(arrays["input_ids"].flat, arrays["labels"].flat, strict=True)
+        loader.save_checkpoint().result()
+        return targets
+
+    run_job = partial(
+        run_ranks,
+        index_location=create_corpus(tmp_path, 90),
+        global_batch_size=12,
+        checkpoint_location=tmp_path / "checkpoints",
+        transform=transform,
+        packing=PackingOptions(8, separator, split_documents=split_documents),
+        collate=PackedCollator(shift_labels=True, flatten=flatten, return_tensors="np"),
+    )
+    ranks = run_job(2, partial(list_targets, 5)) + run_job(3, partial(list_targets, None))
+    expected = []
+    for row in (transform({"id": row_id}) for row_id in range(90)):
+        tokens = row["input_ids"]
+        labels = np.where(row.get("loss_mask", 1), row.get("labels", tokens), -100).tolist()
+        last_label = -100 if separator is None or labels[-1] == -100 else separator
+        expected += zip(tokens, [*labels[1:], last_label], strict=True)
+    assert sorted(pair for targets in ranks for pair in targets if pair[1] != -100) == [
+        pair for pair in expected if pair[1] != -100
+    ]
+
+
+@pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a CUDA device")
+def test_cu_seqlens_separate_documents_in_flash_attention(tmp_path):
+    varlen_attn = pytest.importorskip("torch.nn.attention.varlen").varlen_attn
+    with Loader(
+        create_corpus(tmp_path, 90),
+        global_batch_size=8,
+        transform=lambda row: [1 + row["id"]] * (1 + row["id"] ** 2 % 311),
+        packing=PackingOptions(256, None),
+        collate=PackedCollator(shift_labels=True),
+    ) as loader:
+        batches = [batch.collated for batch in loader]
+    torch.manual_seed(0)
+    for batch in batches:
+        tokens, offsets = batch["input_ids"].cuda(), batch["cu_seqlens"].cuda()
+        inputs = torch.randn(3, *tokens.shape, 2, 64, device="cuda").half().requires_grad_()
+        output = varlen_attn(
+            *inputs.flatten(1, 2), offsets, offsets, 256, 256, window_size=(-1, 0)
+        ).view_as(inputs[0])
+        is_visible = (tokens[:, None, :, None] == tokens[:, None, None, :]).tril()
+        expected = torch.nn.functional.scaled_dot_product_attention(
+            *inputs.float().transpose(2, 3), is_visible
+        ).transpose(1, 2)
+        weights = torch.randn_like(expected)
+        gradients = [torch.autograd.grad((o * weights).sum(), inputs) for o in (output, expected)]
+        torch.testing.assert_close(output.float(), expected, rtol=0, atol=0.01)
+        torch.testing.assert_close(*gradients, rtol=0, atol=0.02)
 
 
 def test_a_hugging_face_model_has_the_loss_of_the_separate_documents(tmp_path):

@@ -105,15 +105,15 @@ def test_whole_documents_have_the_targets_of_grain(tmp_path, max_num_documents, 
     assert actual_counts == expected_counts
 
 
-def test_split_documents_lack_only_the_target_after_each_split(tmp_path):
+def test_split_documents_have_the_labels_of_grain(tmp_path):
     microbatches = read_adapter(tmp_path, split_documents=True)
     targets = count_targets(microbatches)
     for label, position, *context in targets:
         assert context == list(range(label - position - 1, label))
-    first_tokens = {t for batch in microbatches for t in batch.input[batch.positions == 0].tolist()}
     expected_labels = {target[0] for target in count_targets(read_grain(tmp_path))}
-    assert sorted(t[0] for t in targets.elements()) == sorted(expected_labels - first_tokens)
-    assert 0 < len(expected_labels & first_tokens) < 2 * len(microbatches)
+    assert sorted(t[0] for t in targets.elements()) == sorted(expected_labels)
+    first_tokens = {t for batch in microbatches for t in batch.input[batch.positions == 0].tolist()}
+    assert expected_labels & first_tokens
 
 
 def test_loss_mask_selects_the_targets(tmp_path):

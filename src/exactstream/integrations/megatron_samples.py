@@ -1,13 +1,19 @@
 """Collates packed sequences to the tensors of Megatron's `GPTDataset`."""
 
 from dataclasses import dataclass
+from itertools import compress
 
 import numpy as np
 import torch
 
 from exactstream.order.packing import PackedSequence
 from exactstream.order.token_fields import IGNORED_LABEL
-from exactstream.packed_collator import compute_positions, stack_sequences
+from exactstream.packed_collator import (
+    compute_positions,
+    get_next_label,
+    shift_left,
+    stack_sequences,
+)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -34,7 +40,7 @@ class SampleOptions:
 def collate_samples(
     sequences: list[PackedSequence], options: SampleOptions, masks_documents: bool
 ) -> dict[str, torch.Tensor]:
-    """Return the batch of a `GPTDataset` with `add_extra_token_to_sequence=False`.
+    """Return the batch of a `GPTDataset`, without a target where a row and a sequence both end.
 
     `masks_documents` is its `inter_document_masking`, which separates rows whatever their tokens.
     """
@@ -45,13 +51,24 @@ def collate_samples(
     is_sequence_start = np.broadcast_to(indices == 0, tokens.shape)
     is_document_start = is_row_start | np.roll(tokens == options.eod_token_id, 1)
 
+    for row, sequence in zip(labels, sequences, strict=True):
+        # The token at which a row continues is the `next_token_id` of another sequence.
+        row[list(compress(sequence.document_boundaries, sequence.token_offsets))] = IGNORED_LABEL
+    if options.eod_mask_loss:
+        labels[is_row_start] = IGNORED_LABEL
+    labels = shift_left(labels, map(get_next_label, sequences))
     is_target = (labels != IGNORED_LABEL) & (labels != options.pad_token_id)
-    is_target &= ~(is_document_start if options.eod_mask_loss else is_sequence_start)
+    if options.eod_mask_loss:
+        is_target &= tokens != options.eod_token_id
+    weights = shift_left(
+        arrays.get("loss_mask", np.ones(tokens.shape, np.float32)),
+        (sequence.next_fields.get("loss_mask", 1) for sequence in sequences),
+    )
     is_position_start = is_document_start if options.reset_position_ids else is_sequence_start
     arrays |= {
         "tokens": tokens * (tokens != options.pad_token_id),
-        "labels": np.roll(labels * is_target, -1),  # Megatron's cross entropy has no ignored label.
-        "loss_mask": np.roll(arrays.get("loss_mask", 1) * is_target, -1).astype(np.float32),
+        "labels": labels * is_target,  # Megatron's cross entropy has no ignored label.
+        "loss_mask": (weights * is_target).astype(np.float32),
         "position_ids": compute_positions(is_row_start if masks_documents else is_position_start),
     }
     if masks_documents:

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.order.state import PackingSettings
 from exactstream.order.token_fields import (
+    IGNORED_LABEL,
     SequenceFields,
     build_fields,
     create_records,
@@ -22,6 +23,7 @@ from exactstream.order.token_fields import (
 
 TokenArray = NDArray[np.int32]
 _TOKEN_DTYPE = np.dtype(np.int32)
+_NO_TOKEN_ID = IGNORED_LABEL  # A token with this ID would be no target either.
 
 
 @dataclass(slots=True, eq=False)
@@ -32,6 +34,9 @@ class PackedSequence:
     includes the separator if the row ends there. `token_offsets[i]` tokens of that row were
     in earlier sequences. Padding follows the last boundary. If the transform returns a dict,
     `fields` has its other arrays, aligned with `token_ids`.
+
+    If the last position's row continues, `next_token_id` is that position's target, and
+    `next_fields` has that token's value in each field. Otherwise they are None and empty.
     """
 
     token_ids: TokenArray
@@ -40,6 +45,8 @@ class PackedSequence:
     token_offsets: list[int]
     padding_token_count: int
     fields: SequenceFields = field(default_factory=dict)
+    next_token_id: int | None = None
+    next_fields: dict[str, Any] = field(default_factory=dict)
 
     @classmethod
     def create_padding(
@@ -123,11 +130,11 @@ class PackedSequences:
     """Several sequences as three arrays. A *fragment* is the part of a row in one sequence.
 
     Attributes:
-        token_ids: A row per sequence.
+        token_ids: A row per sequence, with an extra column for `PackedSequence.next_token_id`.
         fragment_offsets: Each sequence's first row of `fragments`, followed by their number.
         fragments: The row ID, the offset in that row, the end in the sequence, the row's length,
             and its token checksum. That can be 0 if the fragment is the whole row.
-        fields: Each sequence's other fields. It is empty if no row has any.
+        fields: Each sequence's other fields, with that column. It is empty if no row has any.
     """
 
     token_ids: TokenArray
@@ -151,20 +158,26 @@ class PackedSequences:
     def list_sequences(self) -> list[PackedSequence]:
         """Return an object per sequence, whose `token_ids` is a view of the matrix."""
         row_ids, token_offsets, ends = self.fragments[:, :3].T.tolist()
-        offsets, length = self.fragment_offsets.tolist(), self.token_ids.shape[1]
-        return [
+        offsets, length = self.fragment_offsets.tolist(), self.token_ids.shape[1] - 1
+        next_token_ids = self.token_ids[:, -1].tolist()
+        sequences = [
             PackedSequence(
                 token_ids,
                 [0, *ends[start:stop]],
                 row_ids[start:stop],
                 token_offsets[start:stop],
                 length - ends[stop - 1],
-                fields,
+                next_token_id=None if next_token_id == _NO_TOKEN_ID else next_token_id,
             )
-            for token_ids, fields, start, stop in zip(
-                self.token_ids, self.list_fields(), offsets, offsets[1:], strict=False
+            for token_ids, next_token_id, start, stop in zip(
+                self.token_ids[:, :-1], next_token_ids, offsets, offsets[1:], strict=False
             )
         ]
+        for sequence, fields in zip(sequences, self.fields, strict=False):
+            sequence.fields = {name: values[:-1] for name, values in fields.items()}
+            if sequence.next_token_id is not None:
+                sequence.next_fields = {name: values[-1] for name, values in fields.items()}
+        return sequences
 
 
 def concatenate_sequences(parts: Sequence[PackedSequences]) -> PackedSequences:
@@ -195,25 +208,27 @@ def build_sequences(
 ) -> PackedSequences:
     """Copy at least one fragment into a new matrix, and add the separators and the padding."""
     offsets = compute_offsets(np.bincount(fragments.sequence_indices))
-    token_ids = np.empty((len(offsets) - 1, packing.sequence_length), np.int32)
+    token_ids = np.empty((len(offsets) - 1, packing.sequence_length + 1), np.int32)
     output, indices, starts = token_ids.ravel(), fragments.batch_indices, fragments.token_offsets
-    targets = fragments.sequence_indices * packing.sequence_length + fragments.sequence_offsets
-    counts = np.minimum(fragments.lengths, rows.lengths[indices] - starts)
+    targets = fragments.sequence_indices * token_ids.shape[1] + fragments.sequence_offsets
+    ends = fragments.sequence_offsets + fragments.lengths
+    row_lengths = rows.lengths[indices] + (packing.separator_token_id is not None)
+    has_next_token = (ends == packing.sequence_length) & (starts + fragments.lengths < row_lengths)
+    lengths = fragments.lengths + has_next_token
+    counts = np.minimum(lengths, rows.lengths[indices] - starts)
     rows.copy_tokens(indices, starts, counts, output, targets)
     if packing.separator_token_id is not None:
-        output[(targets + counts)[counts < fragments.lengths]] = packing.separator_token_id
-    ends = fragments.sequence_offsets + fragments.lengths
+        output[(targets + counts)[counts < lengths]] = packing.separator_token_id
     sequence_ends = ends[offsets[1:] - 1]
     for index in (sequence_ends < packing.sequence_length).nonzero()[0].tolist():
         token_ids[index, sequence_ends[index] :] = packing.padding_token_id
-    row_lengths = rows.lengths[indices] + (packing.separator_token_id is not None)
+    token_ids[~has_next_token[offsets[1:] - 1], -1] = _NO_TOKEN_ID
     table = np.stack([fragments.row_ids, starts, ends, row_lengths, fragments.checksums], axis=1)
     fields = []
     if rows.has_fields:
+        parts = np.stack([fragments.row_ids, starts, ends + has_next_token], axis=1).tolist()
         fields = [
-            build_fields(
-                rows.list_rows(indices[start:stop]), table[start:stop, :3].tolist(), tokens
-            )
+            build_fields(rows.list_rows(indices[start:stop]), parts[start:stop], tokens)
             for tokens, (start, stop) in zip(token_ids, pairwise(offsets.tolist()), strict=True)
         ]
     return PackedSequences(token_ids, offsets, table, fields)
