@@ -18,13 +18,34 @@ The failed rank uses the ordinary network thread with placeholder settings, so a
 group and the coordinator process work as usual. Each rank can claim its slot once, so a rank that retries at
 once is rejected by the old coordinator and waits for the new one.
 
-Costs: a failed rank whose peers never come raises 20 s later, although it logs the error at once. A rank that
-is more than `launch_error_seconds` late still waits `join_seconds`.
+Costs: a failed rank whose peers never come raises 20 s later, although it logs the error at once.
 
 Loaders without checkpoints find each other by their indexes' fingerprints and a count of earlier loaders. A rank
 that could not open its index has neither. That part of the key is now a subkey, and a key without one matches
 all subkeys. The ranks that receive the error take their count back, or a retry would use different keys.
 Dropping the fingerprints was rejected: subgroups of one process group may read different corpora.
+
+## Ranks that are later still
+
+A rank that came after those 20 s still waited 900 s. The failed rank now stores its error, its failure time and
+the absent workers in `coordinators/failure`. A worker reads that once, after it has waited 20 s for the writer.
+The record never expires, so it applies only with a proof:
+
+| Proof | Covers | Why it cannot end a valid launch |
+|---|---|---|
+| The worker has the refused settings, reads the checkpoint location itself, and is refused too | Any process, however late it started | Rank 0 would refuse the same settings. `load_state_dict` ignores this result, because all ranks restart together. |
+| The process had a rank in its initial environment, started before the failure, and this is its first launch | Constructor errors and mismatches between ranks | It is a process of the failed launch. A relaunch begins at least 20 s after the failure time, which is the tolerance for clock skew. |
+
+The process start time alone was rejected: a notebook or a pooled Ray worker is older than the failure and may run the
+corrected launch. One case remains undecidable: a process that starts after the failure, with valid arguments,
+is identical to an early rank of the next launch. It waits `join_seconds`.
+
+## A replica reported its pipeline process instead of the cause
+
+The replica that started a shared pipeline process could receive the refusal and close before that process had the other
+replica's socket. That replica saw the socket close before its own `Abort` arrived (1 of about 330 failed launches).
+An acknowledgement by the process was rejected, because it would block the network thread during the child's imports. The
+replica now only reports the exit to the coordinator, which answers with the run's first error.
 
 ## `load_state_dict` after a refusal
 

@@ -45,7 +45,7 @@ class CoordinationError(ExactStreamError):
 
 
 class LaunchError(CoordinationError):
-    """The `Loader` constructor of another worker raised. The message has that error."""
+    """The `Loader` constructor of another worker raised, or this one missed a failed launch."""
 
 
 class RunSupersededError(ExactStreamError):

@@ -354,7 +354,7 @@ class Loader:
             raise ConfigurationError("load_state_dict needs a checkpoint_location")
         checkpoint_id = NO_CHECKPOINT if state is None else get_checkpoint_id(state)
         with suppress(ConfigurationError):  # The arguments contradict the latest checkpoint.
-            self._run.lifecycle.wait_until_started()
+            self._run.lifecycle.wait_until_started(may_restart=True)
         is_refused = not self._run.lifecycle.is_started
         resumed_id = create_state_dict(self._run.resumed_checkpoint)["checkpoint_id"]
         if is_refused or checkpoint_id != resumed_id:

@@ -204,7 +204,7 @@ class TimeoutOptions:
         live_run_seconds: For a live run on the checkpoint location to end, before this one raises.
             The default outlasts a preemption notice.
         launch_error_seconds: For late ranks to receive the error of a failed launch. A rank that
-            is later still waits `join_seconds`.
+            has waited this long for others looks for a stored error.
 
     Raises:
         ConfigurationError: A value is not a number from 0.001 to 1e9.

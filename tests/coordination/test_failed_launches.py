@@ -6,13 +6,14 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
 import pytest
 
 from exactstream import Loader, LoaderOptions, TimeoutOptions
 from exactstream.errors import ConfigurationError, CoordinationError
 from exactstream.runtime.run import Run
+from exactstream.storage import open_store
 from tests.coordination import launch_worker
 from tests.support.loader_jobs import start_ranks, wait_until
 
@@ -21,6 +22,9 @@ pytestmark = pytest.mark.timeout(180)
 ROW_COUNT = 2000
 MAX_ERROR_SECONDS = 30
 SHORT_TIMEOUTS = {"timeouts": {"launch_error_seconds": 1}}
+LATE_RANK_TIMEOUTS = {
+    "timeouts": {"launch_error_seconds": 2, "join_seconds": 25, "peer_seconds": 25}
+}
 
 
 def describe_attempt(arguments, delays=(), overrides=()):
@@ -137,6 +141,60 @@ def test_error_that_no_rank_received_does_not_fail_the_next_launch(
     check_success(*run_processes(tmp_path, 2, attempt))
 
 
+@pytest.mark.parametrize(
+    ("world_size", "failing_rank", "late_rank"), [(3, 0, 2), (3, 1, 2), (3, 1, 0), (9, 4, 8)]
+)
+@pytest.mark.parametrize("is_read_only", [False, True])
+def test_rank_that_arrives_after_the_failed_rank_exited_gets_the_cause(
+    arguments, missing_index, tmp_path, world_size, failing_rank, late_rank, is_read_only
+):
+    arguments |= LATE_RANK_TIMEOUTS | {"read_only": is_read_only}
+    attempt = describe_attempt(arguments, {late_rank: 8}, {failing_rank: missing_index})
+    check_failure(*run_processes(tmp_path, world_size, attempt), "missing-index")
+
+
+def test_rank_that_arrives_after_a_mismatch_gets_the_cause_once(stored_arguments, tmp_path):
+    arguments = stored_arguments | LATE_RANK_TIMEOUTS
+    failed, corrected = run_processes(
+        tmp_path,
+        3,
+        describe_attempt(arguments, {2: 6}, {1: {"seed": 1}}),
+        describe_attempt(arguments, {0: 10}),
+    )
+    check_failure(failed, "seed mismatch")
+    check_success(corrected)
+
+
+def test_process_that_starts_after_a_refusal_raises_only_while_the_cause_remains(
+    stored_arguments, tmp_path
+):
+    with Loader(**stored_arguments) as loader:
+        loader.save_checkpoint().result()
+    with closing(open_store(stored_arguments["checkpoint_location"])) as store:
+        checkpoint_names = [info.name for info in store.list_objects("")]
+        arguments = stored_arguments | LATE_RANK_TIMEOUTS | {"seed": 1}
+        for rank in range(2):
+            outcomes = run_processes(tmp_path, 2, describe_attempt(arguments), ranks=[rank])
+            check_failure(*outcomes, "ConfigurationError: seed mismatch")
+        store.delete_objects(checkpoint_names)
+    check_success(*run_processes(tmp_path, 2, describe_attempt(arguments, {0: 4})))
+
+
+@pytest.mark.parametrize("failing_rank", [0, 1])
+def test_stored_error_does_not_fail_a_later_launch_in_new_or_older_processes(
+    arguments, missing_index, tmp_path, failing_rank
+):
+    attempt = describe_attempt(arguments | missing_index | SHORT_TIMEOUTS)
+    check_failure(*run_processes(tmp_path, 2, attempt, ranks=[failing_rank]), "missing-index")
+    attempt = describe_attempt(arguments | SHORT_TIMEOUTS, {failing_rank: 3})
+    check_success(*run_processes(tmp_path, 2, attempt))
+    positions = {rank: {"rank": rank, "world_size": 2} for rank in range(2)}
+    attempt = describe_attempt(arguments | SHORT_TIMEOUTS, {failing_rank: 3}, positions)
+    with ThreadPoolExecutor(2) as executor:
+        outcomes = executor.map(lambda r: launch_worker.run_attempt(r, **json.loads(attempt)), "01")
+        check_success(list(outcomes))
+
+
 def test_killed_rank_0_leaves_no_error_for_the_next_launch(arguments, missing_index, tmp_path):
     with start_rank(tmp_path, 0, 2, describe_attempt(arguments | missing_index)) as process:
         wait_until(lambda: any(tmp_path.glob("checkpoints/coordinators/run-*")))
@@ -208,6 +266,27 @@ def test_late_rank_loads_a_state_after_the_latest_was_refused(arguments, states,
 
     with ThreadPoolExecutor(3) as executor:
         assert list(executor.map(run_rank, range(3))) == [[(4, 16), (5, 30)]] * 3
+
+
+@pytest.mark.parametrize("is_entered_first", [False, True])
+def test_stored_refusal_does_not_fail_a_launch_that_loads_a_valid_state(
+    arguments, states, is_entered_first
+):
+    arguments |= {"global_batch_size": {0: 16, 5: 30}, "world_size": 2}
+    options = LoaderOptions(timeouts=TimeoutOptions(launch_error_seconds=0.1))
+    with pytest.raises(ConfigurationError), Loader(**arguments, rank=0, options=options) as loader:
+        next(loader)
+
+    def run_rank(rank):
+        time.sleep(2 * (rank == 0))
+        with ExitStack() as stack:
+            loader = Loader(**arguments, rank=rank, options=options)
+            (stack.enter_context if is_entered_first else stack.push)(loader)
+            loader.load_state_dict(states[0])
+            return [batch.step for batch in loader][:2]
+
+    with ThreadPoolExecutor(2) as executor:
+        assert list(executor.map(run_rank, range(2))) == [[4, 5]] * 2
 
 
 @pytest.mark.parametrize("state_index", [1, None])

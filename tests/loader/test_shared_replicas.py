@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
@@ -14,7 +15,11 @@ import psutil
 import pytest
 
 from exactstream import Loader, LoaderOptions, TimeoutOptions, TransformFactory
+from exactstream.coordination.channel import decode_frame
+from exactstream.coordination.messages import Abort
+from exactstream.coordination.worker import WorkerSession
 from exactstream.errors import CoordinationError, TransformError
+from exactstream.ipc.rpc import Link
 from exactstream.ipc.shared_memory import RecordReader
 from tests.support.call_log import CallLog
 from tests.support.loader_jobs import wait_until
@@ -150,6 +155,38 @@ def test_the_loss_of_the_replica_that_started_the_process(arguments, signal_numb
         with pytest.raises(CoordinationError):  # The end of the epoch needs every worker.
             list(loader)
     wait_until(lambda: not is_running(child), 20)
+
+
+@pytest.mark.parametrize("is_read_only", [False, True])
+def test_a_replica_that_loses_its_process_to_a_refusal_raises_the_cause(
+    arguments, monkeypatch, is_read_only
+):
+    """The leader closes before its process knows the follower, whose `Abort` is also delayed."""
+
+    def drop_follower(link, method_name, *message, files=()):
+        if method_name == "add_replica":
+            follower_sockets.append(files[0].dup())
+        else:
+            send_message(link, method_name, *message, files=files)
+
+    def delay_abort(session, frame, now):
+        if session._worker == 3 and isinstance(decode_frame(frame).message, Abort):
+            follower_sockets[0].close()
+            time.sleep(0.5)
+        receive_frame(session, frame, now)
+
+    follower_sockets = []
+    send_message, receive_frame = Link.send_message, WorkerSession.receive_frame
+    monkeypatch.setattr(Link, "send_message", drop_follower)
+    monkeypatch.setattr(WorkerSession, "receive_frame", delay_abort)
+    arguments |= {"read_only": is_read_only}
+    positions = [(0, 0), (1, 0), (1, 1)]
+    loaders = [open_replica(arguments, i, rank=rank, world_size=2) for rank, i in positions]
+    wait_until(lambda: follower_sockets, 20)
+    loaders.append(open_replica(arguments, 1, world_size=2, seed=1))
+    with ThreadPoolExecutor(4) as executor:
+        futures = [executor.submit(read_epoch, loader) for loader in loaders]
+    assert [str(f.exception()).partition(":")[0] for f in futures] == ["seed mismatch"] * 4
 
 
 def create_reader(field_name):

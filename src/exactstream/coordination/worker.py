@@ -23,6 +23,7 @@ from exactstream.coordination.messages import (
     CheckpointOutcome,
     ConfirmationEnd,
     CursorReport,
+    ErrorDescription,
     Heartbeat,
     HeartbeatReply,
     HeartbeatRequest,
@@ -50,7 +51,13 @@ from exactstream.errors import (
 )
 from exactstream.metrics import Stall
 from exactstream.options import TimeoutOptions
-from exactstream.order.events import Confirmation, Message, PlannerEvent, SequencerEvent
+from exactstream.order.events import (
+    Confirmation,
+    Message,
+    PlannerEvent,
+    ProbeFailure,
+    SequencerEvent,
+)
 from exactstream.order.state import JobSettings, JobState
 
 # A leaving worker stops waiting for a coordinator that has been silent for this long.
@@ -108,6 +115,7 @@ class WorkerSession:
         self.is_started = False
         self.is_closing = self.is_failing = False
         self.is_finished = False
+        self.error: Exception | None = None  # The argument of `finish_session`.
         self.admission_count = 0
         self.confirmed_round = 0
         self.replay_count = 0  # The finished ones. It is the same on all workers.
@@ -131,6 +139,7 @@ class WorkerSession:
         self._held_events: list[SequencerEvent] = []
         self._report_times: dict[CheckpointKey, float] = {}  # Of those without an outcome.
         self._awaited = ""
+        self._pipeline_error: Exception | None = None
         self._confirmation_end: str | None = None
         self._final_error: Exception | None = None  # Set once no report can be committed.
 
@@ -173,7 +182,11 @@ class WorkerSession:
             self._handle_message(envelope.message)
 
     def send_event(self, generation: int, event: SequencerEvent) -> None:
-        if generation == self._generation and not self._final_error:
+        if generation != self._generation:
+            return
+        if isinstance(event, ProbeFailure):
+            self._pipeline_error = ErrorDescription(event.error_type, event.message).to_error()
+        if not self._final_error:
             if self.is_started:
                 self.channel.send_message(event)
             else:
@@ -235,7 +248,7 @@ class WorkerSession:
     def finish_session(self, error: Exception | None) -> None:
         if self.is_finished:
             return
-        self.is_finished = True
+        self.is_finished, self.error = True, error
         self.channel.close_connection()
         cause = str(error or "the loader is closed")
         if isinstance(error, RunSupersededError):
@@ -366,13 +379,13 @@ class WorkerSession:
             now - limit,
         )
 
-    def _find_timeout(self, heartbeat: Heartbeat, now: float) -> CoordinationError | None:
+    def _find_timeout(self, heartbeat: Heartbeat, now: float) -> Exception | None:
         if heartbeat.is_waiting_for_peers and self._confirmation_end:
             return CoordinationError(
                 f"step {heartbeat.step} cannot be confirmed: {self._confirmation_end}"
             )
-        if self._final_error:
-            return None
+        if self._final_error:  # No coordinator is left to abort the run.
+            return self._pipeline_error if heartbeat.wait_seconds else None
         name, limit = "peer_seconds", self._timeouts.peer_seconds
         if not self.is_started:
             name, limit = "join_seconds", self._timeouts.join_seconds

@@ -125,8 +125,10 @@ class PipelineClient(StepQueue):
                 message += f" in the transform, at {rows}"
         else:
             message = f"a message of the pipeline process caused {describe_error(error)}"
-        self.fail_run(TransformError(message))
-        # Otherwise, checkpoints would wait for this rank's probes and progress until their timeout.
+        # Another replica's process also exits if that replica has been refused. The coordinator
+        # answers the event with the run's first error.
+        if self._handle.process:
+            self.fail_run(TransformError(message))
         self.send_event(ProbeFailure(TransformError.__name__, message))
 
     def _forward_event(self, event: PlannerEvent) -> None:

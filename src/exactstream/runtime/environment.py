@@ -2,6 +2,8 @@
 
 import os
 import sys
+import time
+from pathlib import Path
 from types import ModuleType
 
 from exactstream.errors import ConfigurationError
@@ -50,6 +52,24 @@ def detect_rank() -> tuple[int, int]:
                 "and world_size to Loader, or call torch.distributed.init_process_group first"
             )
     return 0, 1
+
+
+def was_launched_before(unix_time: float) -> bool:
+    """Return whether a launcher had started this process as a rank by `unix_time`. Linux only.
+
+    A notebook or a pooled process has no rank in its initial environment, and may run any launch.
+    """
+    try:
+        variables = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
+        start_ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19])
+    except OSError:
+        return False
+    age_seconds = time.clock_gettime(time.CLOCK_BOOTTIME) - start_ticks / os.sysconf("SC_CLK_TCK")
+    prefixes = tuple(
+        f"{name}=" for name in ("RANK", *dict(_LAUNCHER_VARIABLES), *_RANK_ONLY_VARIABLES)
+    )
+    has_rank = any(variable.startswith(prefixes) for variable in variables)
+    return has_rank and time.time() - age_seconds < unix_time
 
 
 def find_process_group_size() -> int | None:

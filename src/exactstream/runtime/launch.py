@@ -86,7 +86,7 @@ def _compute_key(identity: str) -> str:
 
 
 def create_run_log(resources: LoaderResources, settings: RunSettings) -> RunLog | None:
-    if resources.checkpoint_store is None or resources.topology.worker:
+    if resources.checkpoint_store is None:
         return None
     corpora = describe_corpora(resources.pipeline.indexes, resources.exclusion_requests)
     log_settings = RunLogSettings(

@@ -1,7 +1,7 @@
 """Passes the error of a `Loader` constructor to the other workers of the launch.
 
 The failed worker joins the run like any other, with its error in place of its settings, and the
-coordinator aborts the run. The error is never stored, so it cannot fail a later launch.
+coordinator aborts the run. `late_arrival` covers the workers that join too late for that.
 """
 
 import logging
@@ -15,6 +15,7 @@ from exactstream.coordination.transport.network import NetworkThread
 from exactstream.options import LoaderOptions
 from exactstream.order.state import JobSettings
 from exactstream.runtime.configuration import Topology
+from exactstream.runtime.late_arrival import launch_counter
 from exactstream.runtime.launch import choose_rendezvous
 from exactstream.storage import Location, open_store
 
@@ -53,6 +54,7 @@ def broadcast_errors(
     try:
         yield
     except Exception as error:
+        next(launch_counter)
         settings = RunSettings(
             _NO_JOB,
             topology.world_size,

@@ -40,6 +40,7 @@ class RunLifecycle:
     def __init__(self) -> None:
         self.is_running = False
         self.error: Exception | None = None
+        self._predicted_refusal: Exception | None = None
         self._process_id = os.getpid()
         self._visited_states = [RunState.STARTING]
         self._state_change = threading.Condition()
@@ -57,12 +58,16 @@ class RunLifecycle:
     def is_in_own_process(self) -> bool:
         return os.getpid() == self._process_id
 
-    def wait_until_started(self) -> None:
+    def wait_until_started(self, *, may_restart: bool = False) -> None:
+        """With `may_restart`, only rank 0 can refuse the run: all ranks must restart together."""
         if not self.is_in_own_process:
             raise ConfigurationError(OTHER_PROCESS_MESSAGE)
         if self.state is RunState.STARTING:
             with self._state_change:
-                self._state_change.wait_for(lambda: self.state is not RunState.STARTING)
+                while self.state is RunState.STARTING:
+                    if self._predicted_refusal and not may_restart:
+                        raise self._predicted_refusal
+                    self._state_change.wait()
         if not self.is_started:
             raise self.error or ConfigurationError("the loader is closed")
 
@@ -81,6 +86,11 @@ class RunLifecycle:
             self.is_running = state is RunState.RUNNING
             self._state_change.notify_all()
             return True
+
+    def predict_refusal(self, error: Exception) -> None:
+        with self._state_change:
+            self._predicted_refusal = error
+            self._state_change.notify_all()
 
     def fail_run(self, error: Exception) -> None:
         self.error = self.error or error

@@ -17,6 +17,7 @@ from exactstream.order.events import PlannerEvent, SequencerEvent
 from exactstream.order.state import JobSettings, JobState, OmittedSteps, ResumeBlocks
 from exactstream.runtime.configuration import warn_about_balance
 from exactstream.runtime.delivery import StepDelivery
+from exactstream.runtime.late_arrival import LateArrivalCheck
 from exactstream.runtime.launch import (
     create_rendezvous,
     create_run_log,
@@ -77,7 +78,7 @@ class Run:
             checkpoint_id,
         )
         rendezvous = create_rendezvous(resources, settings)
-        run_log = create_run_log(resources, settings)
+        run_log = None if topology.worker else create_run_log(resources, settings)
         self._network = NetworkThread(
             settings,
             topology.worker,
@@ -86,6 +87,7 @@ class Run:
             rendezvous,
             run_log,
             coordinator_process,
+            LateArrivalCheck(resources, settings, rendezvous, self.lifecycle).check_launch,
         )
         self._network.start()
         self.saver.start_threads()

@@ -121,6 +121,9 @@ class CoordinatorProcess:
     async def end_run(self, release_seconds: float, late_worker_seconds: float) -> bool:
         return bool(await self._await_call("end_run", release_seconds, late_worker_seconds))
 
+    async def list_absent_workers(self) -> list[int]:
+        return list(await self._await_call("list_absent_workers") or ())
+
     async def finish_serving(self) -> None:
         await self._await_call("finish_serving")
 
@@ -128,7 +131,7 @@ class CoordinatorProcess:
         self._process.close()
         self._service.thread_pool.close()
 
-    async def _await_call(self, name: str, *arguments: object) -> object:
+    async def _await_call(self, name: str, *arguments: object) -> Any:
         """Return the result, or None if the process fails first."""
         call = asyncio.wrap_future(self._call_server(name, *arguments))
         await asyncio.wait([call, self._problem], return_when=asyncio.FIRST_COMPLETED)

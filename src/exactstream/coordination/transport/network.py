@@ -7,20 +7,28 @@ import secrets
 import socket
 import sys
 import threading
+import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
+from functools import partial
 from typing import TYPE_CHECKING
 
 from exactstream.coordination.channel import Connection
 from exactstream.coordination.messages import ErrorDescription, Leave, RunSettings
 from exactstream.coordination.transport.connector import Connector
 from exactstream.coordination.transport.event_loop import SupervisedLoop
+from exactstream.coordination.transport.failure_record import (
+    FailureRecord,
+    compute_settings_digest,
+    start_writing_failure,
+)
 from exactstream.coordination.transport.framing import MAX_FRAME_BYTES, SocketConnection
 from exactstream.coordination.transport.rendezvous import Rendezvous
 from exactstream.coordination.worker import WorkerListener, WorkerSession
-from exactstream.errors import CoordinationError
+from exactstream.errors import ConfigurationError, CoordinationError, LaunchError
 from exactstream.ipc.child_process import ChildProcess
 from exactstream.options import LoaderOptions
+from exactstream.threads import DaemonThreadPool
 
 if TYPE_CHECKING:
     from exactstream.checkpoint.run_log import RunLog
@@ -57,7 +65,8 @@ class NetworkThread:
     Other threads use `session` only through `call_soon`.
 
     Any failure in this thread finishes the session, and so reaches `listener.finish_session`.
-    Only worker 0 uses `run_log` and `coordinator_process`, which this thread closes.
+    Only worker 0 uses `run_log` and `coordinator_process`, which this thread closes. Another thread
+    calls `check_launch` with the workers that are still absent after `launch_error_seconds`.
     """
 
     def __init__(
@@ -69,6 +78,7 @@ class NetworkThread:
         rendezvous: Rendezvous,
         run_log: "RunLog | None",
         coordinator_process: ChildProcess | None = None,
+        check_launch: Callable[[list[int]], None] | None = None,
     ) -> None:
         timeouts = options.timeouts
         nonce, host_name = secrets.token_hex(16), socket.gethostname()
@@ -80,6 +90,8 @@ class NetworkThread:
         self._run_log = run_log
         self._coordinator_process = coordinator_process
         self._rendezvous = rendezvous
+        self._check_launch = check_launch
+        self._create_time = time.time()
         self._loop = SupervisedLoop(timeouts, self._check_timers, self._fail_run)
         self._connector = Connector(
             self.session,
@@ -141,8 +153,14 @@ class NetworkThread:
     async def _serve(self) -> None:
         # A close request can be queued already, and `_leave_run` must find `_host` to stop it.
         await asyncio.wait([self._loop.start_task(self._join_run())])
+        if self._check_launch:
+            self._loop.start_task(self._check_absent_workers(self._check_launch))
         try:
-            is_lingering = await self._leave_run(*await self._close_requests.get())
+            close_request = await self._close_requests.get()
+            failure_time = self._create_time if self._settings.constructor_error else time.time()
+            is_lingering = await self._leave_run(*close_request)
+            if not isinstance(close_request[1], KeyboardInterrupt):
+                await self._store_launch_error(failure_time)
             self._finish_session(None)
             if self._host and is_lingering:
                 self._is_lingering = True
@@ -171,6 +189,31 @@ class NetworkThread:
         if self._host.process_address:
             self._connector.connect_to(self._host.process_address)
         self._connect_locally(self._host)
+
+    async def _list_absent_workers(self) -> list[int]:
+        if self._host:
+            return await self._host.server.list_absent_workers()
+        return [] if self.session.admission_count else [0]
+
+    async def _check_absent_workers(self, check_launch: Callable[[list[int]], None]) -> None:
+        await asyncio.sleep(self._options.timeouts.launch_error_seconds)
+        if not self.session.is_finished and (workers := await self._list_absent_workers()):
+            with closing(DaemonThreadPool(1, "rendezvous")) as thread:
+                await asyncio.wrap_future(thread.submit_task(partial(check_launch, workers)))
+
+    async def _store_launch_error(self, failure_time: float) -> None:
+        session, rendezvous = self.session, self._rendezvous.in_store
+        error = self._settings.constructor_error
+        is_refusal = isinstance(session.error, ConfigurationError | LaunchError)
+        if self._host and session.error and (is_refusal or not session.is_started):
+            error = error or ErrorDescription.from_error(session.error)
+        if error and rendezvous and (workers := await self._list_absent_workers()):
+            digest = compute_settings_digest(self._settings)
+            record = FailureRecord(
+                rendezvous.key, digest, error, failure_time, self._worker, workers
+            )
+            write = asyncio.wrap_future(start_writing_failure(rendezvous, record))
+            await asyncio.wait([write], timeout=_TEARDOWN_SECONDS)
 
     def _announce_closing(self, is_failing: bool) -> None:
         self.session.is_closing, self.session.is_failing = True, is_failing

@@ -125,6 +125,9 @@ class CoordinatorServer:
             await asyncio.wait(self._last_tasks.values(), timeout=_LINGER_SECONDS)
         return self.has_unfinished_workers()
 
+    async def list_absent_workers(self) -> list[int]:
+        return self.coordinator.membership.list_absent_workers()
+
     def has_unfinished_workers(self) -> bool:
         """Return whether a paused or disconnected worker may still ask for its last messages."""
         members = self.coordinator.membership.members.values()

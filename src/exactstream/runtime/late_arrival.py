@@ -1,0 +1,54 @@
+"""Finds out whether a worker that waits for others has missed the failure of its launch."""
+
+import itertools
+import time
+
+from exactstream.coordination.messages import RunSettings
+from exactstream.coordination.transport.failure_record import compute_settings_digest, read_failure
+from exactstream.coordination.transport.rendezvous import Rendezvous
+from exactstream.errors import ExactStreamError, LaunchError
+from exactstream.runtime.environment import was_launched_before
+from exactstream.runtime.launch import create_run_log
+from exactstream.runtime.lifecycle import RunLifecycle
+from exactstream.runtime.resources import LoaderResources
+
+launch_counter = itertools.count()  # Advances with each launch that this process takes part in.
+
+
+class LateArrivalCheck:
+    def __init__(
+        self,
+        resources: LoaderResources,
+        settings: RunSettings,
+        rendezvous: Rendezvous,
+        lifecycle: RunLifecycle,
+    ) -> None:
+        self._resources = resources
+        self._settings = settings
+        self._rendezvous = rendezvous.in_store
+        self._lifecycle = lifecycle
+        self._is_first_launch = next(launch_counter) == 0
+        self._arrival_time = time.time()
+
+    def check_launch(self, absent_workers: list[int]) -> None:
+        """Raise `LaunchError` if one of `absent_workers` has stored an error for this process.
+
+        Any other process may belong to a later launch. If it has the refused settings, it checks
+        them against the checkpoint location as rank 0 would, and predicts the same refusal.
+        """
+        record = self._rendezvous and read_failure(self._rendezvous)
+        if not record or record.worker not in absent_workers:
+            return
+        worker = self._resources.topology.worker
+        is_late = worker in record.late_workers and record.failure_time < self._arrival_time
+        if is_late and self._is_first_launch and was_launched_before(record.failure_time):
+            name = self._settings.describe_workers([record.worker])
+            raise LaunchError(f"{name} closed before this rank arrived, after {record.error}")
+        is_equal = record.settings_digest == compute_settings_digest(self._settings)
+        if is_equal and (run_log := create_run_log(self._resources, self._settings)):
+            try:
+                run_log.read_resume_point()
+            except OSError:
+                return
+            except ExactStreamError as error:
+                self._lifecycle.predict_refusal(error)
