@@ -4,6 +4,7 @@ transformers' models and kernel dispatch are unchanged. Without a GPU, each vari
 is replaced by a dense function that runs once per segment of the boundaries that it receives.
 """
 
+from contextlib import nullcontext
 from itertools import accumulate, pairwise
 
 import numpy as np
@@ -12,6 +13,7 @@ import torch
 from transformers import (
     AutoConfig,
     AutoModelForCausalLM,
+    BatchEncoding,
     DataCollatorWithFlattening,
     TrainingArguments,
     modeling_flash_attention_utils,
@@ -21,6 +23,7 @@ from transformers.models.qwen3_5 import modeling_qwen3_5
 from exactstream import Loader, PackedCollator, PackedSequence, PackingOptions
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.huggingface import LoaderTrainer
+from exactstream.integrations.huggingface_boundaries import check_document_boundaries
 from tests.support.loader_jobs import create_corpus
 
 HAS_GPU = torch.cuda.is_available()
@@ -49,6 +52,7 @@ LINEAR_ATTENTION_SIZES = {
 }
 
 for_each_layout = pytest.mark.parametrize("layout", LAYOUTS.values(), ids=LAYOUTS)
+needs_gpu = pytest.mark.skipif(not HAS_GPU, reason="needs a CUDA device")
 
 
 def create_sequences(layout):
@@ -184,22 +188,65 @@ def run_flash_attention(
     return torch.cat([compute_attention(segment) for segment in segments])
 
 
-@for_each_layout
-@pytest.mark.parametrize("flatten", [False, True])
-def test_flash_attention_separates_documents(layout, flatten, monkeypatch):
+def create_flash_attention_model(model_type, monkeypatch):
     kernels = run_flash_attention, run_flash_attention, None, None, None
     monkeypatch.setattr(modeling_flash_attention_utils, "_lazy_imports", lambda *_, **__: kernels)
-    model = create_model("llama")
+    model = create_model(model_type)
     model.config._attn_implementation = "flash_attention_2"
-    if HAS_GPU:
-        model.to("cuda", torch.bfloat16)
+    return model.to("cuda", torch.bfloat16) if HAS_GPU else model
+
+
+@for_each_layout
+@pytest.mark.parametrize("flatten", [False, True])
+@pytest.mark.parametrize("model_type", ["llama", "mixtral", "qwen3"])
+def test_flash_attention_separates_documents(model_type, layout, flatten, monkeypatch):
+    model = create_flash_attention_model(model_type, monkeypatch)
     assert_documents_are_separate(model, layout, flatten)
 
 
-@pytest.mark.parametrize(
+@needs_gpu
+@for_each_layout
+@pytest.mark.parametrize("flatten", [False, True])
+def test_flash_attention_gives_the_gradients_of_separate_documents(layout, flatten, monkeypatch):
+    model, sequences = create_flash_attention_model("llama", monkeypatch), create_sequences(layout)
+
+    def compute_gradient(loss):
+        return torch.cat([g.flatten().float() for g in torch.autograd.grad(loss, parameters)])
+
+    parameters = list(model.parameters())
+    documents = [torch.tensor([d], device="cuda") for d in list_documents(sequences) if d[1:]]
+    counts = [tokens.numel() - 1 for tokens in documents]
+    losses = [model(d, labels=d).loss * count for d, count in zip(documents, counts, strict=True)]
+    expected = compute_gradient(sum(losses) / sum(counts))
+    inputs = BatchEncoding(PackedCollator(shift_labels=False, flatten=flatten)(sequences)).to(
+        "cuda"
+    )
+    error, error_without_boundaries = (
+        ((compute_gradient(output.loss) - expected).norm() / expected.norm()).item()
+        for output in (model(**inputs), model(inputs["input_ids"], labels=inputs["labels"]))
+    )
+    print(
+        f"relative gradient error: {error:.1e}, without boundaries {error_without_boundaries:.1e}"
+    )
+    assert error < 0.05 < error_without_boundaries
+
+
+for_each_verdict = pytest.mark.parametrize(
     ("model_type", "is_refused"),
     [("llama", False), ("mixtral", False), ("bloom", True), ("mamba", True), ("minimax", True)],
 )
+
+
+@needs_gpu
+@for_each_verdict
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_boundary_check_allows_for_gpu_rounding(model_type, is_refused, dtype):
+    model = create_model(model_type, "eager").to("cuda", dtype)
+    with pytest.raises(ConfigurationError) if is_refused else nullcontext():
+        check_document_boundaries(model, (2, 512), lambda inputs: BatchEncoding(inputs).to("cuda"))
+
+
+@for_each_verdict
 def test_trainer_refuses_a_model_that_ignores_boundaries(tmp_path, model_type, is_refused):
     index_location = create_corpus(tmp_path / "corpus", 100)
 
