@@ -3,7 +3,7 @@
 import asyncio
 import socket
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing
 from pathlib import Path
 from types import ModuleType
@@ -15,6 +15,7 @@ from exactstream import Loader
 from exactstream.checkpoint.run_log import RunLog
 from exactstream.coordination import coordinator
 from exactstream.coordination.transport import address as address_module
+from exactstream.coordination.transport import lookup as lookup_module
 from exactstream.coordination.transport.address import Address, create_address
 from exactstream.coordination.transport.lookup import SharedAddressLookup
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
@@ -65,6 +66,34 @@ def test_workers_of_a_machine_share_one_listing(store, poller_state, monkeypatch
 
     assert asyncio.run(run_workers()) == [ADDRESS] * 7
     assert len(listings) == {"running": 1, "closed": 2, "paused": 8}[poller_state]
+
+
+def test_followers_of_a_delayed_poller_list_only_while_it_does_not_answer(store, monkeypatch):
+    rendezvous, listings = StoreRendezvous(store, "key"), []
+    rendezvous.publish_address(ADDRESS)
+    list_objects = store.list_objects
+    monkeypatch.setattr(store, "list_objects", lambda p: listings.append(p) or list_objects(p))
+    poller, follower = (SharedAddressLookup(rendezvous, 8) for _ in range(2))
+
+    async def count_listings(executor, delay_seconds):
+        future = executor.submit(asyncio.run, follower.find_address(""))
+        wait([future], delay_seconds)  # This blocks the poller's event loop.
+        assert await asyncio.wrap_future(future) == ADDRESS
+        return len(listings)
+
+    async def run_workers():
+        with closing(poller), closing(follower), ThreadPoolExecutor() as executor:
+            await poller.find_address("")
+            assert await count_listings(executor, 1) == 1
+            with monkeypatch.context() as patch:
+                patch.setattr(lookup_module, "_REPLY_SECONDS", 0.1)
+                assert await count_listings(executor, None) == 2
+            rendezvous.publish_address(newer := replace(ADDRESS, token="newer", number=6))
+            assert await poller.find_address(ADDRESS.token) == newer
+            assert await follower.find_address(ADDRESS.token) == newer
+            assert len(listings) == 3
+
+    asyncio.run(run_workers())
 
 
 def test_launch_starts_although_a_dead_one_had_a_later_clock(arguments):

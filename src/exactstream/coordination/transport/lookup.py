@@ -17,8 +17,8 @@ from exactstream.ipc.local_leader import check_peer_user, elect_leader
 from exactstream.threads import DaemonThreadPool
 
 _MAX_INTERVAL_SECONDS = 0.4
-_ACKNOWLEDGEMENT_SECONDS = 0.5
-_REPLY_SECONDS = 3.0
+# A leader is slow while its machine's workers import, and while their first reads load the store.
+_REPLY_SECONDS = 10.0
 
 
 class Backoff:
@@ -70,7 +70,7 @@ class AddressLookup:
 class SharedAddressLookup(AddressLookup):
     """The local leader polls the store, and its followers ask the leader.
 
-    A follower that gets no answer in time polls the store itself from then on.
+    A follower that gets no answer in time polls the store itself once, and then asks again.
     """
 
     def __init__(self, rendezvous: StoreRendezvous, worker_count: int) -> None:
@@ -80,17 +80,15 @@ class SharedAddressLookup(AddressLookup):
         identity += f" {os.getppid()}"
         self._election_key = os.fsencode(identity)
         self._server: asyncio.Server | None = None
-        self._is_polling = sys.platform != "linux"
 
     async def find_address(self, known_token: str) -> Address | None:
-        if not self._is_polling:
+        if sys.platform == "linux" and not self._server:
             with suppress(OSError, ValueError, EOFError):
                 if not (election := elect_leader(self._election_key)).is_leader:
                     return await self._ask_leader(election.socket, known_token)
                 self._server = await asyncio.start_unix_server(
                     self._answer_worker, sock=election.socket, backlog=socket.SOMAXCONN
                 )
-            self._is_polling = True
         return await super().find_address(known_token)
 
     def close(self) -> None:
@@ -102,8 +100,6 @@ class SharedAddressLookup(AddressLookup):
         reader, writer = await asyncio.open_unix_connection(sock=leader)
         with closing(writer):
             writer.write(f"{known_token}\n".encode())
-            async with asyncio.timeout(_ACKNOWLEDGEMENT_SECONDS):
-                await reader.readexactly(1)
             async with asyncio.timeout(_REPLY_SECONDS):
                 reply = await reader.readline()
         address: Address | None = msgspec.json.decode(reply, type=Address | None)
@@ -115,6 +111,5 @@ class SharedAddressLookup(AddressLookup):
         # After any failure the other worker polls itself, and so raises a storage error itself.
         with closing(writer), suppress(Exception, asyncio.CancelledError):
             check_peer_user(writer.get_extra_info("socket"))
-            writer.write(b"\n")
             known_token = (await reader.readline()).decode().strip()
             writer.write(msgspec.json.encode(await super().find_address(known_token)) + b"\n")
