@@ -10,7 +10,7 @@ import pytest
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.formats import json_scan
 from exactstream.index import open_index, publish
-from exactstream.index.layout import ROOT_NAME
+from exactstream.index.layout import BACKUP_NAME, ROOT_NAME
 from exactstream.index.originals import check_original_files
 from tests.support.jsonl_files import (
     BASIC_FILE_NAMES,
@@ -161,6 +161,7 @@ def test_every_damaged_index_object_is_named(tmp_path, monkeypatch):
     monkeypatch.setattr(publish, "_MAX_INLINE_TABLE_BYTES", 0)
     index_files(tmp_path, {"a.jsonl.zst": ENCODERS["one-frame.jsonl.zst"](TEXT)})
     paths = [path for path in (tmp_path / "index").rglob("*") if path.is_file()]
+    paths.remove(tmp_path / "index" / BACKUP_NAME)  # Only a repair reads it.
     assert len(paths) == 4
     for path in paths:
         for _ in iterate_damaged_states(path):

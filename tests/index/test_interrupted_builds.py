@@ -129,6 +129,7 @@ def test_rank_restarts_after_a_group_of_previous_index_was_copied(tmp_path, monk
 def test_damaged_replaced_build_does_not_fail_later_builds(tmp_path, caplog):
     fingerprint = run_build(tmp_path, prefer_in_place=True).fingerprint
     sidecar_paths = set(tmp_path.glob("index/sidecars/*"))
+    run_build(tmp_path, prefer_in_place=True, exclude="000*")
     (tmp_path / f"index/tables/{fingerprint}/files").unlink()
     run_build(tmp_path)
     assert read_all_rows(tmp_path / "index") == ROWS

@@ -78,6 +78,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="index whose file IDs and subset values to keep (default: the one in index_location)",
     )
     parser.add_argument(
+        "--allow-damaged-index",
+        action="store_true",
+        help="build although the previous build's file IDs and subset values are lost",
+    )
+    parser.add_argument(
         "--prefer-in-place",
         action="store_true",
         help="accept large blocks instead of a shuffled copy, which is as large as the data",
@@ -142,6 +147,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             allow_damaged=arguments.allow_damaged,
             cleaned_paths=arguments.cleaned_path,
             previous_index=arguments.previous_index,
+            allow_damaged_index=arguments.allow_damaged_index,
             block_bytes=arguments.block_bytes,
             prefer_in_place=arguments.prefer_in_place,
             always_copy=arguments.always_copy,

@@ -18,12 +18,13 @@ from exactstream.index.build_plan import BuildPlan
 from exactstream.index.builder import RankBuilder, ReportProgress
 from exactstream.index.file_table import IndexedFile, ScanOptions, read_file_table
 from exactstream.index.kept_blocks import plan_scan_tasks
-from exactstream.index.listing import DataFile, list_data_files
+from exactstream.index.listing import DataFile, add_content_versions, list_data_files
 from exactstream.index.previous_build import (
     find_previous_build,
     plan_digest_tasks,
 )
 from exactstream.index.reader import read_root
+from exactstream.index.recovery import restore_tables
 from exactstream.index.scan import TaskInputs, compute_key
 from exactstream.index.selection import IgnoredFile, SelectionRequest
 from exactstream.index.shuffled.groups import find_kept_files
@@ -92,6 +93,7 @@ def build_index(
     allow_damaged: bool = False,
     cleaned_paths: str | Sequence[str] | None = None,
     previous_index: Location | None = None,
+    allow_damaged_index: bool = False,
     block_bytes: int | None = None,
     # Saves the storage of a copy. Off because files that are read in place cost 0.7% of validation
     # loss or more, and a resume needs up to 16 times the requests. Turn it on for an evaluation set
@@ -129,6 +131,8 @@ def build_index(
         cleaned_paths: Relative paths or `fnmatch` patterns of files that were edited after a
             takedown. The caller confirms that they hold no erased row; this is not verified.
         previous_index: The location of the previous build, if that is not `index_location`.
+        allow_damaged_index: Whether to build although the previous build's file identities are
+            lost. Files that were renamed or changed may then lose subset values and takedowns.
         block_bytes: The target decoded size of a block. The default is 64 to 256 KiB, and less for
             a corpus of under 2,048 such blocks.
         prefer_in_place: Whether to read the files in place, in blocks of up to several megabytes.
@@ -147,7 +151,7 @@ def build_index(
         ConfigurationError: An argument is invalid, no file is selected, or the selection is
             ambiguous. The message then ends with a command that resolves it.
         DataError: A file is damaged or unsupported, an edited file may hold rows that a takedown
-            erased, or the corpus has no rows.
+            erased, the previous build's file identities are lost, or the corpus has no rows.
         CoordinationError: Other ranks did not finish in time, or a concurrent build published
             another index at `index_location`.
 
@@ -178,12 +182,17 @@ def build_index(
         options = choose_scan_options(
             files, block_bytes, always_copy, prefer_in_place, token_files, columns
         )
+        files = add_content_versions(data_store, files)
         # A scan does not depend on `columns`, so a build with a misspelled one keeps its results.
         scan_options = msgspec.structs.replace(options, columns=None)
         # Rank 0 deletes results after publishing, so a late rank lists them before anything else.
         finished_names = distributed.list_finished_tasks(index_store)
         replaced_key = distributed.read_published_key(index_store)
-        previous = find_previous_build(index_store, previous_index, storage_options)
+        previous = find_previous_build(
+            index_store, previous_index, storage_options, allow_damaged_index
+        )
+        if rank == 0:
+            restore_tables(index_store)
         if previous_index is not None and rank == 0:
             inherit_tombstones(index_store, previous_index, storage_options)
         # Unlike `previous`, this is the same before and after rank 0 publishes.

@@ -91,7 +91,7 @@ def plan_scan_tasks(
     entries = {
         old.path: (old, first_row_id)
         for old, first_row_id in zip(previous.table.files, first_row_ids, strict=False)
-        if old.row_count and old.version_key and old.version_key == version_keys.get(old.path)
+        if old.row_count and old.version_key == version_keys.get(old.path)
     }
     root_data = encode_object(previous.root)
     tasks: list[ScanTask | KeptBlocksTask] = []

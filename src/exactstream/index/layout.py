@@ -17,6 +17,7 @@ from exactstream.formats.base import Buffer, FileRecord, IntArray
 
 FORMAT_VERSION = 3
 ROOT_NAME = "exactstream-index"
+BACKUP_NAME = "exactstream-backup"
 COPY_DIRECTORY = "copies"
 SIDECAR_DIRECTORY = "sidecars"
 TOMBSTONES_NAME = "exactstream-tombstones"
@@ -24,7 +25,7 @@ TAKEDOWN_LOCK_NAME = "exactstream-takedown-lock"
 INDEX_OBJECT_PATH = re.compile(
     rf"(^|/)({ROOT_NAME}|(tables|sidecars|scans)/[0-9a-f]{{32}}(/files|/root|/blocks-\d+)?"
     rf"|{COPY_DIRECTORY}/[0-9a-f]{{32}}/(\d+(\.blocks)?|files)"
-    rf"|{TOMBSTONES_NAME}|{TAKEDOWN_LOCK_NAME})\Z"
+    rf"|{BACKUP_NAME}|{TOMBSTONES_NAME}|{TAKEDOWN_LOCK_NAME})\Z"
 )
 
 _MAGIC = b"XSIX"

@@ -8,20 +8,22 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64_intdigest, xxh3_128
 
 from exactstream.errors import ConfigurationError
 from exactstream.index.selection import IgnoredFile, SelectionRequest, select_files
 from exactstream.index.selection.companions import look_up_companions
-from exactstream.storage import ObjectVersion, Store
+from exactstream.storage import ObjectVersion, Store, open_object
 from exactstream.threads import map_requests
+
+_HASHED_CHUNK_BYTES = 2 << 20
 
 
 class DataFile(NamedTuple):
     """A file to index.
 
     Attributes:
-        version: Changes when the file is rewritten, or is empty if the store cannot tell.
+        version: Changes when the file is rewritten, or is empty before `add_content_versions`.
         source_path: The first path of the corpus that links to the same file.
         companion: The `.idx` file, if this is the `.bin` file of a Megatron dataset.
     """
@@ -33,9 +35,7 @@ class DataFile(NamedTuple):
     companion: ObjectVersion | None = None
 
     def compute_version_key(self, data_location: str) -> int:
-        """Return a hash that changes when the file is rewritten, or 0 if the store cannot tell."""
-        if not self.version or (self.companion and not self.companion.version):
-            return 0
+        """Return a hash that changes when the file is rewritten."""
         values = (data_location, self.size, self.version, self.companion)
         return xxh3_64_intdigest(msgspec.msgpack.encode(values))
 
@@ -54,6 +54,25 @@ def list_data_files(
     companions = look_up_companions(store, paths)
     entries = _look_up_paths(store, sorted(set(paths) - {e.name for e in companions.values()}))
     return _add_companions(store, _create_data_files(store, entries), companions), []
+
+
+def add_content_versions(store: Store, files: list[DataFile]) -> list[DataFile]:
+    """Use a hash of the content where a server sends no ETag. Nothing else reveals every edit."""
+
+    def hash_content(path: str, size: int) -> str:
+        digest = xxh3_128()
+        with open_object(store, path, size, buffer_size=_HASHED_CHUNK_BYTES) as stream:
+            while data := stream.read(_HASHED_CHUNK_BYTES):
+                digest.update(data)
+        return digest.hexdigest()
+
+    def add_version(file: DataFile) -> DataFile:
+        if (companion := file.companion) and not companion.version:
+            companion = companion._replace(version=hash_content(companion.name, companion.size))
+        version = file.version or hash_content(file.path, file.size)
+        return file._replace(version=version, companion=companion)
+
+    return map_requests(add_version, files, is_concurrent=not all(f.version for f in files))
 
 
 def _add_companions(

@@ -3,7 +3,6 @@
 Index versions 1 and 2 store no digests, so their rows are read once through their own blocks.
 """
 
-import logging
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
 from contextlib import closing, suppress
@@ -19,9 +18,10 @@ from exactstream.errors import ConfigurationError, DataError
 from exactstream.formats.base import Block
 from exactstream.index import layout
 from exactstream.index.file_identity import PreviousFiles
-from exactstream.index.file_table import FileTable, IndexedFile, read_file_table
+from exactstream.index.file_table import FileTable, IndexedFile
 from exactstream.index.listing import DataFile
-from exactstream.index.reader import Index, open_index, read_root
+from exactstream.index.reader import Index, open_index
+from exactstream.index.recovery import recover_build
 from exactstream.index.row_digests import RowHasher
 from exactstream.index.scan import (
     SCAN_DIRECTORY,
@@ -32,8 +32,6 @@ from exactstream.index.scan import (
 )
 from exactstream.order.shuffle import compute_offsets
 from exactstream.storage import Location, StorageOptions, Store, open_store
-
-logger = logging.getLogger(__name__)
 
 _BLOCKS_PER_REQUEST = 16
 # Bounds the search for a file that was read in place, and has both another name and more rows.
@@ -52,25 +50,25 @@ class PreviousBuild(NamedTuple):
 
 
 def find_previous_build(
-    index_store: Store, previous_index: Location | None, options: StorageOptions | None
+    index_store: Store,
+    previous_index: Location | None,
+    options: StorageOptions | None,
+    allow_damaged_index: bool,
 ) -> PreviousBuild | None:
     """Return the build at `previous_index`, or the one in `index_store` if that is its successor.
 
     Raises:
         ConfigurationError: No index is at `previous_index`.
-        DataError: That index is damaged.
+        DataError: One of these indexes is damaged, and so is its backup.
     """
-    own_build = None
     try:
-        own_build = _read_build(index_store)
+        own_build = _read_build(index_store, allow_damaged_index)
     except ConfigurationError:
-        pass  # This is the first build in the location.
-    except DataError as error:
-        logger.warning("files cannot inherit the IDs and subset values of this index: %s", error)
+        own_build = None  # This is the first build in the location.
     if previous_index is None:
         return own_build
     with closing(open_store(previous_index, options)) as store:
-        build = _read_build(store)
+        build = _read_build(store, allow_damaged_index)
     if own_build and build.root.fingerprint in (
         own_build.root.fingerprint,
         own_build.imported_fingerprint,
@@ -79,9 +77,8 @@ def find_previous_build(
     return build._replace(imported_fingerprint=build.root.fingerprint)
 
 
-def _read_build(store: Store) -> PreviousBuild:
-    root = read_root(store)
-    table = read_file_table(store, root.fingerprint)
+def _read_build(store: Store, allow_damaged_index: bool) -> PreviousBuild:
+    root, table = recover_build(store, allow_damaged_index)
     return PreviousBuild(store.location, root, table, table.imported_fingerprint)
 
 

@@ -16,6 +16,7 @@ from exactstream.index.distributed import check_published_key
 from exactstream.index.file_table import FileTable, IndexedFile, encode_file_table
 from exactstream.index.pages import RECORD_SIZE, ROW_COUNT, pack_columns
 from exactstream.index.previous_build import read_previous_files
+from exactstream.index.recovery import write_file_table
 from exactstream.index.scan import ScannedFile, compute_key
 from exactstream.index.shuffled.objects import iterate_copy_objects
 from exactstream.storage import Store
@@ -71,8 +72,8 @@ def publish_index(
     imported_fingerprint = plan.previous_build.imported_fingerprint if plan.previous_build else ""
     previous = read_previous_files(plan.previous_build, plan.digest_tasks, store)
     table = FileTable(plan.options, files, imported_fingerprint, previous.list_absent_files(files))
-    store.write_object(layout.get_file_table_name(root.fingerprint), encode_file_table(table))
     check_published_key(plan, store)
+    write_file_table(store, root, encode_file_table(table))
     _keep_replaced_root(store, root.fingerprint)
     store.write_object(layout.ROOT_NAME, layout.encode_object(root))
 

@@ -8,7 +8,7 @@ from functools import partial
 from itertools import pairwise
 from typing import TYPE_CHECKING
 
-from obstore.exceptions import AlreadyExistsError, GenericError
+from obstore.exceptions import AlreadyExistsError, GenericError, NotSupportedError
 
 from exactstream.storage import client_errors
 from exactstream.storage.base import (
@@ -168,10 +168,16 @@ class RemoteStore(RetryingStore):
         def request_range() -> bytes:
             try:
                 response = self._backend.get(key, options={"range": (start, stop)})
-            except GenericError as error:
-                if client_errors.is_range_error(error):
-                    check_object_size(path, self._request_version(key).size, stop, object_size)
-                raise
+            except (GenericError, NotSupportedError) as error:
+                is_range_ignored = "NotPartial" in str(error) or "RangeNotSupported" in str(error)
+                if not (is_range_ignored or client_errors.is_range_error(error)):
+                    raise
+                check_object_size(path, size := self._request_version(key).size, stop, object_size)
+                if not is_range_ignored or stop - start < size:
+                    raise
+                # obstore rejects status 200 even if the range is the whole object.
+                response = self._backend.get(key)
+                check_object_size(path, response.meta["size"], stop, size)
             check_object_size(path, response.meta["size"], stop, object_size)
             return self._read_body(response)
 
