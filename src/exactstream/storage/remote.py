@@ -1,6 +1,7 @@
 """A store on S3, GCS, Azure or an HTTP server."""
 
 import os
+import re
 import time
 from collections.abc import Callable, Iterable
 from contextvars import copy_context
@@ -169,15 +170,13 @@ class RemoteStore(RetryingStore):
             try:
                 response = self._backend.get(key, options={"range": (start, stop)})
             except (GenericError, NotSupportedError) as error:
-                is_range_ignored = "NotPartial" in str(error) or "RangeNotSupported" in str(error)
-                if not (is_range_ignored or client_errors.is_range_error(error)):
+                if client_errors.is_range_error(error):
+                    check_object_size(path, self._request_version(key).size, stop, object_size)
+                if start or not re.search("NotPartial|RangeNotSupported", str(error)):
                     raise
-                check_object_size(path, size := self._request_version(key).size, stop, object_size)
-                if not is_range_ignored or stop - start < size:
+                # HTTP allows status 200, which obstore rejects even for a whole object's range.
+                if (response := self._backend.get(key)).meta["size"] > stop:
                     raise
-                # obstore rejects status 200 even if the range is the whole object.
-                response = self._backend.get(key)
-                check_object_size(path, response.meta["size"], stop, size)
             check_object_size(path, response.meta["size"], stop, object_size)
             return self._read_body(response)
 
