@@ -48,7 +48,6 @@ from exactstream.order.transitions import PhaseTables
 from exactstream.pipeline.row_processor import RowProcessor
 from exactstream.pipeline.scheduler import Scheduler
 from exactstream.pipeline.settings import PipelineSettings
-from exactstream.reading.row_batch import ObjectRows
 from exactstream.storage import Store
 from exactstream.threads import map_requests
 from exactstream.transform.bad_rows import BadRowRecorder
@@ -470,7 +469,7 @@ class _ListedJob(_SingleRankJob):
         for name, epoch, queue_ids, counts, row_ids in self._list_demanded_rows(demands):
             is_bad = np.isin(row_ids, list(self._bad_row_ids.get((name, epoch), ())))
             bad_rows = dict.fromkeys(is_bad.nonzero()[0].tolist(), _LISTED_BAD_ROW)
-            values = ObjectRows(np.empty(len(row_ids), object))
+            values = np.empty(len(row_ids), object)
             results = RowResults(queue_ids, counts, row_ids, values, bad_rows)
             if excluded := self._indexes[name].selection.excluded:
                 offsets = excluded.contains_rows(row_ids).nonzero()[0]

@@ -22,10 +22,10 @@ from exactstream.order.layout import create_layout
 from exactstream.order.planner import Planner
 from exactstream.order.resume import create_initial_state
 from exactstream.order.state import JobSettings, PackingSettings, SourceSettings
+from exactstream.order.token_rows import TokenRows
 from exactstream.pipeline.scheduler import Scheduler, TaskResult
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.reading.read_policy import FIRST_STEP_COUNT
-from exactstream.reading.row_batch import ObjectRows, TokenRows
 from exactstream.storage import ReadPriority
 from exactstream.storage.hedging import POLL_INTERVAL_SECONDS, HedgePolicy
 from tests.simulation.scheduler import Scheduler as Clock
@@ -234,9 +234,9 @@ class SimulatedJob:
 
     def transform_rows(self, row_count):
         if not self.is_packed:
-            return ObjectRows(np.empty(row_count, object))
+            return np.empty(row_count, object)
         lengths = self._generator.lognormal(-0.5, 1, row_count) * _MEAN_ROW_SEQUENCE_COUNT
-        return TokenRows.from_list([_TOKEN_IDS[: 1 + int(n * _SEQUENCE_LENGTH)] for n in lengths])
+        return TokenRows.from_arrays([_TOKEN_IDS[: 1 + int(n * _SEQUENCE_LENGTH)] for n in lengths])
 
     def _send_event(self, rank, event):
         self.clock.call_later(0, lambda: self.ranks[rank].handle_event(event))

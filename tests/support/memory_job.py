@@ -13,13 +13,14 @@ from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.coordination.audited_planner import AuditedPlanner
 from exactstream.coordination.collector import CheckpointCollector
 from exactstream.coordination.messages import CursorReport, RunSettings
+from exactstream.formats.row_table import create_object_array
 from exactstream.order.buffers import RowResults, SkippedRows
 from exactstream.order.events import ProbeReport, ProbeRequest
 from exactstream.order.invariants import check_state
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.state import BadRow, JobState, RowOutcome
 from exactstream.order.token_fields import create_records
-from exactstream.reading.row_batch import ObjectRows, TokenRows
+from exactstream.order.token_rows import TokenRows
 from tests.support.row_variants import EXCLUDED, FILTERED, RevisedLength
 from tests.support.sequential_model import Item
 
@@ -51,7 +52,7 @@ def create_results(sequencer, is_packed, queue_ids, counts, row_ids, get_lengths
             v if sequencer.source_names[source] == "b" else create_records(v, {"weights": v + 1})
             for source, v in pairs
         ]
-    batch = (TokenRows if is_packed else ObjectRows).from_list(values)
+    batch = TokenRows.from_arrays(values) if is_packed else create_object_array(values)
     skipped = (np.flatnonzero([n is kind for n in lengths]) for kind in (EXCLUDED, FILTERED))
     create_dropped_row = partial(create_bad_row, "dropped")
     return RowResults(

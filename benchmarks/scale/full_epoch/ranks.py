@@ -14,7 +14,6 @@ from exactstream.order.layout import create_layout, read_row_ids
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.state import JobSettings, JobState
 from exactstream.order.steps import ROW_ID, Step
-from exactstream.reading.row_batch import ObjectRows
 
 _PREFETCH_ROUNDS = (256, 512)  # Each rank draws its depth from this range for every window.
 _HASH_MULTIPLIER = np.uint64(0xD6E8FEB86659FD93)
@@ -52,7 +51,7 @@ class Rank:
         row_ids = read_row_ids(self._layout, corpus, positions)
         bad_offsets = np.flatnonzero(corpus.is_bad[row_ids]).tolist()
         bad_rows = {offset: corpus.describe_bad_row(int(row_ids[offset])) for offset in bad_offsets}
-        values = ObjectRows(np.empty(len(row_ids), object))
+        values = np.empty(len(row_ids), object)
         self._sequencer.buffer.add_rows(RowResults(queue_ids, counts, row_ids, values, bad_rows))
 
     def consume_steps(self, stop_step: int) -> list[Step]:

@@ -21,10 +21,20 @@ from exactstream.formats.base import (
 from exactstream.formats.row_table import DATA, ByteRowCodec, RowTable
 from exactstream.formats.sized_rows import SampleDecoder, check_columns, decode_offsets
 from exactstream.formats.token_options import MAX_TOKEN_ID, TokenFileOptions
+from exactstream.order.token_rows import (
+    BYTE_OFFSET,
+    ITEM_SIZES,
+    TOKEN_COUNT,
+    TYPE_CODE,
+    TokenArray,
+    TokenRows,
+    convert_token_ids,
+)
 
 TOKEN_COLUMN = "token_ids"
-_LAST_TOKEN = "last token"  # A key of a `RowTable`.
-_UNCHECKED = 1 << 62  # Its value for a row that may be bad.
+# A key of a `RowTable`: the type code of `TokenRows`, and the row's last token. The code is
+# `ARRAY_TYPE` for a row that must be decoded, because it may be bad or has another format.
+_TOKEN_INFO = "token info"
 
 
 def set_token_layout(scan: FileScan, dtype: np.dtype[Any], **row_options: int | None) -> None:
@@ -66,27 +76,22 @@ class TokenLayout(ByteRowCodec):
         offsets *= self.dtype.itemsize
         return offsets
 
-    def find_last_tokens(self, rows: RowTable) -> IntArray:
-        """Return each row's last token, which is arbitrary for an empty row, or `_UNCHECKED`."""
-        last_tokens, size, stop = np.full(rows.row_count, _UNCHECKED), self.dtype.itemsize, 0
+    def inspect_rows(self, rows: RowTable) -> NDArray[np.int32]:
+        """Return each row's `_TOKEN_INFO`. The last token of an empty row is arbitrary."""
+        info, size, stop = np.zeros((rows.row_count, 2), np.int32), self.dtype.itemsize, 0
+        if not self.dtype.isnative:
+            return info
         if self._checks_minimum or self._checks_maximum:
             tokens = np.frombuffer(b"".join(rows.iterate_bytes()), self.dtype)
             if self._find_invalid_token(tokens) is not None:
-                return last_tokens
+                return info
         offsets = rows.get_ranges()[:, 1].astype(np.int64) - size
+        info[:, 0] = ord(self.dtype.char)
         for data, group in groupby(rows[DATA].tolist()):
             data, part = data or bytes(size), slice(stop, stop := stop + len(list(group)))
             tokens = np.ndarray(len(data) - size + 1, self.dtype, data, 0, 1)  # One at every byte.
-            last_tokens[part] = tokens[offsets[part] % len(tokens)]
-        return last_tokens
-
-    def count_tokens(self, rows: RowTable, separator: int | None) -> IntArray:
-        """Return each row's length without a final `separator`, or -1 if it must be decoded."""
-        starts, stops = rows.get_ranges().T.astype(np.int64)
-        lengths = (stops - starts) // self.dtype.itemsize
-        if separator is not None:
-            lengths -= (rows[_LAST_TOKEN] == separator) & (lengths > 0)
-        return np.where(rows[_LAST_TOKEN] == _UNCHECKED, -1, lengths)
+            info[part, 1] = tokens[offsets[part] % len(tokens)]
+        return info
 
     def _decode_tokens(self, data: bytes) -> dict[str, Any]:
         tokens = np.frombuffer(data, self.dtype).astype(self.dtype.type)
@@ -106,12 +111,35 @@ load_token_layout = lru_cache(maxsize=256)(TokenLayout)
 
 
 def inspect_token_rows(rows: RowTable) -> None:
-    """Add what `count_tokens` needs to newly opened rows, while they are in the CPU cache."""
-    last_tokens = np.full(rows.row_count, _UNCHECKED)
+    """Add what `locate_tokens` needs to newly opened rows, while they are in the CPU cache."""
+    info = np.zeros((rows.row_count, 2), np.int32)
     for codec, indices, group in rows.group_by_codec():
         if isinstance(codec, TokenLayout):
-            last_tokens[indices] = codec.find_last_tokens(group)
-    rows[_LAST_TOKEN] = last_tokens
+            info[indices] = codec.inspect_rows(group)
+    rows[_TOKEN_INFO] = info
+
+
+def locate_tokens(
+    rows: RowTable, is_selected: NDArray[np.bool_], separator: int | None
+) -> TokenRows:
+    """Return the stored tokens of the selected rows, without a final `separator`.
+
+    The caller fills in the other rows, and those that must be decoded, with `set_arrays`.
+    """
+    spans = np.empty((rows.row_count, TOKEN_COUNT + 1), np.int64)
+    (types, last_tokens), (starts, stops) = rows[_TOKEN_INFO].T, rows.get_ranges().T
+    spans[:, TYPE_CODE], spans[:, BYTE_OFFSET] = (types := types * is_selected), starts
+    spans[:, TOKEN_COUNT] = (stops - starts) // ITEM_SIZES[types]
+    if separator is not None:
+        spans[:, TOKEN_COUNT] -= (last_tokens == separator) & (stops > starts)
+    return TokenRows(rows[DATA].copy(), spans)
+
+
+def remove_separator(row: Any, separator: int | None) -> TokenArray:
+    """Return a decoded or transformed row without a final `separator`. Packing appends it again."""
+    tokens: NDArray[Any] = convert_token_ids(row) if isinstance(row, dict) else row
+    token_ids = tokens[TOKEN_COLUMN] if tokens.dtype.names else tokens
+    return tokens[:-1] if len(tokens) and token_ids.item(-1) == separator else tokens
 
 
 class TokenDecoder(SampleDecoder):

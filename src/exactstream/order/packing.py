@@ -1,28 +1,17 @@
 """Fixed-length token sequences, and how they are built from parts of rows."""
 
-from array import array
-from collections.abc import Iterator, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
-from typing import Any, Protocol
+from typing import Any, NamedTuple
 
 import numpy as np
-import xxhash
-from numpy.typing import NDArray
 
 from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.order.state import PackingSettings
-from exactstream.order.token_fields import (
-    IGNORED_LABEL,
-    SequenceFields,
-    build_fields,
-    create_records,
-    find_token_key,
-)
+from exactstream.order.token_fields import IGNORED_LABEL, SequenceFields, build_fields
+from exactstream.order.token_rows import TokenArray, TokenRows
 
-TokenArray = NDArray[np.int32]
-_TOKEN_DTYPE = np.dtype(np.int32)
 _NO_TOKEN_ID = IGNORED_LABEL  # A token with this ID would be no target either.
 
 
@@ -60,69 +49,6 @@ class PackedSequence:
     def first_token_offset(self) -> int:
         """Equals `token_offsets[0]`. The others are 0, except in the last steps of an epoch."""
         return self.token_offsets[0]
-
-
-def _convert_integers(values: list[int] | tuple[int, ...]) -> TokenArray:
-    if isinstance(values, list):
-        # `array` converts to unsigned integers in 8 ns each, and to signed ones in 30 ns.
-        with suppress(OverflowError):
-            (unsigned := array("I")).fromlist(values)
-            if (tokens := np.frombuffer(unsigned, np.int32)).min(initial=0) == 0:
-                return tokens
-    return np.frombuffer(array("i", values), np.int32)
-
-
-def convert_token_ids(value: Any) -> TokenArray:
-    """Convert a transform's result, or raise if it is not a sequence of 32-bit integers.
-
-    A dict of equally long sequences gives a structured array. See `order.token_fields`.
-    """
-    if type(value) is np.ndarray and value.dtype is _TOKEN_DTYPE and value.ndim == 1:
-        return value.copy()
-    if isinstance(value, list | tuple):
-        return _convert_integers(value)
-    if isinstance(value, Mapping):
-        fields = dict(value)
-        token_ids = convert_token_ids(fields.pop(find_token_key(value)))
-        return create_records(token_ids, fields) if fields else token_ids
-    tokens = np.asarray(value)
-    if tokens.ndim != 1 or (tokens.dtype.kind not in "iu" and tokens.size):
-        raise TypeError(
-            "packing needs a transform that returns a one-dimensional sequence of integers, got "
-            f"{type(value).__name__} with dtype {tokens.dtype} and shape {tokens.shape}"
-        )
-    converted = tokens.astype(np.int32)
-    if not np.can_cast(tokens.dtype, np.int32) and (converted != tokens).any():
-        raise OverflowError("a token ID does not fit in a signed 32-bit integer")
-    return converted
-
-
-def compute_token_checksum(row_id: int, tokens: TokenArray) -> int:
-    """Return a nonzero 32-bit value that ties a token offset to one row and its tokens."""
-    return xxhash.xxh3_64_intdigest(tokens.data, row_id) & 0xFFFFFFFF or 1
-
-
-class TokenBatch(Protocol):
-    """What packing needs of a row batch. See `reading.row_batch.TokenRows`."""
-
-    @property
-    def lengths(self) -> IntArray: ...
-
-    @property
-    def has_fields(self) -> bool: ...
-
-    def list_rows(self, indices: IntArray) -> list[TokenArray]: ...
-
-    def iterate_rows(self, indices: IntArray) -> Iterator[TokenArray]: ...
-
-    def copy_tokens(
-        self,
-        indices: IntArray,
-        starts: IntArray,
-        counts: IntArray,
-        output: TokenArray,
-        output_offsets: IntArray,
-    ) -> None: ...
 
 
 @dataclass(slots=True, eq=False)
@@ -190,13 +116,12 @@ def concatenate_sequences(parts: Sequence[PackedSequences]) -> PackedSequences:
     )
 
 
-@dataclass(slots=True)
-class Fragments:
+class Fragments(NamedTuple):
     """The non-empty parts of rows that fill some sequences, in output order."""
 
     sequence_indices: IntArray
     sequence_offsets: IntArray
-    batch_indices: IntArray  # Of the rows in a `TokenBatch`.
+    row_indices: IntArray  # In the `TokenBuffer`.
     row_ids: IntArray
     token_offsets: IntArray
     lengths: IntArray  # The separator counts as a row's last token.
@@ -204,19 +129,22 @@ class Fragments:
 
 
 def build_sequences(
-    rows: TokenBatch, fragments: Fragments, packing: PackingSettings
+    rows: TokenRows, fragments: Fragments, packing: PackingSettings
 ) -> PackedSequences:
-    """Copy at least one fragment into a new matrix, and add the separators and the padding."""
+    """Copy at least one fragment into a new matrix, and add the separators and the padding.
+
+    `rows` has the whole row of each fragment.
+    """
     offsets = compute_offsets(np.bincount(fragments.sequence_indices))
     token_ids = np.empty((len(offsets) - 1, packing.sequence_length + 1), np.int32)
-    output, indices, starts = token_ids.ravel(), fragments.batch_indices, fragments.token_offsets
+    output, starts = token_ids.ravel(), fragments.token_offsets
     targets = fragments.sequence_indices * token_ids.shape[1] + fragments.sequence_offsets
     ends = fragments.sequence_offsets + fragments.lengths
-    row_lengths = rows.lengths[indices] + (packing.separator_token_id is not None)
+    row_lengths = rows.lengths + (packing.separator_token_id is not None)
     has_next_token = (ends == packing.sequence_length) & (starts + fragments.lengths < row_lengths)
     lengths = fragments.lengths + has_next_token
-    counts = np.minimum(lengths, rows.lengths[indices] - starts)
-    rows.copy_tokens(indices, starts, counts, output, targets)
+    counts = np.minimum(lengths, rows.lengths - starts)
+    rows.copy_tokens(starts, counts, output, targets)
     if packing.separator_token_id is not None:
         output[(targets + counts)[counts < lengths]] = packing.separator_token_id
     sequence_ends = ends[offsets[1:] - 1]
@@ -228,7 +156,7 @@ def build_sequences(
     if rows.has_fields:
         parts = np.stack([fragments.row_ids, starts, ends + has_next_token], axis=1).tolist()
         fields = [
-            build_fields(rows.list_rows(indices[start:stop]), parts[start:stop], tokens)
+            build_fields(list(map(rows.get_row, range(start, stop))), parts[start:stop], tokens)
             for tokens, (start, stop) in zip(token_ids, pairwise(offsets.tolist()), strict=True)
         ]
     return PackedSequences(token_ids, offsets, table, fields)

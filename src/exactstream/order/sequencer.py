@@ -33,6 +33,7 @@ from exactstream.order.state import (
     get_job_epoch,
 )
 from exactstream.order.steps import AssembledRounds, CursorChanges, StepBoundary, StepBuilder
+from exactstream.order.token_buffer import TokenBuffer
 from exactstream.order.withheld import WithheldRowTable
 
 
@@ -68,9 +69,9 @@ class Sequencer:
         self.ready_round = state.slot // state.split_count
         self.confirmed_round = self.assembled_round = self.ready_round
         self.queues = QueueTable(len(sources), len(self.split_ids))
-        self.buffer = ResultBuffer(
-            self.queues, len(sources), settings.packing, WithheldRowTable(state, self.source_epochs)
-        )
+        arguments = (self.queues, len(sources), WithheldRowTable(state, self.source_epochs))
+        packing = settings.packing
+        self.buffer = TokenBuffer(*arguments, packing) if packing else ResultBuffer(*arguments)
         self._settings = settings
         self._send_event = send_event
         self._start_slot = state.slot

@@ -7,11 +7,11 @@ precede all withheld tokens and stay valid.
 """
 
 from collections.abc import Iterator
-from dataclasses import astuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from exactstream.order.packing import Fragments, TokenBatch, compute_token_checksum
+from exactstream.order.packing import Fragments
 from exactstream.order.row_ranges import RowRanges, decode_ascending
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import JobState
@@ -43,38 +43,32 @@ class WithheldRowTable:
     def __bool__(self) -> bool:
         return bool(self._row_ids)
 
-    def count_withheld_units(
-        self, sources: IntArray, row_ids: IntArray, lengths: IntArray, tokens: TokenBatch
-    ) -> tuple[IntArray, list[int]]:
-        """Return how much of each row's `lengths` is withheld, and the offsets of changed rows.
-
-        A changed row was skipped only in part, and had other tokens in at least one skip. Those
-        ranges do not apply to its new tokens, so all of them are withheld.
-        """
-        counts, changed_offsets = np.zeros_like(lengths), []
+    def contains_rows(self, sources: IntArray, row_ids: IntArray) -> NDArray[np.bool_]:
+        """Return whether each row is withheld completely."""
+        is_withheld = np.zeros(len(row_ids), bool)
         for key, offsets in self._group_rows(sources):
-            offsets = offsets[_count_occurrences(self._row_ids[key], row_ids[offsets]) > 0]
-            counts[offsets] = lengths[offsets]
-        for offset, ranges, checksums in self._iterate_token_ranges(sources, row_ids):
-            if not lengths[offset]:
-                continue
-            (token_ids,) = tokens.list_rows(np.array([offset]))
-            if (checksums == compute_token_checksum(row_ids.item(offset), token_ids)).all():
-                counts[offset] = ranges.row_count
-            else:
-                counts[offset] = lengths[offset]
-                changed_offsets.append(offset)
-        return counts, changed_offsets
+            is_withheld[offsets] = _count_occurrences(self._row_ids[key], row_ids[offsets]) > 0
+        return is_withheld
+
+    def iterate_ranges(
+        self, sources: IntArray, row_ids: IntArray
+    ) -> Iterator[tuple[int, RowRanges, IntArray]]:
+        """Yield the offset, withheld token offsets and checksums of each partly withheld row."""
+        for key, offsets in self._group_rows(sources):
+            table = self._token_ranges[key]
+            for offset in offsets[_count_occurrences(table[:, 0], row_ids[offsets]) > 0].tolist():
+                _, starts, stops, checksums = table[table[:, 0] == row_ids[offset]].T
+                yield offset, RowRanges(starts, stops), checksums
 
     def expand_fragments(self, sources: IntArray, fragments: Fragments) -> Fragments:
         """Return `fragments` with offsets in whole rows, divided wherever tokens are withheld."""
         bounds, counts = {}, np.ones_like(sources)
-        for index, ranges, _ in self._iterate_token_ranges(sources, fragments.row_ids):
+        for index, ranges, _ in self.iterate_ranges(sources, fragments.row_ids):
             numbers = fragments.token_offsets[index] + np.arange(fragments.lengths[index])
             offsets = _ALL_TOKENS.subtract_rows(ranges).find_row_ids(numbers)
             bounds[index] = RowRanges(offsets, offsets + 1).bounds
             counts[index] = len(bounds[index]) // 2
-        expanded = Fragments(*(values.repeat(counts) for values in astuple(fragments)))
+        expanded = Fragments(*(values.repeat(counts) for values in fragments))
         for index, parts in bounds.items():
             selection = counts[:index].sum() + np.arange(counts[index])
             expanded.token_offsets[selection] = parts[::2]
@@ -87,16 +81,6 @@ class WithheldRowTable:
         for source in np.unique(sources).tolist():
             if (key := (source, self._source_epochs.item(source))) in self._row_ids:
                 yield key, (sources == source).nonzero()[0]
-
-    def _iterate_token_ranges(
-        self, sources: IntArray, row_ids: IntArray
-    ) -> Iterator[tuple[int, RowRanges, IntArray]]:
-        """Yield the offset, withheld token offsets and checksums of each partly withheld row."""
-        for key, offsets in self._group_rows(sources):
-            table = self._token_ranges[key]
-            for offset in offsets[_count_occurrences(table[:, 0], row_ids[offsets]) > 0].tolist():
-                _, starts, stops, checksums = table[table[:, 0] == row_ids[offset]].T
-                yield offset, RowRanges(starts, stops), checksums
 
 
 def _count_occurrences(sorted_ids: IntArray, row_ids: IntArray) -> IntArray:

@@ -10,17 +10,17 @@ from typing import Any
 
 import numpy as np
 
-from exactstream.formats.row_table import CODEC, DATA, create_object_array
-from exactstream.formats.token_blocks import TOKEN_COLUMN, TokenLayout
+from exactstream.formats.row_table import CODEC, create_object_array
+from exactstream.formats.token_blocks import TokenLayout, locate_tokens, remove_separator
 from exactstream.index import Index
 from exactstream.order.buffers import SkippedRows
 from exactstream.order.events import PhaseChange, PlannerEvent
 from exactstream.order.ragged import encode_runs
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import DROPPED_STAGE, BadRow, JobSettings, JobState
+from exactstream.order.token_rows import NO_TOKENS, TokenRows
 from exactstream.pipeline.scheduler import Scheduler, TaskResult
 from exactstream.reading.memory import estimate_object_bytes
-from exactstream.reading.row_batch import NO_TOKENS, ObjectRows, TokenRows
 from exactstream.reading.source_rows import SourceRow, describe_row
 from exactstream.reading.tasks import RowTask
 from exactstream.transform.bad_rows import BadRowRecorder, shorten_message
@@ -44,8 +44,7 @@ class _StartedTask:
     offsets: IntArray  # Of the rows that were decoded without an error.
     decode_errors: dict[int, Exception] = field(default_factory=dict)
     seconds: float = 0.0
-    # Rows of token files that are packed as they are stored, with their offsets.
-    stored_tokens: list[tuple[IntArray, TokenRows]] = field(default_factory=list)
+    stored_tokens: TokenRows | None = None  # For the rows that are packed without decoding.
     # For consecutive parts of `offsets`.
     results: list[TransformResult | Future[TransformResult]] = field(default_factory=list)
 
@@ -60,14 +59,6 @@ class _DividedRow:
     value: Any
     bad_row: BadRow | None
     is_filtered: bool
-
-
-def _remove_separator(tokens: Any, separator_token_id: int | None) -> Any:
-    """Return a token file's row without a final separator, which packing appends again."""
-    if isinstance(tokens, dict):
-        tokens = tokens[TOKEN_COLUMN]
-    token_ids = tokens[TOKEN_COLUMN] if tokens.dtype.names else tokens
-    return tokens[:-1] if len(tokens) and token_ids.item(-1) == separator_token_id else tokens
 
 
 class RowProcessor:
@@ -93,9 +84,11 @@ class RowProcessor:
         self._packs_token_files = settings.packing and any(
             i.has_token_rows for i in indexes.values()
         )
-        self._has_functions = np.array(
-            [s.settings.has_filter or s.settings.has_transform for s in state.phase.sources]
-        ) & bool(pool)
+        self._packs_stored_tokens = np.zeros(len(names), bool)  # By source.
+        for i, index in self._indexes.items() if settings.packing else ():
+            source = state.phase.sources[i].settings
+            has_function = pool and (source.has_filter or source.has_transform)
+            self._packs_stored_tokens[i] = index.has_token_rows and not has_function
         self._separator = settings.packing.separator_token_id if settings.packing else None
         self._has_filters = any(source.has_filter for source in settings.sources)
         self._unfiltered_sources = {s.name for s in settings.sources if not s.has_filter}
@@ -149,10 +142,12 @@ class RowProcessor:
 
     def _decode_rows(self, task: RowTask) -> tuple[_StartedTask, list[Any]]:
         """Return the rows that decode, except for excluded ones and repeats of a divided row."""
-        is_decoded, stored_tokens = np.ones(len(task.row_ids), bool), []
+        is_decoded, stored_tokens = np.ones(len(task.row_ids), bool), None
         is_decoded[task.excluded_offsets] = False
-        if self._packs_token_files:
-            stored_tokens = self._take_stored_tokens(task, is_decoded)
+        if (is_stored := is_decoded & self._packs_stored_tokens[task.source_indices]).any():
+            is_stored[task.divided_offsets] = False
+            stored_tokens = locate_tokens(task.rows, is_stored, self._separator)
+            is_decoded &= stored_tokens.is_array
         for offset in task.divided_offsets.tolist():
             key = (task.source_indices.item(offset), task.row_ids.item(offset))
             is_decoded[offset] &= key not in self._divided_rows
@@ -167,23 +162,6 @@ class RowProcessor:
             for index in sorted(errors, reverse=True):
                 del rows[index]
         return started, rows
-
-    def _take_stored_tokens(
-        self, task: RowTask, is_decoded: Any
-    ) -> list[tuple[IntArray, TokenRows]]:
-        """Return the rows that packing can use without decoding, and clear their `is_decoded`."""
-        is_eligible, parts = is_decoded & ~self._has_functions[task.source_indices], []
-        is_eligible[task.divided_offsets] = False
-        offsets = is_eligible.nonzero()[0]
-        for codec, indices, rows in task.select_rows(offsets).group_by_codec():
-            if isinstance(codec, TokenLayout):
-                lengths = codec.count_tokens(rows, self._separator)
-                kept, starts = (lengths >= 0).nonzero()[0], rows.get_ranges()[:, 0].astype(np.int64)
-                dtypes = create_object_array([codec.dtype.str]).repeat(len(kept))
-                tokens = TokenRows(rows[DATA].take(kept), dtypes, starts[kept], lengths[kept])
-                parts.append((kept_offsets := offsets[indices[kept]], tokens))
-                is_decoded[kept_offsets] = False
-        return parts
 
     def _create_call(
         self, started: _StartedTask, rows: list[Any], offsets: IntArray
@@ -242,7 +220,7 @@ class RowProcessor:
         if self._packs_token_files:
             for offset in started.offsets.tolist():
                 if isinstance(task.rows[CODEC][offset], TokenLayout) and values[offset] is not None:
-                    values[offset] = _remove_separator(values[offset], self._separator)
+                    values[offset] = remove_separator(values[offset], self._separator)
         self._complete_later_parts(task, values, bad_rows, filtered)
         skipped = SkippedRows(
             task.excluded_offsets,
@@ -250,12 +228,14 @@ class RowProcessor:
             partial(self._create_bad_row, started, DROPPED_STAGE, _TOKEN_CHANGE),
         )
         if not is_packed:
-            return TaskResult(ObjectRows(values), bad_rows, row_bytes, started.seconds, skipped)
+            return TaskResult(values, bad_rows, row_bytes, started.seconds, skipped)
         for offset in (*bad_rows, *filtered, *task.excluded_offsets.tolist()):
             values[offset] = NO_TOKENS
-        rows = self._collect_tokens(started, values)
-        if started.stored_tokens:
+        if rows := started.stored_tokens:
+            rows.set_arrays(values)
             row_bytes = NO_TOKENS.itemsize * int(rows.lengths.sum()) / len(values)
+        else:
+            rows = TokenRows.from_arrays(values.tolist())
         return TaskResult(rows, bad_rows, row_bytes, started.seconds, skipped)
 
     def _complete_later_parts(
@@ -273,17 +253,6 @@ class RowProcessor:
                 filtered.append(offset)
             else:
                 values[offset] = row.value
-
-    def _collect_tokens(self, started: _StartedTask, values: Any) -> TokenRows:
-        """Return all rows of the task. `values` has those that are not in `stored_tokens`."""
-        if not started.stored_tokens:
-            return TokenRows.from_list(values.tolist())
-        offsets, parts = zip(*started.stored_tokens, strict=True)
-        if len(offsets[0]) == len(values):
-            return started.stored_tokens[0][1]
-        other_offsets = np.delete(np.arange(len(values)), np.concatenate(offsets))
-        rows = TokenRows.from_list(values[other_offsets].tolist()).concatenate_rows(parts)
-        return rows.take_rows(np.concatenate([other_offsets, *offsets]).argsort())
 
     def _suggest_good_rows(self, started: _StartedTask, failures: dict[int, Failure]) -> None:
         offsets = np.setdiff1d(started.offsets, list(failures), assume_unique=True)

@@ -13,7 +13,6 @@ from exactstream.index.layout import get_file_table_name
 from exactstream.options import LoaderOptions, PackingOptions, Source, TransformOptions
 from exactstream.order.balance import MIN_UTILIZATION, compute_balance
 from exactstream.order.changes import check_weights
-from exactstream.order.packing import convert_token_ids
 from exactstream.order.state import (
     DEFAULT_SOURCE_NAME,
     WHOLE_SUBSET,
@@ -21,6 +20,7 @@ from exactstream.order.state import (
     PackingSettings,
     SourceSettings,
 )
+from exactstream.order.token_rows import convert_token_ids
 from exactstream.runtime.environment import detect_rank
 from exactstream.runtime.shared_roots import read_shared_roots
 from exactstream.storage import Location

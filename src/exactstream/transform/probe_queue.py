@@ -16,8 +16,8 @@ from exactstream.order.events import (
     ProbeRequest,
     list_sampled_sources,
 )
-from exactstream.order.packing import convert_token_ids
 from exactstream.order.state import JobSettings, JobState
+from exactstream.order.token_rows import convert_token_ids
 from exactstream.reading.source_rows import SourceRow, read_rows
 from exactstream.transform.digests import compute_value_digest
 from exactstream.transform.failure_classifier import FailureClassifier

@@ -1,0 +1,212 @@
+"""The `ResultBuffer` of a job that packs tokens into sequences."""
+
+from collections.abc import Container
+from itertools import starmap
+from typing import Any, cast
+
+import numpy as np
+
+from exactstream.order.buffers import (
+    EXCLUDED,
+    FILTERED,
+    LENGTH,
+    ROW_ID,
+    STATUS,
+    ResultBuffer,
+    RowResults,
+    TakenItems,
+)
+from exactstream.order.packing import Fragments, PackedSequences, build_sequences
+from exactstream.order.queues import TOKEN_CHECKSUM, TOKEN_OFFSET, QueueTable
+from exactstream.order.ragged import expand_ranges
+from exactstream.order.shuffle import IntArray, compute_offsets
+from exactstream.order.state import PackingSettings
+from exactstream.order.token_ranges import RowPart
+from exactstream.order.token_rows import TOKEN_COUNT, TokenRows, compute_token_checksum
+from exactstream.order.whole_rows import compute_padding
+from exactstream.order.withheld import WithheldRowTable
+
+# The further fields of a record, which ends with the row's `TokenRows.spans`. The checksum is 0
+# until it is needed. `LENGTH` includes the padding, which ends the previous sequence if the row
+# must start a new one, and excludes withheld tokens.
+_FIRST_TOKEN, _CHECKSUM, _PADDING, _WITHHELD_COUNT, _SPAN = range(STATUS + 1, STATUS + 6)
+
+
+class TokenBuffer(ResultBuffer):
+    """Each item is a sequence of the concatenated tokens of a queue's rows."""
+
+    _is_packed = True
+    _field_count = _SPAN + TOKEN_COUNT + 1
+
+    def __init__(
+        self,
+        queues: QueueTable,
+        source_count: int,
+        withheld_rows: WithheldRowTable,
+        packing: PackingSettings,
+    ) -> None:
+        super().__init__(queues, source_count, withheld_rows)
+        self.item_length = packing.sequence_length
+        self._packing = packing
+        self._separator_length = int(packing.separator_token_id is not None)
+
+    def count_units(self) -> IntArray:
+        return self._unit_counts - self._queues.cursors[:, TOKEN_OFFSET]
+
+    def add_rows(self, results: RowResults) -> None:
+        """Append results at the stop indices.
+
+        Raises:
+            TransformError: A partly consumed or divided row has other tokens than before.
+        """
+        tokens = cast(TokenRows, results.values)
+        records = self._create_records(results, tokens.lengths + self._separator_length)
+        records[:, _SPAN:] = tokens.spans
+        if self.withheld_rows:
+            self._withhold_tokens(results, tokens, records)
+        part_offsets = self._apply_token_offsets(results, tokens, records)
+        if not self._packing.split_documents:
+            held_counts = self.count_units()[results.queue_ids]
+            records[:, _PADDING] = compute_padding(
+                records[:, LENGTH], results.counts, held_counts, part_offsets, self.item_length
+            )
+            records[:, LENGTH] += records[:, _PADDING]
+        self._append_records(results, records, tokens.buffers)
+
+    def take_items(self, queue_ids: IntArray, item_numbers: IntArray) -> TakenItems:
+        taken, table = super().take_items(queue_ids, item_numbers), self._table
+        if len(queue_ids) and not self._packing.split_documents:
+            # A token offset excludes the delivered padding before the cursor's row.
+            rows = table.starts[has_rows := table.counts > 0]
+            self._unit_counts[has_rows] -= table.records[rows, _PADDING]
+            table.records[rows, LENGTH] -= table.records[rows, _PADDING]
+            table.records[rows, _PADDING] = 0
+        return taken
+
+    def _describe_rows(self, queue_ids: IntArray) -> list[list[list[int]]]:
+        table, records = self._table, self._table.records
+        self._compute_checksums(expand_ranges(table.starts[queue_ids], table.counts[queue_ids]))
+        is_dropped = (records[:, STATUS] < FILTERED) & (records[:, _WITHHELD_COUNT] == 0)
+        is_good = (records[:, STATUS] == 0) | is_dropped
+        token_counts = records[:, _SPAN + TOKEN_COUNT] - records[:, _WITHHELD_COUNT]
+        lengths = self._group_by_queue((token_counts + self._separator_length) * is_good, queue_ids)
+        checksums = self._group_by_queue(records[:, _CHECKSUM] * is_good, queue_ids)
+        first_checksums = self._queues.cursors[queue_ids, TOKEN_CHECKSUM].tolist()
+        return [lengths, [[c, *rest] for c, rest in zip(first_checksums, checksums, strict=True)]]
+
+    def _create_items(
+        self, queue_ids: IntArray, starts: IntArray, unit_offsets: IntArray, cursors: IntArray
+    ) -> tuple[PackedSequences, IntArray, IntArray]:
+        """This also sets the token fields of `cursors`."""
+        records, packing = self._table.records, self._packing
+        starts = starts + cursors[:, TOKEN_OFFSET]
+        queue_stops = (self._table.starts + self._table.counts)[queue_ids]
+        ends = np.minimum(starts + self.item_length, unit_offsets[queue_stops])
+        firsts = unit_offsets.searchsorted(starts, "right") - 1
+        stops = unit_offsets.searchsorted(ends)
+        rows = expand_ranges(firsts, stops - firsts)
+        sequences = np.arange(len(starts)).repeat(stops - firsts)
+        row_starts = unit_offsets[rows] + records[rows, _PADDING]
+        part_stops = np.minimum(unit_offsets[rows + 1], ends[sequences])
+        if not (has_tokens := row_starts < part_stops).all():
+            rows, sequences = rows[has_tokens], sequences[has_tokens]
+            row_starts, part_stops = row_starts[has_tokens], part_stops[has_tokens]
+        is_partial = unit_offsets[stops] > ends
+        stops -= is_partial
+        cursors[:, TOKEN_OFFSET], cursors[:, TOKEN_CHECKSUM] = ends - unit_offsets[stops], 0
+        if not packing.split_documents:
+            cursors[is_partial, TOKEN_OFFSET] -= records[stops[is_partial], _PADDING]
+            is_partial = cursors[:, TOKEN_OFFSET] > 0
+        cursors[is_partial, TOKEN_CHECKSUM] = self._compute_checksums(stops[is_partial])
+        if (is_padded := ends - starts < self.item_length).any():  # It consumes empty rows too.
+            good_rows = (records[:, STATUS] == 0).nonzero()[0]
+            stops[is_padded] = good_rows[good_rows.searchsorted(queue_stops[is_padded]) - 1] + 1
+        sequence_starts = starts[sequences]
+        part_starts = np.maximum(row_starts, sequence_starts)
+        fragments = Fragments(
+            sequences,
+            part_starts - sequence_starts,
+            rows,
+            records[rows, ROW_ID],
+            records[rows, _FIRST_TOKEN] + part_starts - row_starts,
+            part_stops - part_starts,
+            records[rows, _CHECKSUM],
+        )
+        if self.withheld_rows and records[rows, _WITHHELD_COUNT].any():
+            sources = self._queues.source_indices[queue_ids[sequences]]
+            fragments = self.withheld_rows.expand_fragments(sources, fragments)
+        rows = fragments.row_indices
+        tokens = TokenRows(self._values.take(rows), records[rows, _SPAN:])
+        packed = build_sequences(tokens, fragments, packing)
+        return packed, packed.fragments[packed.fragment_offsets[:-1], 0], stops
+
+    def _compute_checksums(self, rows: IntArray) -> IntArray:
+        records = self._table.records
+        missing = np.bincount(rows[records[rows, _CHECKSUM] == 0]).nonzero()[0]
+        tokens = map(TokenRows(self._values, records[:, _SPAN:]).get_row, missing.tolist())
+        row_ids = records[missing, ROW_ID].tolist()
+        records[missing, _CHECKSUM] = list(map(compute_token_checksum, row_ids, tokens))
+        return records[:, _CHECKSUM].take(rows)
+
+    def _withhold_tokens(self, results: RowResults, tokens: TokenRows, records: IntArray) -> None:
+        """Shorten the partly skipped rows. One that had other tokens in any skip is dropped."""
+        entries = self.withheld_rows.iterate_ranges(self._list_sources(results), results.row_ids)
+        for offset, ranges, checksums in entries:
+            if not (record := records[offset])[LENGTH]:
+                continue
+            checksum = compute_token_checksum(record.item(ROW_ID), tokens.get_row(offset))
+            has_changed = (checksums != checksum).any()
+            record[_CHECKSUM] = checksum
+            record[_WITHHELD_COUNT] = record[LENGTH] if has_changed else ranges.row_count
+            record[LENGTH] -= record[_WITHHELD_COUNT]
+            if has_changed and (create_row := results.skipped.create_dropped_row):
+                record[STATUS] = self._store_bad_row(create_row(offset))
+
+    def _apply_token_offsets(
+        self, results: RowResults, tokens: TokenRows, records: IntArray
+    ) -> Container[int]:
+        """Limit divided rows to their ranges, and drop the rest of a row that has changed.
+
+        Return the offsets of the records that have a range or a token offset.
+        """
+        queue_ids, counts = results.queue_ids, results.counts
+        parts: dict[int, RowPart] = {}  # By offset in `records`.
+        if self.token_ranges:
+            indices = expand_ranges(self.get_stop_indices()[queue_ids], counts)
+            offsets, bounds = self.token_ranges.find_ranges(queue_ids.repeat(counts), indices)
+            parts = dict(zip(offsets.tolist(), starmap(RowPart, bounds.tolist()), strict=True))
+        cursors = self._queues.cursors[queue_ids]
+        is_resumed = (cursors[:, TOKEN_OFFSET] > 0) & (self._table.counts[queue_ids] == 0)
+        if is_resumed.any():
+            offsets = compute_offsets(counts)[:-1][is_resumed]
+            for offset, fields in zip(offsets.tolist(), cursors[is_resumed].tolist(), strict=True):
+                parts[offset] = parts.get(offset, RowPart())._replace(
+                    checksum=fields[TOKEN_CHECKSUM], token_offset=fields[TOKEN_OFFSET]
+                )
+        sources = self._list_sources(results).tolist() if parts else []
+        checksums: dict[tuple[int, int], int] = {}  # A long row can have many parts.
+        for offset, part in parts.items():
+            if (key := (sources[offset], results.row_ids.item(offset))) not in checksums:
+                checksums[key] = compute_token_checksum(key[1], tokens.get_row(offset))
+            records[offset, _CHECKSUM] = checksums[key]
+            self._apply_part(results, offset, records[offset], part)
+        return parts
+
+    def _apply_part(self, results: RowResults, offset: int, record: Any, part: RowPart) -> None:
+        row_id, length, status, _, checksum, _, withheld_count = record[:_SPAN].tolist()
+        is_withheld = withheld_count and length <= part.start + part.token_offset
+        if is_withheld and not status:
+            record[STATUS] = status = EXCLUDED
+        if not status and part.matches_row(length, checksum):
+            record[_FIRST_TOKEN], record[LENGTH] = part.start, (part.stop or length) - part.start
+            return
+        if part.checksum >= 0 and status != EXCLUDED and not is_withheld:
+            bad_row = results.bad_rows.get(offset)
+            raise part.create_change_error(row_id, bad_row, is_filtered=status == FILTERED)
+        record[LENGTH] = part.token_offset  # No token is left.
+        is_started = part.start or part.token_offset  # A whole row can have a range too.
+        if part.stop < part.row_length:  # The row's last part lists or counts it.
+            self._bad_rows.pop(status, None)
+            record[STATUS] = EXCLUDED if status else 0
+        elif not status and is_started and (create_row := results.skipped.create_dropped_row):
+            record[STATUS] = self._store_bad_row(create_row(offset))
