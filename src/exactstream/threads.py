@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import closing, suppress
+from contextvars import copy_context
 from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Any, TypeVar
@@ -64,7 +65,9 @@ def map_requests(
     threads = []
     with suppress(RuntimeError):  # Python 3.12 starts no thread in an `atexit` handler.
         for _ in range(min(len(arguments), max_thread_count) - 1):
-            thread = threading.Thread(target=run_requests, name="exactstream-map", daemon=True)
+            thread = threading.Thread(
+                target=copy_context().run, args=[run_requests], name="exactstream-map", daemon=True
+            )
             thread.start()
             threads.append(thread)
     run_requests()

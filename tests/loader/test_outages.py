@@ -1,5 +1,7 @@
-"""Outages of MinIO that outlast `retry_timeout_seconds` while the consumer has queued steps."""
+"""Store outages that outlast `retry_timeout_seconds` while the consumer does not wait."""
 
+import errno
+import os
 import random
 import threading
 import time
@@ -14,7 +16,7 @@ from exactstream.storage import open_store
 from tests.support.loader_jobs import create_corpus, wait_until
 
 RETRY_TIMEOUT_SECONDS = 0.3
-INDEX_READS = {"method": "GET", "path_substring": "/index/"}
+INDEX_READS = {"method": "GET", "path_substring": "/index/copies/"}
 
 
 class UnpicklableId(int):
@@ -41,16 +43,12 @@ def create_loader(tmp_path, bucket, fault_proxy):
 
 @contextmanager
 def inject_outage(proxy, failure):
-    """Fail all reads, until one has exceeded its retry timeout and no other is being retried."""
+    """Fail all reads, for three retry timeouts from the first failure on."""
     proxy.clear_requests()
     proxy.set_faults(failure=failure, **INDEX_READS)
     yield
-
-    def have_retries_ended():
-        times = [request.start_time for request in proxy.get_requests() if request.failure]
-        return times and time.time() - max(times) > 3 * RETRY_TIMEOUT_SECONDS
-
-    wait_until(have_retries_ended, 30)
+    wait_until(lambda: proxy.get_statistics().failure_count, 30)
+    time.sleep(3 * RETRY_TIMEOUT_SECONDS)
     proxy.set_faults()
 
 
@@ -96,6 +94,46 @@ def test_failed_read_ahead_raises_no_error(create_loader, fault_proxy, failure, 
             rows += list_rows(next(loader) for _ in range(45))  # More than one request holds.
         rows += list_rows(iter(lambda: next(loader, None), None))
     assert [row["id"] for row in rows] == expected_ids
+
+
+@pytest.mark.parametrize("transform", [None, dict])
+def test_outage_before_the_first_step_is_requested_raises_no_error(
+    create_loader, fault_proxy, transform
+):
+    """No step is queued. With a transform, the read of the sample rows fails too."""
+    expected_ids = list_expected_ids(create_loader)
+    with inject_outage(fault_proxy, "reset"):
+        loader = create_loader(transform=transform)
+    with loader:
+        assert [row["id"] for row in list_rows(loader)] == expected_ids
+
+
+@pytest.mark.parametrize("transform", [None, dict])
+def test_waiting_consumer_gets_the_error(create_loader, fault_proxy, transform):
+    fault_proxy.set_faults(failure="reset", **INDEX_READS)
+    with create_loader(transform=transform) as loader:
+        for _ in range(2):
+            with pytest.raises(StorageError, match="Connection reset"):
+                next(loader)
+            fault_proxy.set_faults()
+
+
+def test_outage_of_a_local_disk_raises_no_error(arguments, monkeypatch):
+    """The prefetch thread makes these reads itself, like those of known-good rows."""
+    failure_times = []
+
+    def fail_read(*_):
+        failure_times.append(time.monotonic())
+        raise OSError(errno.EIO, "injected")
+
+    options = LoaderOptions(storage=StorageOptions(retry_timeout_seconds=RETRY_TIMEOUT_SECONDS))
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pread", fail_read)
+        loader = Loader(**arguments, options=options)
+        wait_until(lambda: failure_times)
+        time.sleep(3 * RETRY_TIMEOUT_SECONDS)
+    with loader:
+        assert sorted(row["id"] for row in list_rows(loader)) == [i for i in range(600) if i % 50]
 
 
 @pytest.mark.parametrize("queued_step_count", [0, 3])

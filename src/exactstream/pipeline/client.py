@@ -10,7 +10,7 @@ from contextlib import suppress
 from queue import SimpleQueue
 from typing import Any
 
-from exactstream.errors import StorageError, TransformError, describe_error
+from exactstream.errors import TransformError, describe_error
 from exactstream.ipc.rpc import LinkClosedError
 from exactstream.order.events import PlannerEvent, ProbeFailure, SequencerEvent
 from exactstream.order.sequencer import Sequencer
@@ -22,10 +22,10 @@ from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import (
     REQUIRED_STEP_COUNT,
     PipelineStatus,
-    PrefetchedStep,
     StepQueue,
 )
 from exactstream.pipeline.trainer_pool import TrainerPool, replace_missing_results
+from exactstream.storage.retry import timeout_handler
 from exactstream.transform.call_monitor import CallMonitor
 from exactstream.transform.caller import TransformResult, TransformTask
 from exactstream.transform.results import Definitions, thread_definitions
@@ -76,14 +76,9 @@ class PipelineClient(StepQueue):
         self._wakeups: SimpleQueue[None] = SimpleQueue()
         self._record_sizes: deque[int] = deque()  # Of the unpickled steps.
         self._release_step_count = 0.0  # The taken steps at which to wake the process next.
-        self._awaited_step_index = -1  # Of the last step that the consumer has requested.
         self._is_closed = False
         threading.Thread(target=self._run, name="exactstream-prefetch", daemon=True).start()
         handle.link.start_receiving(self, self._handle_link_error)
-
-    def take_step(self, timeout_seconds: float) -> PrefetchedStep | None:
-        self._awaited_step_index = self._taken_step_count
-        return super().take_step(timeout_seconds)
 
     def get_status(self) -> PipelineStatus:
         return self._handle.read_status()
@@ -103,7 +98,7 @@ class PipelineClient(StepQueue):
         self.wake_reader()
         self._handle.close()
 
-    # The messages of the process, besides `send_event` and `fail_run`.
+    # The messages of the process, besides `send_event`, `fail_run` and `report_read_timeout`.
 
     def wake_reader(self) -> None:
         if self._wakeups.empty():
@@ -140,6 +135,7 @@ class PipelineClient(StepQueue):
 
     def _run(self) -> None:
         thread_definitions.set(self._definitions)
+        timeout_handler.set(self.report_read_timeout)
         has_more_steps, depth = True, float(_MIN_DEPTH)
         previous_count, previous_time = 0, time.monotonic()
         while not self._is_closed:
@@ -168,24 +164,12 @@ class PipelineClient(StepQueue):
             if (entry := decode_record(record)) is None:
                 self.end_steps(None)
                 return False
-            self._complete_step(entry.step)
+            replace_missing_results(entry.step, self._settings, self._pool)
             _ = entry.step.items  # Otherwise `next()` creates the packed sequences.
             self._record_sizes.append(len(record))
             byte_count += len(record)
             self.add_step(entry)
         return True
-
-    def _complete_step(self, step: Step) -> None:
-        """Replace missing results. A failed read raises only if the consumer waited throughout."""
-        while True:
-            is_awaited = self._awaited_step_index == self._added_step_count
-            try:
-                return replace_missing_results(step, self._settings, self._pool)
-            except StorageError:
-                if is_awaited or self._is_closed:
-                    raise
-            self._refill_step_count = self._taken_step_count + 1  # Retry after the next step.
-            self._wakeups.get()
 
     def _release_steps(self, taken_count: int, has_more_steps: bool) -> bool:
         """Report `taken_count` if necessary. Return False if the next refill is already due."""

@@ -22,7 +22,7 @@ from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import PipelineStatus, PrefetchedStep
 from exactstream.reading.memory import release_free_memory
 from exactstream.reading.read_queue import ReadRequest
-from exactstream.storage.retry import find_blocking_read
+from exactstream.storage.retry import find_blocking_read, timeout_handler
 from exactstream.threads import DaemonThreadPool
 from exactstream.transform.bad_rows import BadRowRecorder
 from exactstream.transform.executor import TransformPool
@@ -44,6 +44,9 @@ class PipelineOutput(Protocol):
         """No step follows. Without `error`, the data has ended."""
 
     def set_status(self, status: PipelineStatus) -> None: ...
+
+    def report_read_timeout(self, error: Exception, start_time: float) -> None:
+        """See `StepQueue.report_read_timeout`. Read threads call this too."""
 
 
 class _FinishedRead(NamedTuple):
@@ -125,6 +128,7 @@ class Pipeline:
             self._thread.join(_CLOSE_SECONDS)
 
     def _run(self) -> None:
+        timeout_handler.set(self._output.report_read_timeout)
         self._produce_steps()
         while not self._is_closed:  # Checkpoints of the queued steps can still need probes.
             self._probes.answer_requests(includes_samples=True)
@@ -211,7 +215,7 @@ class Pipeline:
             read = request.read_source
             name = scheduler.sequencer.source_names[request.source_index]
             if self.settings.indexes[name].has_high_latency:
-                future = self._read_threads.submit_task(read)
+                future = self._read_threads.submit_task(partial(self._run_read, read))
                 future.add_done_callback(partial(self._report_read, request))
             else:
                 scheduler.finish_read(request, read())
@@ -219,6 +223,10 @@ class Pipeline:
                 if time.monotonic() > now + _STATUS_SECONDS:
                     break
         return has_finished
+
+    def _run_read(self, read: Callable[[], Any]) -> Any:
+        timeout_handler.set(self._output.report_read_timeout)
+        return read()
 
     def _report_read(self, request: ReadRequest, future: Future[Any]) -> None:
         if not self._is_closed:
@@ -228,7 +236,7 @@ class Pipeline:
         self._inbox.put(None)
 
     def _submit_probe_read(self, read: Callable[[], Any]) -> Future[Any]:
-        future = self._read_threads.submit_task(read)
+        future = self._read_threads.submit_task(partial(self._run_read, read))
         future.add_done_callback(self._wake_thread)
         return future
 

@@ -202,6 +202,10 @@ class _PipelineServer:
             )
             self._writer.write_counters(self._status)
 
+    def report_read_timeout(self, error: Exception, start_time: float) -> None:
+        for link in self._list_links():  # The processes of a machine share `time.monotonic`.
+            link.send_message("report_read_timeout", error, start_time)
+
     def _list_links(self) -> list[Link]:
         return [trainer.link for trainer in self._trainers]
 

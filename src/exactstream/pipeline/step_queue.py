@@ -1,5 +1,7 @@
 """The consumer's end of a pipeline."""
 
+import math
+import time
 import weakref
 from abc import ABC, abstractmethod
 from collections.abc import Callable
@@ -78,6 +80,8 @@ class StepQueue(ABC):
         self._get_open_entries = weakref.ref(self._entries)  # Steps can arrive after `close`.
         self._added_step_count = self._taken_step_count = 0
         self._taken_item_count = self._taken_byte_count = 0
+        self._wait_start_time = math.inf  # Of the consumer's wait for its next step.
+        self._read_error: Exception | None = None
         self._source_names: tuple[str, ...] = ()
         self._added_token_counts: Any = 0
         self._taken_token_counts: Any = None
@@ -121,13 +125,25 @@ class StepQueue(ABC):
             error = RuntimeError(f"prefetch raised {error!r}")
         self._entries.put(error)
 
+    def report_read_timeout(self, error: Exception, start_time: float) -> None:
+        """Have `take_step` raise `error`, but only if the consumer has waited since `start_time`.
+
+        This is the `timeout_handler` of every thread that reads for this queue.
+        """
+        if self._wait_start_time <= start_time:
+            self._read_error = error
+
     def take_step(self, timeout_seconds: float) -> PrefetchedStep | None:
         """Return the next step, or None after the last. Raise `queue.Empty` on a timeout."""
+        if self._read_error:
+            raise self._read_error
         try:
             entry = self._entries.get(timeout=timeout_seconds)
         except Empty:
+            self._wait_start_time = min(self._wait_start_time, time.monotonic() - timeout_seconds)
             self._request_refill()  # This keeps the status current during a stall.
             raise
+        self._wait_start_time = math.inf
         if not isinstance(entry, PrefetchedStep):
             self._entries.put(entry)  # Every later call ends in the same way.
             if entry is None:

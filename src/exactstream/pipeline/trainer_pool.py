@@ -86,10 +86,7 @@ class TrainerPool(TransformPool):
 def replace_missing_results(
     step: Step, settings: PipelineSettings, pool: TrainerPool | None
 ) -> None:
-    """Replace each `MissingResult` in `step` by reading and transforming its row again.
-
-    After an exception, another call replaces the remaining ones.
-    """
+    """Replace each `MissingResult` in `step` by reading and transforming its row again."""
     if not isinstance(results := step.rows, list) or MissingResult not in map(type, results):
         return
     offsets = [i for i, result in enumerate(results) if type(result) is MissingResult]

@@ -32,7 +32,7 @@ class ReadPriority:
 
     @contextmanager
     def apply_to_reads(self) -> Iterator[None]:
-        """Give the calling thread's reads this priority. Threads that it starts do not get it."""
+        """Give the calling thread's reads this priority, also those in `map_requests`."""
         token = current_priority.set(self)
         try:
             yield

@@ -5,6 +5,7 @@ import threading
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable
+from contextvars import ContextVar
 from typing import TypeVar
 
 from exactstream.errors import ConfigurationError, ExactStreamError, StorageError
@@ -22,6 +23,10 @@ Result = TypeVar("Result")
 INITIAL_BACKOFF_SECONDS = 0.05
 MAX_BACKOFF_SECONDS = 2.0
 WARNING_INTERVAL_SECONDS = 10.0
+
+timeout_handler = ContextVar[Callable[[StorageError, float], None] | None]("handler", default=None)
+"""If set, operations retry until the store is closed. After `retry_timeout_seconds`, it receives
+a blocking one's errors, each with a monotonic time before both that attempt and a whole timeout."""
 
 
 class TransientError(Exception):
@@ -116,22 +121,26 @@ class RetryingStore(ABC):
         start_time = time.monotonic()
         backoff_seconds = INITIAL_BACKOFF_SECONDS
         while not self._closed.is_set():
+            attempt_time = time.monotonic()
             try:
                 return attempt()
             except (ExactStreamError, MemoryError, TypeError):
                 raise
             except Exception as error:
                 cause = self._describe_transient_error(verb, name, error)
-            elapsed_seconds = time.monotonic() - start_time
-            timeout_seconds = self._options.retry_timeout_seconds
-            if elapsed_seconds >= timeout_seconds:
-                raise self._build_error(
-                    verb, name, f"{cause} (retry_timeout_seconds={timeout_seconds:g} exceeded)"
-                )
+            now, timeout_seconds = time.monotonic(), self._options.retry_timeout_seconds
+            if (max_sleep_seconds := start_time + timeout_seconds - now) <= 0:
+                message = f"{cause} (retry_timeout_seconds={timeout_seconds:g} exceeded)"
+                timeout_error = self._build_error(verb, name, message)
+                if (handle_timeout := timeout_handler.get()) is None:
+                    raise timeout_error
+                if current_priority.get().is_blocking:
+                    handle_timeout(timeout_error, min(attempt_time, now - timeout_seconds))
+                max_sleep_seconds = MAX_BACKOFF_SECONDS
             self._warn_periodically(start_time, self._build_error(verb, name, cause))
             # Training scripts seed `random` identically on all ranks, which would align retries.
             jitter = 0.5 + os.urandom(1)[0] / 512
-            self._closed.wait(min(backoff_seconds * jitter, timeout_seconds - elapsed_seconds))
+            self._closed.wait(min(backoff_seconds * jitter, max_sleep_seconds))
             backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
             with self._lock:
                 self._retry_count += 1
