@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from exactstream import Loader
 from exactstream.checkpoint.run_log import RunLog
-from exactstream.coordination import coordinator
+from exactstream.coordination import run_start
 from exactstream.coordination.transport import address as address_module
 from exactstream.coordination.transport import lookup as lookup_module
 from exactstream.coordination.transport.address import Address, create_address
@@ -114,8 +114,8 @@ def test_large_job_prefetches_before_its_start_record_only_if_a_worker_is_late(
 
     had_start_record, start_prefetch = [], Run.start_prefetch
     monkeypatch.setattr(Run, "start_prefetch", record_prefetch)
-    monkeypatch.setattr(coordinator, "_MAX_UNDELAYED_WORKER_COUNT", 1)
-    monkeypatch.setattr(coordinator, "_PREFETCH_DELAY_SECONDS", 0.1 if has_late_worker else 600)
+    monkeypatch.setattr(run_start, "_MAX_UNDELAYED_WORKER_COUNT", 1)
+    monkeypatch.setattr(run_start, "_PREFETCH_DELAY_SECONDS", 0.1 if has_late_worker else 600)
     first = Loader(**arguments, rank=0, world_size=2)
     wait_until(lambda: had_start_record or not has_late_worker)
     second = Loader(**arguments, rank=1, world_size=2)
@@ -135,8 +135,8 @@ def test_late_worker_of_a_large_job_prefetches_during_the_start_record(arguments
     prefetching_runs, start_prefetch, start_run = set(), Run.start_prefetch, RunLog.start_run
     monkeypatch.setattr(Run, "start_prefetch", record_prefetch)
     monkeypatch.setattr(RunLog, "start_run", start_run_after_prefetch)
-    monkeypatch.setattr(coordinator, "_MAX_UNDELAYED_WORKER_COUNT", 1)
-    monkeypatch.setattr(coordinator, "_PREFETCH_DELAY_SECONDS", 0.1)
+    monkeypatch.setattr(run_start, "_MAX_UNDELAYED_WORKER_COUNT", 1)
+    monkeypatch.setattr(run_start, "_PREFETCH_DELAY_SECONDS", 0.1)
     first = Loader(**arguments, rank=0, world_size=2)
     wait_until(lambda: prefetching_runs)
     second = Loader(**arguments, rank=1, world_size=2)

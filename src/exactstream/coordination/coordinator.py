@@ -1,14 +1,10 @@
 """The coordinator's state machine."""
 
-import logging
-from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
-from typing import Any
 
-from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.run_log import ResumePoint, RunLog
-from exactstream.checkpoint.status import RunStatus, write_run_status
+from exactstream.checkpoint.status import RunStatus
 from exactstream.coordination.audited_planner import AuditedPlanner
 from exactstream.coordination.channel import (
     Connection,
@@ -21,11 +17,10 @@ from exactstream.coordination.channel import (
 from exactstream.coordination.collector import CheckpointCollector
 from exactstream.coordination.departures import Departures
 from exactstream.coordination.liveness import LivenessCheck
+from exactstream.coordination.log_writer import LogWriter, SubmitTask
 from exactstream.coordination.membership import Member, Membership, describe_difference
 from exactstream.coordination.messages import (
     Abort,
-    Assignment,
-    CheckpointKey,
     CursorReport,
     ErrorDescription,
     Heartbeat,
@@ -47,41 +42,28 @@ from exactstream.coordination.messages import (
     StopProposal,
 )
 from exactstream.coordination.replay_collector import ReplayCollector
+from exactstream.coordination.run_start import RunStart
 from exactstream.coordination.run_status import create_run_status
 from exactstream.coordination.stalls import StallCollector
 from exactstream.coordination.stopping import StopCollector
 from exactstream.errors import (
-    CheckpointLocationLostError,
     ConfigurationError,
     CoordinationError,
     LaunchError,
-    RunSupersededError,
     TooManyBadRowsError,
 )
 from exactstream.options import TimeoutOptions
 from exactstream.order.events import Message, SequencerEvent
-from exactstream.order.resume import create_initial_state
 
 _STATUS_SECONDS = 5.0
 # Replaces `reconnect_seconds` where a failing worker or a new launch is waiting.
 _URGENT_EXIT_SECONDS = 0.5
-# The first reads of a large job saturate the store, and the start record would queue behind them.
-# Its workers therefore start to prefetch only when the run starts, or after this long a wait.
-_PREFETCH_DELAY_SECONDS = 1.0
-_MAX_UNDELAYED_WORKER_COUNT = 64
-
-# Runs blocking functions one at a time, in order. Each callback runs later, in the caller's thread.
-SubmitTask = Callable[[Callable[[], Any], Callable[[Future[Any]], None]], None]
-
-logger = logging.getLogger(__name__)
 
 
 class Coordinator:
     """Admits the workers, starts the run, and relays their messages to planner and collector.
 
-    `now` is a monotonic time in seconds. A run that saves no checkpoints appends no start record,
-    so it starts without waiting for all workers. `submit_task` runs the methods of `run_log` that
-    read or append records. `submit_maintenance` runs the writes that no commit should wait for.
+    `now` is a monotonic time in seconds. `LogWriter` describes the two `submit` functions.
 
     After a rollback with skipped steps, the workers first run the `ReplayTask`s of `run_log`. Each
     has its own planner, and ends with a `Reassignment`.
@@ -100,34 +82,32 @@ class Coordinator:
         self.error: ErrorDescription | None = None
         self._settings = settings
         self._timeouts = timeouts
-        self._run_log = run_log if settings.saves_checkpoints else None
-        self._resumed_log = run_log  # Also that of a run that saves no checkpoints.
+        self._run_log = run_log
         self._submit_task = submit_task
-        self._submit_maintenance = submit_maintenance or submit_task
-        self._start_blocker: str | None = None
-        self._delays_prefetch = settings.worker_count > _MAX_UNDELAYED_WORKER_COUNT
-        self._prefetch_times: dict[int, float] = {}  # Of the workers that must not prefetch yet.
-        self._resume_point: ResumePoint | None = None
-        self._run_number: int | None = None
+        self._start = RunStart(
+            settings, self.membership, run_log, submit_task, self._start_run, self.abort_run
+        )
+        self.set_start_blocker = self._start.set_blocker
+        self._writer: LogWriter | None = None
+        if run_log and settings.saves_checkpoints:
+            self._writer = LogWriter(
+                run_log, submit_task, submit_maintenance or submit_task, self.abort_run
+            )
+            self._liveness_check = LivenessCheck(self.membership, self._writer.check_fence)
         self._planner: AuditedPlanner | None = None
         self._collector: CheckpointCollector | None = None
         self._departures: Departures | None = None
         self._replay_collector: ReplayCollector | None = None
         self._reassigned_workers: set[int] = set()  # Their events are still for an earlier planner.
-        self._liveness_check = LivenessCheck(self.membership, self._check_fence)
-        self._unfinished_commit_count = 0
         self._stop_collector = StopCollector(settings, self.membership, timeouts.checkpoint_seconds)
         self._stall_collector = StallCollector(settings, self.membership)
         self._awaited: str | None = None  # Cached between timer checks: it takes a pass over all.
         self._is_shut_down = False
         self._status_time: float | None = None
-        self._unfinished_status_count = 0  # Status writes and fence checks.
         if settings.constructor_error:
             self._abort_launch(0, settings.constructor_error)
-        elif run_log:
-            submit_task(run_log.read_resume_point, self._finish_reading)
         else:
-            self._start_run(ResumePoint(None, create_initial_state(settings.job)))
+            self._start.read_resume_point()
 
     @property
     def awaits_late_workers(self) -> bool:
@@ -136,7 +116,7 @@ class Coordinator:
 
     @property
     def _is_committing(self) -> bool:
-        return self._unfinished_commit_count > 0
+        return bool(self._writer and self._writer.unfinished_commit_count)
 
     def receive_frame(self, connection: Connection, frame: bytes, now: float) -> None:
         """Process one frame. A peer that breaks the protocol is rejected and disconnected."""
@@ -169,7 +149,7 @@ class Coordinator:
     def check_timers(self, now: float) -> None:
         self.membership.remove_idle_connections(now - get_idle_timeout_seconds(self._timeouts))
         self._awaited = None
-        self._allow_prefetch(now)
+        self._start.allow_prefetch(now)
         if self.error or self._is_shut_down or not (self._collector and self._departures):
             return
         self._collector.check_timeouts(now)
@@ -183,14 +163,9 @@ class Coordinator:
             self._stall_collector.update_stall(self._planner, now, overdue_seconds)
         if self._status_time is None or now - self._status_time >= _STATUS_SECONDS:
             self._status_time = now
-            if not self._unfinished_status_count:
-                self._check_fence(lambda _: None)
+            if self._writer and not self._writer.unfinished_status_count:
+                self._writer.check_fence()
                 self.publish_status(now)
-
-    def set_start_blocker(self, description: str | None) -> None:
-        """Withhold the start record while waiting for `description`. None allows it."""
-        self._start_blocker = description
-        self._append_start_record()
 
     def disconnect_waiting_workers(self) -> None:
         """Make the workers of a run that has not started look for the newest coordinator."""
@@ -221,21 +196,19 @@ class Coordinator:
                 self.membership.send_message(worker, Abort(self.error, self._is_committing))
 
     def publish_status(self, now: float) -> None:
-        if self._run_log and (status := self._create_status(now)):
-            self._unfinished_status_count += 1
-            task = partial(write_run_status, self._run_log.store, status)
-            self._submit_maintenance(task, self._finish_status)
+        if self._writer and (status := self._create_status(now)):
+            self._writer.write_status(status)
 
     def _abort_launch(self, worker: int, error: ErrorDescription) -> None:
         name = self._settings.describe_workers([worker])
         self.abort_run(LaunchError(f"the Loader constructor of {name} raised {error}"))
 
     def _create_status(self, now: float) -> RunStatus | None:
-        if not (self._run_log and self._planner and self._collector):
+        if not (self._writer and self._planner and self._collector):
             return None
         return create_run_status(
             self._settings,
-            self._run_log.run_number,
+            self._writer.run_log.run_number,
             self.membership,
             self._planner,
             self._collector.list_pending(now),
@@ -257,7 +230,7 @@ class Coordinator:
         connection.close()
 
     def _get_liveness(self, now: float) -> Liveness:
-        if self.error or self._is_shut_down or self._run_log is None:
+        if self.error or self._is_shut_down or self._writer is None:
             return Liveness.ENDED
         if self._departures is None:
             return Liveness.STARTING
@@ -265,15 +238,6 @@ class Coordinator:
         if self._departures.leave_count or now - hangup_time > _URGENT_EXIT_SECONDS:
             return Liveness.UNCONFIRMED if self._is_committing else Liveness.ENDED
         return self._liveness_check.get_state(now)
-
-    def _check_fence(self, handle_result: Callable[[bool], None]) -> None:
-        def finish_check(future: Future[None]) -> None:
-            self._finish_status(future)
-            handle_result(future.exception() is None)
-
-        if self._run_log:
-            self._unfinished_status_count += 1
-            self._submit_task(self._run_log.check_fence, finish_check)
 
     def _handle_message(self, member: Member, message: Message, now: float) -> None:
         if isinstance(message, Join):
@@ -298,7 +262,7 @@ class Coordinator:
             raise CoordinationError(f"{name} closed after {message.error}")
         elif isinstance(message, StopProposal) and self._planner:
             self._stop_collector.add_proposal(member.worker, message.step, now)
-        elif isinstance(message, CursorReport) and self._collector and self._run_log:
+        elif isinstance(message, CursorReport) and self._collector and self._writer:
             self._collector.add_report(member.worker, message, now)
         elif isinstance(message, ReplayReport) and self._replay_collector:
             self._replay_collector.reports[member.worker] = message
@@ -313,11 +277,6 @@ class Coordinator:
         self._advance_run()
 
     def _handle_join(self, member: Member, join: Join, now: float) -> None:
-        absent_count = self._settings.worker_count - len(self.membership.members)
-        # A few late workers cannot saturate the store, and all others are waiting for them.
-        is_late = absent_count + len(self._prefetch_times) < _MAX_UNDELAYED_WORKER_COUNT
-        if self._planner is None and self._delays_prefetch and not is_late:
-            self._prefetch_times[member.worker] = now + _PREFETCH_DELAY_SECONDS
         if join.settings.constructor_error:
             self._abort_launch(member.worker, join.settings.constructor_error)
         elif join.settings != self._settings:
@@ -325,7 +284,7 @@ class Coordinator:
             difference = describe_difference(self._settings, join.settings, name)
             self.abort_run(ConfigurationError(difference))
         if not self.error:
-            self._send_assignment(member)
+            self._start.add_member(member, now)
         member.channel.resend_messages()
         self._stop_collector.query_worker(member.worker)
         if self.error:
@@ -333,9 +292,6 @@ class Coordinator:
         elif member.has_exited:
             error = CoordinationError("the run ended without this rank, which reconnected too late")
             member.channel.send_unnumbered(Abort(ErrorDescription.from_error(error)))
-        elif self._resume_point is None:  # Any answer stops the worker's search for an address.
-            member.channel.send_unnumbered(HeartbeatReply("the checkpoint location"))
-        self._append_start_record()
 
     def _handle_heartbeat(self, member: Member, heartbeat: Heartbeat, now: float) -> None:
         member.heartbeat = heartbeat
@@ -353,64 +309,12 @@ class Coordinator:
             return self._settings.describe_workers(self._settings.list_missing_workers(reports))
         if self._planner:
             return self._settings.describe_workers(self._planner.list_awaited_workers())
-        absent = self._settings.describe_workers(self.membership.list_absent_workers())
-        return absent or self._start_blocker or "the checkpoint location"
-
-    def _send_assignment(self, member: Member) -> None:
-        if (point := self._resume_point) and member.worker not in self._prefetch_times:
-            member.channel.send_unnumbered(self._create_assignment(point, member.worker))
-
-    def _create_assignment(self, point: ResumePoint, worker: int) -> Assignment:
-        world_size = self._settings.world_size
-        state = point.state.select_rank(worker % world_size, world_size)
-        return Assignment(point.entry, state, self._run_number, point.replay)
-
-    def _allow_prefetch(self, now: float) -> None:
-        if self.membership.is_fixed:  # The start record is being written.
-            return
-        for worker in [w for w, time in self._prefetch_times.items() if time <= now]:
-            del self._prefetch_times[worker]
-            if member := self.membership.members.get(worker):
-                self._send_assignment(member)
-
-    def _announce_resume_point(self, point: ResumePoint) -> None:
-        self._resume_point = point
-        for member in self.membership.members.values():
-            self._send_assignment(member)
-
-    def _finish_reading(self, future: Future[ResumePoint]) -> None:
-        if error := future.exception():
-            self.abort_run(error)
-        elif self._run_log is None:
-            self._start_run(future.result())
-        else:
-            self._resume_point = future.result()
-            self._append_start_record()  # Before the workers' first reads load the store.
-            self._announce_resume_point(self._resume_point)
-
-    def _append_start_record(self) -> None:
-        membership, point = self.membership, self._resume_point
-        is_ready = membership.is_complete and not (membership.is_fixed or self._start_blocker)
-        if self._run_log and point and is_ready:
-            membership.is_fixed = True
-            self._submit_task(partial(self._run_log.start_run, point), self._finish_start)
-
-    def _finish_start(self, future: Future[ResumePoint]) -> None:
-        if error := future.exception():
-            self.abort_run(error)
-        else:
-            self._start_run(future.result())
+        return self._start.describe_awaited()
 
     def _start_run(self, point: ResumePoint) -> None:
-        self.membership.is_fixed = True
-        self._prefetch_times.clear()
-        self._run_number = self._run_log.run_number if self._run_log else 0
         self._start_planner(point)
-        self._announce_resume_point(point)
-        if self._run_log:
-            self._submit_task(self._run_log.maintain_location, self._finish_maintenance)
-            self._submit_maintenance(self._run_log.write_file_tables, self._finish_maintenance)
-            self._submit_maintenance(self._run_log.delete_row_caches, self._finish_maintenance)
+        if self._writer:
+            self._writer.start_maintenance()
 
     def _start_planner(self, point: ResumePoint) -> None:
         settings, send_message = self._settings, self.membership.send_message
@@ -447,42 +351,17 @@ class Coordinator:
             self._reassigned_workers = set(self.membership.members)
             self._start_planner(point)
         for worker in self.membership.members:
-            assignment = self._create_assignment(point, worker)
+            assignment = self._start.create_assignment(point, worker)
             self.membership.send_message(worker, Reassignment(assignment, keeps_steps))
 
     def _advance_run(self) -> None:
         """Commit the checkpoints and release the workers that no longer wait for anything."""
         if self.error or not (self._planner and self._collector and self._departures):
             return
-        if self._replay_collector and self._resumed_log:
-            self._advance_replay(self._replay_collector, self._resumed_log)
-        elif self._run_log:
-            for merged in self._collector.take_merged():
-                task = partial(self._run_log.commit_checkpoint, *merged[1:])
-                self._unfinished_commit_count += 1
-                self._submit_task(task, partial(self._finish_commit, self._collector, merged.key))
-                self._submit_task(self._run_log.maintain_location, self._finish_maintenance)
+        if self._replay_collector and self._run_log:
+            self._advance_replay(self._replay_collector, self._run_log)
+        elif self._writer:
+            self._writer.commit_checkpoints(self._collector)
         else:
             self._planner.release_phases(self._planner.phase_index)
         self._departures.release_workers()
-
-    def _finish_commit(
-        self, collector: CheckpointCollector, key: CheckpointKey, future: Future[CheckpointEntry]
-    ) -> None:
-        self._unfinished_commit_count -= 1
-        error = future.exception()
-        if isinstance(error, RunSupersededError | CheckpointLocationLostError):
-            self.abort_run(error)
-        else:
-            collector.report_commit(key, error or future.result())
-
-    def _finish_maintenance(self, future: Future[None]) -> None:
-        error = future.exception()
-        if isinstance(error, RunSupersededError | CheckpointLocationLostError):
-            self.abort_run(error)
-        elif error:
-            logger.warning("Maintenance of the checkpoint location failed: %s", error)
-
-    def _finish_status(self, future: Future[None]) -> None:
-        self._unfinished_status_count -= 1
-        self._finish_maintenance(future)

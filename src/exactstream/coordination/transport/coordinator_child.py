@@ -7,14 +7,16 @@ import io
 import os
 import pickle
 import socket
+from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
 from typing import Any, cast
 
 from exactstream.checkpoint.run_log import ResumePoint, RunLog
 from exactstream.coordination.transport.event_loop import SupervisedLoop
-from exactstream.coordination.transport.server import CoordinatorServer, ServerSettings
+from exactstream.coordination.transport.server import CoordinatorServer
 from exactstream.ipc.rpc import Link, forward_log_records
+from exactstream.options import TimeoutOptions
 from exactstream.storage import StorageOptions, open_store
 
 STORE_REFERENCE = "store"
@@ -66,7 +68,8 @@ class _CoordinatorService:
 
     def run_server(
         self,
-        settings: ServerSettings,
+        create_server: Callable[..., CoordinatorServer],
+        timeouts: TimeoutOptions,
         checkpoint_location: str | None,
         storage_options: StorageOptions | None,
         listening_descriptor: int,
@@ -77,14 +80,14 @@ class _CoordinatorService:
             run_log = _TransferredRunLog(self._link, checkpoint_location, storage_options)
 
         async def serve_workers() -> None:
-            self._server = CoordinatorServer(settings, run_log, self._loop.clock)
+            self._server = create_server(run_log, self._loop.clock)
             self._link.start_receiving(self, lambda _: os._exit(1))
             listening_socket = socket.socket(fileno=listening_descriptor)
             self._loop.start_task(self._server.accept_workers(listening_socket))
             await asyncio.Future()
 
         self._loop = SupervisedLoop(
-            settings.timeouts,
+            timeouts,
             lambda now: self._server.check_timers(now),
             lambda error: self._link.send_message("fail_run", repr(error)),
         )

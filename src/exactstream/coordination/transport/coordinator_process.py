@@ -14,10 +14,11 @@ from exactstream.checkpoint.run_log import ResumePoint, RunLog
 from exactstream.coordination.messages import ErrorDescription
 from exactstream.coordination.transport.coordinator_child import STORE_REFERENCE
 from exactstream.coordination.transport.event_loop import SupervisedLoop
-from exactstream.coordination.transport.server import ServerSettings
+from exactstream.coordination.transport.server import CoordinatorServer
 from exactstream.errors import CoordinationError
 from exactstream.ipc.child_process import ChildProcess
 from exactstream.ipc.rpc import LinkClosedError
+from exactstream.options import TimeoutOptions
 from exactstream.storage import StorageOptions
 from exactstream.threads import DaemonThreadPool
 
@@ -78,7 +79,8 @@ class CoordinatorProcess:
     def __init__(
         self,
         process: ChildProcess,
-        settings: ServerSettings,
+        create_server: Callable[..., CoordinatorServer],
+        timeouts: TimeoutOptions,
         run_log: RunLog | None,
         storage_options: StorageOptions | None,
         listening_socket: socket.socket,
@@ -91,7 +93,12 @@ class CoordinatorProcess:
         self._call_server = partial(process.link.start_call, "call_server")
         location = run_log.store.location if run_log else None
         process.link.send_message(
-            "run_server", settings, location, storage_options, files=[listening_socket]
+            "run_server",
+            create_server,
+            timeouts,
+            location,
+            storage_options,
+            files=[listening_socket],
         )
         process.link.start_receiving(self._service, self._handle_link_error)
         self._ping: Future[Any] | None = None

@@ -15,7 +15,7 @@ from exactstream.coordination.transport.event_loop import SupervisedLoop
 from exactstream.coordination.transport.framing import CloseHandler, FrameHandler, LocalConnection
 from exactstream.coordination.transport.relay_process import choose_relay_count
 from exactstream.coordination.transport.rendezvous import Rendezvous
-from exactstream.coordination.transport.server import CoordinatorServer, ServerSettings
+from exactstream.coordination.transport.server import CoordinatorServer
 from exactstream.errors import (
     ConfigurationError,
     CoordinationError,
@@ -52,16 +52,24 @@ class CoordinatorHost:
         self.token = secrets.token_hex(16)
         self.process_address: Address | None = None
         relay_count = choose_relay_count(settings.worker_count)
-        server_settings = ServerSettings(settings, self.token, options.timeouts, relay_count)
+        create_server = partial(
+            CoordinatorServer, settings, self.token, options.timeouts, relay_count
+        )
         listening_socket, process = _open_socket(settings), None
         host, port = listening_socket.getsockname()[:2] if listening_socket else ("", 0)
         if listening_socket and child:
             process = CoordinatorProcess(
-                child, server_settings, run_log, options.storage, listening_socket, loop
+                child,
+                create_server,
+                options.timeouts,
+                run_log,
+                options.storage,
+                listening_socket,
+                loop,
             )
             host = "127.0.0.1" if host in ("0.0.0.0", "::") else host
             self.process_address = Address((host,), port, self.token, 0)
-        self.server = process or CoordinatorServer(server_settings, run_log, loop.clock)
+        self.server = process or create_server(run_log, loop.clock)
         self._announcer = Announcer(
             rendezvous,
             options.timeouts,

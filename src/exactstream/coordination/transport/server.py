@@ -8,7 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import closing
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any
 
 from exactstream.checkpoint.run_log import RunLog
 from exactstream.coordination.channel import Connection, get_idle_timeout_seconds
@@ -42,13 +42,6 @@ _STABLE_RELAY_SECONDS = 60.0
 logger = logging.getLogger(__name__)
 
 
-class ServerSettings(NamedTuple):
-    run: RunSettings
-    token: str
-    timeouts: TimeoutOptions
-    relay_count: int
-
-
 class CoordinatorServer:
     """Connects a `Coordinator` to the workers' sockets and to its storage threads.
 
@@ -58,9 +51,15 @@ class CoordinatorServer:
     """
 
     def __init__(
-        self, server_settings: ServerSettings, run_log: RunLog | None, clock: RunningClock
+        self,
+        settings: RunSettings,
+        token: str,
+        timeouts: TimeoutOptions,
+        relay_count: int,
+        run_log: RunLog | None,
+        clock: RunningClock,
     ) -> None:
-        settings, token, timeouts, self._relay_count = server_settings
+        self._relay_count = relay_count
         self._settings = settings
         self._timeouts = timeouts
         self._clock = clock

@@ -1,0 +1,87 @@
+"""A started run's requests to its checkpoint location: commits, status and maintenance."""
+
+import logging
+from collections.abc import Callable
+from concurrent.futures import Future
+from functools import partial
+from typing import Any
+
+from exactstream.checkpoint.records import CheckpointEntry
+from exactstream.checkpoint.run_log import RunLog
+from exactstream.checkpoint.status import RunStatus, write_run_status
+from exactstream.coordination.collector import CheckpointCollector
+from exactstream.coordination.messages import CheckpointKey
+from exactstream.errors import CheckpointLocationLostError, RunSupersededError
+
+# Runs blocking functions one at a time, in order. Each callback runs later, in the caller's thread.
+SubmitTask = Callable[[Callable[[], Any], Callable[[Future[Any]], None]], None]
+
+logger = logging.getLogger(__name__)
+
+
+class LogWriter:
+    """Submits the requests, and calls `abort_run` if one shows that the run has lost its location.
+
+    `submit_task` runs the methods of `run_log` that read or append records. `submit_maintenance`
+    runs the writes that no commit should wait for.
+    """
+
+    def __init__(
+        self,
+        run_log: RunLog,
+        submit_task: SubmitTask,
+        submit_maintenance: SubmitTask,
+        abort_run: Callable[[BaseException], None],
+    ) -> None:
+        self.run_log = run_log
+        self.unfinished_commit_count = 0
+        self.unfinished_status_count = 0  # Status writes and fence checks.
+        self._submit_task = submit_task
+        self._submit_maintenance = submit_maintenance
+        self._abort_run = abort_run
+
+    def start_maintenance(self) -> None:
+        self._submit_task(self.run_log.maintain_location, self._finish_maintenance)
+        self._submit_maintenance(self.run_log.write_file_tables, self._finish_maintenance)
+        self._submit_maintenance(self.run_log.delete_row_caches, self._finish_maintenance)
+
+    def commit_checkpoints(self, collector: CheckpointCollector) -> None:
+        for merged in collector.take_merged():
+            task = partial(self.run_log.commit_checkpoint, *merged[1:])
+            self.unfinished_commit_count += 1
+            self._submit_task(task, partial(self._finish_commit, collector, merged.key))
+            self._submit_task(self.run_log.maintain_location, self._finish_maintenance)
+
+    def write_status(self, status: RunStatus) -> None:
+        self.unfinished_status_count += 1
+        task = partial(write_run_status, self.run_log.store, status)
+        self._submit_maintenance(task, self._finish_status)
+
+    def check_fence(self, handle_result: Callable[[bool], None] = lambda _: None) -> None:
+        def finish_check(future: Future[None]) -> None:
+            self._finish_status(future)
+            handle_result(future.exception() is None)
+
+        self.unfinished_status_count += 1
+        self._submit_task(self.run_log.check_fence, finish_check)
+
+    def _finish_commit(
+        self, collector: CheckpointCollector, key: CheckpointKey, future: Future[CheckpointEntry]
+    ) -> None:
+        self.unfinished_commit_count -= 1
+        error = future.exception()
+        if isinstance(error, RunSupersededError | CheckpointLocationLostError):
+            self._abort_run(error)
+        else:
+            collector.report_commit(key, error or future.result())
+
+    def _finish_maintenance(self, future: Future[None]) -> None:
+        error = future.exception()
+        if isinstance(error, RunSupersededError | CheckpointLocationLostError):
+            self._abort_run(error)
+        elif error:
+            logger.warning("Maintenance of the checkpoint location failed: %s", error)
+
+    def _finish_status(self, future: Future[None]) -> None:
+        self.unfinished_status_count -= 1
+        self._finish_maintenance(future)
