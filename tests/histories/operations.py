@@ -7,6 +7,7 @@ from exactstream.errors import ConfigurationError
 from tests.histories import oracle
 from tests.histories.arguments import SourceArguments
 from tests.histories.corpus import SUBSETS
+from tests.histories.resharding import check_resharded_corpus
 
 TRAINING_SUBSETS = [range(1), range(1, 2), range(2)]
 
@@ -137,6 +138,7 @@ def delete_excluded_file(job, random):
 
 def rebuild_index(job, random):
     job.corpora.rebuild_index(random, choose_source(job, random).corpus_index)
+    check_resharded_corpus(job, random, random.choice(list(job.sources)))
 
 
 def choose_ancestors(lineage, random):

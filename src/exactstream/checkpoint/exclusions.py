@@ -100,7 +100,7 @@ def extend_exclusions(
 def _check_edited_paths(edited_paths: list[str], exclusions: Exclusions | None) -> None:
     if paths := sorted(set(edited_paths).difference(exclusions.paths if exclusions else ())):
         raise ConfigurationError(
-            f"{len(paths)} files were edited or rewritten after an earlier build of the index, so "
+            f"{len(paths)} files were edited or resharded after an earlier build of the index, so "
             f"their rows may have been in another subset. Add {paths[:10]} to excluded_paths, or "
             "pass Source(allow_repeated_rows=True) if the model has not used an earlier build"
         )

@@ -73,6 +73,8 @@ def collect_files(
             digest=scanned.digest,
             head_digests=scanned.head_digests,
             version_key=file.compute_version_key(plan.data_location),
+            sample_digest=scanned.sample_digest,
+            sample_key=scanned.sample_key,
         )
         for file, scanned in zip(plan.files, summaries, strict=True)
     ]

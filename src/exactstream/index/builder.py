@@ -2,17 +2,22 @@
 
 import os
 from collections.abc import Callable, Sequence
+from contextlib import closing
 from dataclasses import dataclass
 
 from exactstream.errors import CoordinationError, DataError
 from exactstream.index import distributed
 from exactstream.index.build_plan import BuildPlan, collect_files
-from exactstream.index.file_identity import PreviousFiles
+from exactstream.index.file_identity import PreviousFiles, mark_edited_files
+from exactstream.index.file_table import FileTable, IndexedFile, RowMove
 from exactstream.index.layout import encode_object
+from exactstream.index.moved_rows import MoveSearch, SearchTask
 from exactstream.index.previous_build import read_previous_files
 from exactstream.index.publish import publish_index
+from exactstream.index.row_samples import read_samples, write_samples
 from exactstream.index.scan import (
     SCAN_DIRECTORY,
+    Result,
     ScannedFile,
     Task,
     TaskContext,
@@ -27,7 +32,8 @@ from exactstream.index.shuffled.objects import GroupManifest, write_group_manife
 from exactstream.index.shuffled.writer import CopyTask, GroupInput
 from exactstream.index.sidecars import delete_unused_sidecars
 from exactstream.index.takedown_check import check_edited_files
-from exactstream.storage import Store
+from exactstream.storage import Store, open_store
+from exactstream.threads import map_requests
 
 _MIN_TASK_COUNT_FOR_PROCESSES = 4  # Fewer tasks finish sooner than a process starts.
 
@@ -36,7 +42,7 @@ ReportProgress = Callable[[int, int], object]
 
 @dataclass
 class RankBuilder:
-    """Runs the phases of `plan`: the previous build's digests, the scan, and the shuffled copy.
+    """Runs the phases of `plan`: old digests, the scan, the search for moved rows, and the copy.
 
     Attributes:
         finished_names: The tasks that had finished before the plan was made.
@@ -84,28 +90,46 @@ class RankBuilder:
             self._wait_for_tasks(plan.tasks)
             self._copy_and_publish(previous_files)
         else:
-            self._run_own_tasks(copy_tasks := _list_copy_tasks(self._receive_groups()))
+            searches = self._receive_work("searches", list[SearchTask], plan.tasks)
+            self._run_own_tasks(searches)
+            copy_tasks = _list_copy_tasks(self._receive_work("groups", list[GroupInput], searches))
+            self._run_own_tasks(copy_tasks)
             self._wait_until(self._is_published, copy_tasks)
-
-    @property
-    def _groups_name(self) -> str:
-        """The object through which rank 0 passes the groups to copy to the other ranks."""
-        task_names = [task.name for task in self.plan.tasks]
-        return f"{SCAN_DIRECTORY}/{compute_key(self.plan.key, task_names)}"
 
     def _copy_and_publish(self, previous_files: PreviousFiles) -> None:
         plan, store, layout = self.plan, self.index_store, None
         with distributed.share_data_errors(plan, store, self.world_size):
             files, summaries = collect_files(plan, previous_files, store)
-            check_edited_files(plan, previous_files, files, summaries, store, self.inputs)
+            moves = self._find_moves(previous_files, files)
+            files = mark_edited_files(files, moves, previous_files)
+            table = FileTable(plan.options, files, "", previous_files.list_absent_files(files))
+            if build := plan.previous_build:
+                table.imported_fingerprint = build.imported_fingerprint
+                table.moves = build.table.moves + moves
+            check_edited_files(plan, previous_files, table, summaries, store, self.inputs)
         if self._needs_copy(summaries):
             layout, groups = plan_copy(plan, files, summaries)
             write_group_manifests([GroupManifest(item.group, item.files) for item in groups], store)
-            if self.world_size > 1:
-                store.write_object(self._groups_name, encode_object(groups))
+            self._send_work("groups", groups)
             self._run_own_tasks(tasks := _list_copy_tasks(groups))
             self._wait_for_tasks(tasks)
-        publish_index(plan, files, summaries, layout, store)
+        publish_index(plan, table, summaries, layout, store)
+
+    def _find_moves(self, previous: PreviousFiles, files: Sequence[IndexedFile]) -> list[RowMove]:
+        build, store = self.plan.previous_build, self.index_store
+        if build and build.location != store.location:
+            keys = {file.sample_key for file in previous.list_absent_files(files)}
+            with closing(open_store(build.location, self.inputs.storage_options)) as source:
+                map_requests(
+                    lambda key: write_samples(store, read_samples(source, key)),
+                    list(keys),
+                    is_concurrent=True,
+                )
+        search = MoveSearch(self.plan, previous, files, store)
+        self._send_work("searches", tasks := search.plan_tasks())
+        self._run_own_tasks(tasks)
+        self._wait_for_tasks(tasks)
+        return search.find_moves(tasks)
 
     def _needs_copy(self, summaries: Sequence[ScannedFile]) -> bool:
         """A copy saves requests on an object store. Elsewhere it replaces the seekable copies."""
@@ -117,20 +141,30 @@ class RankBuilder:
         sidecar_sizes = {summary.sidecar_name: summary.sidecar_byte_count for summary in summaries}
         return 2 * sum(sidecar_sizes.values()) > sum(s.stored_byte_count for s in summaries)
 
-    def _receive_groups(self) -> list[GroupInput]:
-        """Return the groups that rank 0 has planned, or none once it has published the index."""
-        groups: list[GroupInput] = []
+    def _get_work_name(self, phase: str) -> str:
+        task_names = [task.name for task in self.plan.tasks]
+        return f"{SCAN_DIRECTORY}/{compute_key(self.plan.key, task_names, phase)}"
 
-        def read_groups() -> bool:
+    def _send_work(self, phase: str, items: Sequence[object]) -> None:
+        """Pass what rank 0 has planned for `phase` to the other ranks."""
+        if self.world_size > 1:
+            self.index_store.write_object(self._get_work_name(phase), encode_object(items))
+
+    def _receive_work(
+        self, phase: str, item_type: type[list[Result]], earlier_tasks: Sequence[Task]
+    ) -> list[Result]:
+        """Wait for `_send_work`. Return no items once rank 0 has published the index."""
+        items, name = list[Result](), self._get_work_name(phase)
+
+        def read_items() -> bool:
             try:
-                name = self._groups_name
-                groups.extend(read_task_results(name, self.index_store, list[GroupInput]))
+                items.extend(read_task_results(name, self.index_store, item_type))
             except CoordinationError:
                 return self._is_published()
             return True
 
-        self._wait_until(read_groups, self.plan.tasks)
-        return groups
+        self._wait_until(read_items, earlier_tasks)
+        return items
 
     def _is_published(self) -> bool:
         return distributed.check_published_key(self.plan, self.index_store)

@@ -40,7 +40,7 @@ class ExclusionTransfer:
         """
         matcher, parts, range_count = FileMatcher(old, new), [self.ranges], 0
         old_rows, new_rows = _FileRowReader(exclusions, old), _FileRowReader(self.target, new)
-        old_paths, may_be_rewritten = set(exclusions.paths), False
+        old_paths, versions, partial_indices = set(exclusions.paths), set[str](), []
         range_row_counts = np.diff(old_rows.ranges.count_rows_before(np.array(old.row_offsets)))
         for index, file in enumerate(old.files):
             if not (range_row_counts[index] or (file.row_count and exclusions.compiled_lists)):
@@ -59,18 +59,15 @@ class ExclusionTransfer:
                     "with weight=0, or start in a new checkpoint_location"
                 )
             if file.path in old_paths:
-                self.paths.update(new_file.path for new_file in new_files)
-                # An excluded file is usually deleted, so only an incomplete search leaves doubt.
-                if absent_file := new.absent_files.get(file.file_id):
-                    may_be_rewritten |= absent_file.is_edited and not absent_file.digest
-            elif (
-                not (new_files or matcher.may_be_rewritten(index))
-                or not (rows := old_rows.read_rows(index)).row_count
-            ):
+                versions.update(new_file.path for new_file in new_files)
                 continue
-            elif new_index is None:
+            if not (new_files or old.moves != new.moves):
+                continue
+            if not (rows := old_rows.read_rows(index)).row_count:
+                continue
+            partial_indices.append(index)
+            if new_index is None:
                 self.edited_paths.update(new_file.path for new_file in new_files)
-                may_be_rewritten |= matcher.may_be_rewritten(index)
             else:
                 start, stop = new.row_offsets[new_index : new_index + 2]
                 rows = rows.subtract_rows(new_rows.read_rows(new_index))
@@ -79,7 +76,18 @@ class ExclusionTransfer:
                 range_count += len(bounds) // 2
                 if exclusions.compiled_lists and range_count > MAX_UNCOMPILED_RANGE_COUNT:
                     raise self._create_long_list_error(exclusions)
-        self.edited_paths.update(f.path for f in new.files if may_be_rewritten and f.is_edited)
+        self.edited_paths |= matcher.find_move_targets(partial_indices, needs_evidence=False)
+        # An excluded file is usually deleted, so only evidence of its rows elsewhere is a refusal.
+        excluded_targets, other_targets = (
+            matcher.find_move_targets(indices, needs_evidence=True)
+            for indices in (
+                [index for index, file in enumerate(old.files) if file.path in old_paths],
+                [index for index, file in enumerate(old.files) if file.path not in old_paths],
+            )
+        )
+        # A version that has received the rows of other files cannot be excluded without them.
+        self.edited_paths |= excluded_targets | (versions & other_targets)
+        self.paths |= versions - other_targets
         self.ranges = RowRanges.from_union([*parts, new.select_file_rows(self.paths)])
 
     def subtract_transfer(self, other: "ExclusionTransfer") -> None:
@@ -93,8 +101,8 @@ class ExclusionTransfer:
         target, paths = self.target, self.paths.union(self.target.paths)
         if edited_paths := sorted(self.edited_paths - paths):
             raise ConfigurationError(
-                f"the job excludes rows of {len(edited_paths)} files that have since been edited, "
-                f"so their row IDs in the index {target.fingerprint} are unknown. Add "
+                f"the job excludes rows that {len(edited_paths)} edited, converted or resharded "
+                f"files may hold, at unknown row IDs of the index {target.fingerprint}. Add "
                 f"{edited_paths[:10]} to excluded_paths, or start in a new checkpoint_location"
             )
         ranges = RowRanges.from_union([self.ranges, RowRanges.decode(target.row_ranges)])

@@ -1,13 +1,13 @@
 """Gives the files of a build the IDs and subset values of the previous build's files."""
 
 from collections import defaultdict, deque
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from exactstream.formats.registry import remove_extension
-from exactstream.index.file_table import IndexedFile, compute_file_id
+from exactstream.formats.registry import find_format_by_extension
+from exactstream.index.file_table import IndexedFile, RowMove, compute_file_id
 from exactstream.index.subsets import extend_subset_parts
 
 
@@ -16,7 +16,6 @@ class PreviousFiles(NamedTuple):
 
     data_location: str = ""
     files: Sequence[IndexedFile] = ()
-    unreadable_ids: Sequence[int] = ()  # Of the files whose digest this build failed to compute.
 
     def list_absent_files(self, files: Sequence[IndexedFile]) -> list[IndexedFile]:
         """Return those whose ID none of `files` has."""
@@ -27,6 +26,9 @@ class PreviousFiles(NamedTuple):
         """Return the argument of `RowHasher`."""
         return {file.digest: file.row_count for file in self.files if file.digest}
 
+    def map_sample_digests(self) -> dict[int, IndexedFile]:
+        return {file.sample_digest: file for file in reversed(self.files) if file.digest}
+
 
 def identify_files(
     files: Sequence[IndexedFile],
@@ -34,38 +36,29 @@ def identify_files(
     data_location: str,
     previous: PreviousFiles,
 ) -> list[IndexedFile]:
-    """Return `files` with `file_id`, `subset_parts` and `is_edited`.
+    """Return `files` with `file_id`, `subset_parts` and an inherited `is_edited`.
 
     `prefix_digests` has each file's `RowHasher.prefix_digests`.
     """
     replaced_files = _find_replaced_files(files, data_location, previous)
     predecessors = _match_files(files, prefix_digests, replaced_files, previous.files)
     used_ids = {file.file_id for file in previous.files}
-    absent_files = previous.list_absent_files(list(predecessors.values()))
-    absent_ids = {file.file_id for file in absent_files}
-    absent_keys = {key for file in absent_files for key in list_edit_keys(file)}
-    # Any new file may hold earlier rows if all files were replaced, or if one was not recognizable.
-    is_rewritten = bool(absent_ids) and not any(file.row_count for file in predecessors.values())
-    is_rewritten |= not absent_ids.isdisjoint(previous.unreadable_ids)
     by_digest = {file.digest: file for file in reversed(previous.files)}
+    by_sample = previous.map_sample_digests()
     identified_files = []
     for index, (file, replaced) in enumerate(zip(files, replaced_files, strict=True)):
         if predecessor := predecessors.get(index):
-            file_id, is_edited = predecessor.file_id, predecessor.is_edited
+            file_id = predecessor.file_id
         else:
-            is_edited = file.row_count > 0 and (
-                is_rewritten
-                or not absent_keys.isdisjoint(list_edit_keys(file))
-                or (replaced is not None and replaced.file_id in absent_ids)
-            )
             file_id = compute_file_id(file.path, file.digest)
             while file_id in used_ids:  # An equal file had this path before it was renamed.
                 file_id = compute_file_id(file.path, file_id)
             used_ids.add(file_id)
         # An edited file is another file, but the rows at unchanged indices keep their values.
-        # So do the rows of a duplicate, whose original a later build may lack.
+        # So do the rows of a duplicate or a conversion, whose original a later build may lack.
         original = next(map(by_digest.get, reversed(prefix_digests[index])), None)
-        origin = predecessor or original or replaced
+        original = predecessor or original or _find_conversion_origin(file, by_sample)
+        origin, is_edited = original or replaced, bool(original and original.is_edited)
         parts = extend_subset_parts(origin, file) if origin else ()
         identified_files.append(
             replace(file, file_id=file_id, subset_parts=parts, is_edited=is_edited)
@@ -73,9 +66,29 @@ def identify_files(
     return identified_files
 
 
-def list_edit_keys(file: IndexedFile) -> list[str | int]:
-    """Return what an edit may preserve: the path without its extension, and the first 16 rows."""
-    return [remove_extension(file.path), *file.head_digests[1:2]]
+def _find_conversion_origin(
+    file: IndexedFile, by_sample_digest: Mapping[int, IndexedFile]
+) -> IndexedFile | None:
+    """Return the file in another format that has the row count and the sampled rows of `file`."""
+    origin = by_sample_digest.get(file.sample_digest)
+    if origin and find_format_by_extension(origin.path) != find_format_by_extension(file.path):
+        return origin
+    return None
+
+
+def mark_edited_files(
+    files: Sequence[IndexedFile], moves: Sequence[RowMove], previous: PreviousFiles
+) -> list[IndexedFile]:
+    """Set `is_edited` for the targets of this build's `moves` whose rows got new subset values."""
+    target_ids = {file_id for move in moves for file_id in move.target_ids}
+    digests, by_sample = previous.map_digests_to_row_counts(), previous.map_sample_digests()
+    return [
+        replace(file, is_edited=True)
+        if file.file_id in target_ids
+        and not (file.digest in digests or _find_conversion_origin(file, by_sample))
+        else file
+        for file in files
+    ]
 
 
 def _find_replaced_files(

@@ -41,6 +41,8 @@ class IndexedFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
         version_key: See `DataFile.compute_version_key`.
         is_edited: Whether it may hold rows that had other subset values in an earlier build. For
             an absent file without a digest, whether the search for it was incomplete.
+        sample_digest: Of the row count and the sampled rows' values. A conversion keeps it.
+        sample_key: Names the object with the file's sample. See `index/row_samples.py`.
     """
 
     path: str
@@ -54,6 +56,19 @@ class IndexedFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
     subset_parts: SubsetParts = ()
     version_key: int = 0
     is_edited: bool = False
+    sample_digest: int = 0
+    sample_key: int = 0
+
+
+class RowMove(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """Each file of `target_ids` may hold rows of each absent file of `origin_ids`.
+
+    Without `has_evidence`, the build could only not rule that out.
+    """
+
+    origin_ids: tuple[int, ...]
+    target_ids: tuple[int, ...]
+    has_evidence: bool = True
 
 
 def compute_file_offsets(files: Sequence[IndexedFile]) -> IntArray:
@@ -90,6 +105,7 @@ class FileTable(msgspec.Struct):
     imported_fingerprint: str = ""  # Of the last `previous_index` of this build or its ancestors.
     # The files of earlier builds that this one lacks, latest first. They may return.
     absent_files: list[IndexedFile] = []
+    moves: list[RowMove] = []  # Of this build and its ancestors, earliest first.
 
 
 class _HasFileTable(Protocol):

@@ -24,7 +24,7 @@ TOMBSTONES_NAME = "exactstream-tombstones"
 TAKEDOWN_LOCK_NAME = "exactstream-takedown-lock"
 INDEX_OBJECT_PATH = re.compile(
     rf"(^|/)({ROOT_NAME}|(tables|sidecars|scans)/[0-9a-f]{{32}}(/files|/root|/blocks-\d+)?"
-    rf"|{COPY_DIRECTORY}/[0-9a-f]{{32}}/(\d+(\.blocks)?|files)"
+    rf"|{COPY_DIRECTORY}/[0-9a-f]{{32}}/(\d+(\.blocks)?|files)|samples/[0-9a-f]{{16}}"
     rf"|{BACKUP_NAME}|{TOMBSTONES_NAME}|{TAKEDOWN_LOCK_NAME})\Z"
 )
 
@@ -122,6 +122,10 @@ def get_replaced_root_name(fingerprint: str) -> str:
 
 def get_copy_name(group_key: str, object_number: int) -> str:
     return f"{COPY_DIRECTORY}/{group_key}/{object_number}"
+
+
+def get_sample_name(sample_key: int) -> str:
+    return f"samples/{sample_key:016x}"
 
 
 def get_sidecar_prefix(path: str) -> str:

@@ -1,7 +1,7 @@
 """Finds the files and rows that two index builds have in common."""
 
 from collections import defaultdict, deque
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterable
 from functools import cached_property
 from operator import eq
 from posixpath import basename
@@ -38,6 +38,7 @@ class BuildFiles:
         self.has_previous_index = bool(table.imported_fingerprint)
         self.row_offsets = compute_file_offsets(self.files).tolist()
         self.absent_files = {file.file_id: file for file in table.absent_files}
+        self.moves = table.moves
         self.has_digests = any(file.digest for file in self.files)
 
     def get_url(self, file: IndexedFile) -> str | None:
@@ -46,7 +47,7 @@ class BuildFiles:
         return f"{store.location}/{remove_extension(file.path)}" if store else None
 
     def find_files(self, key: Hashable) -> list[int]:
-        """Return file indices by `get_url`, `_get_stem`, head digest, or `(size, row_count)`."""
+        """Return file indices by URL, stem, head digest, sample digest or `(size, row_count)`."""
         return self._indices_by_key.get(key, []) if key else []
 
     def select_file_rows(self, paths: set[str]) -> RowRanges:
@@ -59,7 +60,7 @@ class BuildFiles:
         indices = defaultdict(list)
         for index, f in enumerate(self.files):
             keys: list[Hashable] = [self.get_url(f), _get_stem(f), (f.size, f.row_count)]
-            for key in (*keys, *f.head_digests):
+            for key in (*keys, *f.head_digests, f.sample_digest):
                 indices[key].append(index)
         return indices
 
@@ -125,7 +126,7 @@ class FileMatcher:
         return None
 
     def list_edited_files(self, old_index: int, *, is_same_corpus: bool) -> list[IndexedFile]:
-        """Return the unmatched files that have the URL or the first 16 rows of file `old_index`.
+        """Return the unmatched files that are similar to, or have the URL of, file `old_index`.
 
         With `is_same_corpus`, an equal relative path suffices.
         """
@@ -135,17 +136,30 @@ class FileMatcher:
             path = remove_extension(old_file.path)
             equal_names = self._select_unmatched(new.find_files(_get_stem(old_file)))
             files += [file for file in equal_names if remove_extension(file.path) == path]
-        return files + self.list_files_with_equal_head(old_index)
+        return files + self.list_similar_files(old_index)
 
-    def may_be_rewritten(self, old_index: int) -> bool:
-        """Return whether a descendant build could not read file `old_index`, or has no old file."""
-        absent_file = self._new.absent_files.get(self._old.files[old_index].file_id)
-        return absent_file is not None and not (absent_file.digest and self._matches)
+    def list_similar_files(self, old_index: int) -> list[IndexedFile]:
+        """Return the unmatched files with the first 16 rows or the sample of file `old_index`."""
+        file = self._old.files[old_index]
+        keys = [*file.head_digests[1:2], file.sample_digest]
+        return self._select_unmatched([i for key in keys for i in self._new.find_files(key)])
 
-    def list_files_with_equal_head(self, old_index: int) -> list[IndexedFile]:
-        """Return the unmatched files that have the first 16 rows of file `old_index`."""
-        digests = self._old.files[old_index].head_digests
-        return self._select_unmatched(self._new.find_files(digests[1])) if digests[1:] else []
+    def find_move_targets(self, old_indices: Iterable[int], *, needs_evidence: bool) -> set[str]:
+        """Return the new build's paths to which rows of the files `old_indices` may have moved.
+
+        This follows the moves from the old build back to a common ancestor, and on to the new one.
+        """
+        old, new = self._old, self._new
+        shared_moves = set(old.moves).intersection(new.moves)
+        steps = [(move, move.target_ids, move.origin_ids) for move in reversed(old.moves)]
+        steps += [(move, move.origin_ids, move.target_ids) for move in new.moves]
+        file_ids, target_ids = {old.files[index].file_id for index in old_indices}, set[int]()
+        for move, from_ids, to_ids in steps:
+            is_followed = move not in shared_moves and (move.has_evidence or not needs_evidence)
+            if is_followed and not file_ids.isdisjoint(from_ids):
+                file_ids.update(to_ids)
+                target_ids.update(to_ids)
+        return {file.path for file in new.files if file.file_id in target_ids}
 
     def _select_unmatched(self, new_indices: list[int]) -> list[IndexedFile]:
         return [self._unmatched[index] for index in new_indices if index in self._unmatched]
@@ -211,6 +225,7 @@ def _scan_for_prefix(
     """Return False also if `file` has been taken down, or `prefix_options` cannot index it."""
     # An ordinary start does not need the indexer's modules.
     from exactstream.index.listing import DataFile
+    from exactstream.index.row_digests import RowHasher
     from exactstream.index.scan import scan_file
     from exactstream.index.selection.companions import look_up_companions
 
@@ -222,11 +237,12 @@ def _scan_for_prefix(
     store = cast(Store, _PrefixStore(store))
     try:
         if prefix.digest:
-            row_counts = {prefix.digest: prefix.row_count}
-            return bool(scan_file(data_file, prefix_options, row_counts, store).prefix_digests)
+            hasher = RowHasher({prefix.digest: prefix.row_count})
+            return bool(scan_file(data_file, prefix_options, hasher, store).prefix_digests)
         # Index version 1 has no `prefer_in_place`, and always behaved as if it were set.
         variants = {prefix_options, replace(prefix_options, prefer_in_place=True)}
-        return any(scan_file(data_file, o, {}, store).checksum == prefix.checksum for o in variants)
+        scans = (scan_file(data_file, options, RowHasher({}), store) for options in variants)
+        return any(scan.checksum == prefix.checksum for scan in scans)
     except (DataError, FileNotFoundError):
         return False
 
@@ -251,9 +267,9 @@ def find_shared_file(
             return new.files[new_index].path
     for index in unmatched_indices:
         # An edited or undecided file may repeat rows at unknown indices.
-        if files := matcher.list_files_with_equal_head(index):
+        if files := matcher.list_similar_files(index):
             return files[0].path
         file = matcher.undecided_files.get(index)
         if file and file.size == old.files[index].size:  # Most corpora have some equal names.
             return file.path
-    return None
+    return min(matcher.find_move_targets(range(len(old.files)), needs_evidence=True), default=None)

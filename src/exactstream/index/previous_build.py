@@ -23,6 +23,7 @@ from exactstream.index.listing import DataFile
 from exactstream.index.reader import Index, open_index
 from exactstream.index.recovery import recover_build
 from exactstream.index.row_digests import RowHasher
+from exactstream.index.row_samples import write_samples
 from exactstream.index.scan import (
     SCAN_DIRECTORY,
     TaskContext,
@@ -102,7 +103,7 @@ class DigestTask(NamedTuple):
         return sum(file.size for file in self.files)
 
     def compute_results(self, context: TaskContext) -> list[IndexedFile]:
-        results, row_id = [], self.first_row_id
+        results, samples, row_id = [], {}, self.first_row_id
         with (
             self._open_index(context, None) as old_index,
             self._open_index(context, context.inputs.data_location) as moved_index,
@@ -110,14 +111,18 @@ class DigestTask(NamedTuple):
             for file in self.files:
                 paths = self._iterate_candidate_paths(file)
                 candidates = chain([(old_index, file.path)], ((moved_index, p) for p in paths))
-                hashed = (_try_hashing_file(*pair, file, row_id) for pair in candidates)
-                last_files = self.added_files[-_MAX_LARGER_CANDIDATE_COUNT - 1 :]
-                larger_count = sum(added.size > file.size for added in last_files)
-                missing_file = replace(file, is_edited=larger_count > _MAX_LARGER_CANDIDATE_COUNT)
-                results.append(next(filter(None, hashed), missing_file))
+                hashers = (_try_hashing_file(*pair, file, row_id) for pair in candidates)
+                if hasher := next(filter(None, hashers), None):
+                    results.append(replace(file, **hasher.get_digests()))
+                    samples[hasher.digest] = hasher.encode_sample()
+                else:
+                    last_files = self.added_files[-_MAX_LARGER_CANDIDATE_COUNT - 1 :]
+                    count = sum(added.size > file.size for added in last_files)
+                    results.append(replace(file, is_edited=count > _MAX_LARGER_CANDIDATE_COUNT))
                 row_id += file.row_count
                 context.report_bytes(file.size)
-        return results
+        sample_key = write_samples(context.index_store, samples)
+        return [replace(file, sample_key=sample_key) for file in results]
 
     def _open_index(self, context: TaskContext, data_location: Location | None) -> Index:
         return open_index(
@@ -139,8 +144,8 @@ class DigestTask(NamedTuple):
 
 def _try_hashing_file(
     index: Index, path: str, file: IndexedFile, first_row_id: int
-) -> IndexedFile | None:
-    """Return `file` with its digests, or None unless its copy and `path` hold all of its blocks."""
+) -> RowHasher | None:
+    """Hash the rows of `file`. Return None unless its copy and `path` hold all of its blocks."""
     size, hasher = 0, RowHasher({})
     with suppress(FileNotFoundError):  # A file that was copied whole needs no original.
         size = index.data_store.get_object_size(path)
@@ -154,7 +159,7 @@ def _try_hashing_file(
             batch_size = _BLOCKS_PER_REQUEST
     except DataError:
         return None
-    return replace(file, digest=hasher.digest, head_digests=hasher.head_digests)
+    return hasher
 
 
 def iterate_file_blocks(index: Index, start_row_id: int, stop_row_id: int) -> Iterator[Block]:
@@ -193,7 +198,5 @@ def read_previous_files(
         return PreviousFiles()
     files = list(iterate_task_results(digest_tasks, index_store, list[IndexedFile]))
     return PreviousFiles(
-        build.root.data_location,
-        (files or build.table.files) + build.table.absent_files,
-        [file.file_id for file in files if not file.digest],
+        build.root.data_location, (files or build.table.files) + build.table.absent_files
     )

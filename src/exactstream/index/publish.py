@@ -13,9 +13,8 @@ from exactstream.formats.registry import TOKEN_FORMATS
 from exactstream.index import layout
 from exactstream.index.build_plan import BuildPlan, iterate_scanned_files
 from exactstream.index.distributed import check_published_key
-from exactstream.index.file_table import FileTable, IndexedFile, encode_file_table
+from exactstream.index.file_table import FileTable, encode_file_table
 from exactstream.index.pages import RECORD_SIZE, ROW_COUNT, pack_columns
-from exactstream.index.previous_build import read_previous_files
 from exactstream.index.recovery import write_file_table
 from exactstream.index.scan import ScannedFile, compute_key
 from exactstream.index.shuffled.objects import iterate_copy_objects
@@ -38,12 +37,13 @@ ScannedObjects = Iterable[tuple[FileRecord, ScannedFile]]
 
 def publish_index(
     plan: BuildPlan,
-    files: list[IndexedFile],
+    table: FileTable,
     summaries: Sequence[ScannedFile],
     copy: layout.CopyLayout | None,
     store: Store,
 ) -> None:
-    """Write the tables and then the root. `files` and `summaries` come from `collect_files`."""
+    """Write the tables and then the root. `summaries` come from `collect_files`."""
+    files = table.files
     root = layout.Root(plan.key, plan.data_location, store.location, files[0].path, copy=copy)
     root.file_count, root.row_count = len(files), sum(file.row_count for file in files)
     root.token_row_count = sum(s.row_count for s in summaries if s.format_name in TOKEN_FORMATS)
@@ -69,9 +69,6 @@ def publish_index(
 
     blocks_per_page = root.blocks_per_segment * root.segments_per_page
     _write_pages(_iterate_pages(objects, blocks_per_page), root, store)
-    imported_fingerprint = plan.previous_build.imported_fingerprint if plan.previous_build else ""
-    previous = read_previous_files(plan.previous_build, plan.digest_tasks, store)
-    table = FileTable(plan.options, files, imported_fingerprint, previous.list_absent_files(files))
     check_published_key(plan, store)
     write_file_table(store, root, encode_file_table(table))
     _keep_replaced_root(store, root.fingerprint)

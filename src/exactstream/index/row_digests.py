@@ -4,25 +4,27 @@ The *digest* of a file's first n rows is the XXH3-64 of row n, seeded with the d
 before it. It depends on neither the file's path and compression, nor its blocks and copies.
 """
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import cache
 from itertools import repeat
+from typing import Any
 
 import msgspec
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from exactstream.formats.base import Block, BlockDecoder, Buffer, Payload, ReadOptions
-from exactstream.formats.json_rows import WHITESPACE, JsonLinesDecoder
+from exactstream.formats.base import Block, BlockDecoder, Payload, ReadOptions
+from exactstream.formats.json_rows import WHITESPACE, JsonLinesDecoder, decode_line
 from exactstream.formats.registry import load_format
 from exactstream.formats.sized_rows import SampleDecoder
 from exactstream.formats.token_blocks import TokenLayout
+from exactstream.index.row_samples import compute_value_digests, get_sample_stride
 
 _encode_row = msgspec.msgpack.Encoder(enc_hook=np.ndarray.tobytes).encode
 
 
 class RowHasher:
-    """Computes a file's digest, and finds the earlier files whose rows it begins with.
+    """Computes a file's digest and sample, and finds the earlier files whose rows it begins with.
 
     Attributes:
         digest: Of all rows so far.
@@ -41,18 +43,53 @@ class RowHasher:
         self.digest = 0
         self.head_digests: tuple[int, ...] = ()
         self.prefix_digests: list[int] = []
+        self._sample: list[tuple[int, int]] = []
+        self._next_sampled_index = 0
+
+    def encode_sample(self) -> bytes:
+        """Return the file's entry of `Samples`."""
+        return np.array(self._sample, "<i8").tobytes()
+
+    def get_digests(self) -> dict[str, Any]:
+        """Return the fields of `IndexedFile` that the rows determine."""
+        row_digests = np.array([self.row_count, *(pair[0] for pair in self._sample)], "<i8")
+        return {
+            "digest": self.digest,
+            "head_digests": self.head_digests,
+            "sample_digest": xxh3_64_intdigest(row_digests.data),
+        }
 
     def add_block(self, block: Block, payload: Payload) -> None:
         """Hash the file's next block. `payload` holds all of its extents."""
-        self.add_rows(iterate_row_contents(block, payload))
+        decoder = _create_decoder(block.file.format_name)
+        if isinstance(decoder, JsonLinesDecoder):
+            self.add_lines(decoder.extract_lines(block, payload))
+        elif isinstance(decoder, SampleDecoder):
+            # Without the path, which a WebDataset row would have as a value.
+            codec = decoder.get_codec(msgspec.structs.replace(block.file, path=""))
+            rows = decoder.split_block(block, payload)
+            if isinstance(codec, TokenLayout):
+                dtype = codec.dtype
+                if not dtype.isnative:
+                    rows = [np.frombuffer(row, dtype).byteswap().tobytes() for row in rows]
+                self.add_rows(rows, lambda index: np.frombuffer(rows[index], dtype.type))
+            else:
+                self.add_rows(rows, lambda index: codec.decode_row(rows[index]))
+        else:
+            values = next(decoder.open_blocks([(block, payload)])).rows.decode_rows()[0]
+            self.add_rows(list(map(_encode_row, values)), values.__getitem__)
 
     def add_lines(self, lines: Iterable[bytes]) -> None:
         """Hash the next rows of JSON Lines."""
-        self.add_rows(_strip_lines(lines))
+        rows = list(map(bytes.rstrip, lines, repeat(WHITESPACE)))
+        self.add_rows(rows, lambda index: decode_line(rows[index]))
 
-    def add_rows(self, contents: Iterable[Buffer]) -> None:
-        """Hash the file's next rows, given in the form that `iterate_row_contents` yields."""
+    def add_rows(self, contents: Sequence[bytes], decode_row: Callable[[int], Any]) -> None:
+        """Hash the file's next rows. `decode_row` takes an index into `contents`."""
         digest, row_count = self.digest, self.row_count
+        while (index := self._next_sampled_index - row_count) < len(contents):
+            self._sample.append(compute_value_digests(contents, index, decode_row))
+            self._next_sampled_index += get_sample_stride(self._next_sampled_index)
         find_row_count = self._previous_row_counts.get
         for content in contents:
             digest = xxh3_64_intdigest(content, digest)
@@ -63,23 +100,6 @@ class RowHasher:
                 self.head_digests += (digest & 0xFFFFFFFF,)
                 self._next_head_row_count *= 16
         self.digest, self.row_count = digest, row_count
-
-
-def iterate_row_contents(block: Block, payload: Payload) -> Iterator[Buffer]:
-    """Yield the bytes that identify each row: its line, its stored bytes, or its column values."""
-    decoder = _create_decoder(block.file.format_name)
-    if isinstance(decoder, JsonLinesDecoder):
-        return _strip_lines(decoder.extract_lines(block, payload))
-    if not isinstance(decoder, SampleDecoder):
-        return map(_encode_row, next(decoder.open_blocks([(block, payload)])).rows.decode_rows()[0])
-    codec, rows = decoder.get_codec(block.file), decoder.split_block(block, payload)
-    if isinstance(codec, TokenLayout) and not codec.dtype.isnative:
-        return (np.frombuffer(row, codec.dtype).byteswap().tobytes() for row in rows)
-    return iter(rows)
-
-
-def _strip_lines(lines: Iterable[bytes]) -> Iterator[bytes]:
-    return map(bytes.rstrip, lines, repeat(WHITESPACE))
 
 
 @cache

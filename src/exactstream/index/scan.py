@@ -40,6 +40,7 @@ from exactstream.index.layout import (
 from exactstream.index.listing import DataFile
 from exactstream.index.pages import COLUMN_COUNT, describe_block
 from exactstream.index.row_digests import RowHasher
+from exactstream.index.row_samples import write_samples
 from exactstream.index.temporary_files import open_temporary_file
 from exactstream.storage import Location, ObjectChangedError, StorageOptions, Store, open_object
 from exactstream.threads import map_requests
@@ -113,13 +114,17 @@ class ScanTask(NamedTuple):
         return sum(file.size for file in self.files)
 
     def compute_results(self, context: TaskContext) -> list[ScannedFile]:
-        """Scan the files, and store their sidecars."""
+        """Scan the files, and store their sidecars and samples."""
         inputs, data_store, index_store, report_bytes = context
-        row_counts = inputs.previous_row_counts
-        return [
-            scan_file(file, self.options, row_counts, data_store, index_store, report_bytes)
-            for file in self.files
-        ]
+        results, samples = [], {}
+        for file in self.files:
+            hasher = RowHasher(inputs.previous_row_counts)
+            results.append(
+                scan_file(file, self.options, hasher, data_store, index_store, report_bytes)
+            )
+            samples[hasher.digest] = hasher.encode_sample()
+        sample_key = write_samples(index_store, samples)
+        return [msgspec.structs.replace(result, sample_key=sample_key) for result in results]
 
 
 class ScannedFile(msgspec.Struct, array_like=True, gc=False):
@@ -140,6 +145,8 @@ class ScannedFile(msgspec.Struct, array_like=True, gc=False):
     digest: int = 0
     head_digests: tuple[int, ...] = ()
     prefix_digests: list[int] = []
+    sample_digest: int = 0
+    sample_key: int = 0
 
     @classmethod
     def from_indexed_file(cls, file: IndexedFile, format_name: str, context: bytes) -> ScannedFile:
@@ -153,6 +160,8 @@ class ScannedFile(msgspec.Struct, array_like=True, gc=False):
             digest=file.digest,
             head_digests=file.head_digests,
             prefix_digests=[file.digest] * (file.row_count > 0),
+            sample_digest=file.sample_digest,
+            sample_key=file.sample_key,
         )
 
     def get_blocks(self) -> IntArray:
@@ -294,7 +303,7 @@ class _Sidecar:
 def scan_file(
     file: DataFile,
     options: ScanOptions,
-    previous_row_counts: Mapping[int, int],
+    hasher: RowHasher,
     data_store: Store,
     index_store: Store | None = None,
     report_bytes: ReportBytes = lambda _: None,
@@ -306,7 +315,6 @@ def scan_file(
     with ExitStack() as resources:
         sidecar = _Sidecar(resources, file.path)
         stream = resources.enter_context(_ProgressReader(data_store, file, report_bytes))
-        hasher = RowHasher(previous_row_counts)
         scan = FileScan(
             stream,
             file.size,
@@ -438,6 +446,5 @@ def _collect_blocks(
 
     hashed = result.set_blocks(iterate_records())
     result.context, result.prefix_digests = scan.file_context, hasher.prefix_digests
-    result.digest, result.head_digests = hasher.digest, hasher.head_digests
     result.checksum = xxhash.xxh3_64_intdigest(hashed, xxhash.xxh3_64_intdigest(result.context))
-    return result
+    return msgspec.structs.replace(result, **hasher.get_digests())
