@@ -70,7 +70,8 @@ An edited file is a new file, so its rows can change subsets. Only the last opti
 | Mark every new file of a build that also loses one | It misses less, but refuses subsets after any takedown that comes with new data. |
 | Mark a new file with the path or first 16 rows of an absent one, and refuse a `subset` of it | Chosen. All new files are marked if no file remains, or if an upgrade cannot find a file of an older index. |
 
-The file table keeps absent files, so one that returns has its ID and values again.
+The file table keeps absent files, so one that returns has its ID and values again. A search by content has since
+replaced the first 16 rows: see [moved-rows.md](moved-rows.md).
 
 Matching unrelated builds stopped after three failed scans, and reported "no shared file". Four short files with a
 common header row then hid a fifth that had grown. The limit now applies only to tables without digests, and
