@@ -165,6 +165,17 @@ def test_exclusions_follow_moves_through_builds_and_locations():
     assert list_refused_paths("second", "job") == ["b.jsonl", "x.jsonl"]
 
 
+def test_exclusions_refuse_a_resharded_corpus_until_its_index_names_the_previous_one():
+    rebuild_index()
+    run_job(Source("index", excluded_paths=["a.jsonl"]), 0)
+    write_files({"a.jsonl": [], "x.jsonl": A[20:], "z.jsonl": NEW})
+    build_index("data", "second")
+    with pytest.raises(ConfigurationError, match="with previous_index"):
+        run_job("second")
+    build_index("data", "second", previous_index="index")
+    assert list_refused_paths("second", "job") == ["x.jsonl"]
+
+
 def test_rollback_to_the_build_before_a_merge_is_refused_without_the_merged_files():
     rebuild_index()
     run_job("index", 1)

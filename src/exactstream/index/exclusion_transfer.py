@@ -50,13 +50,15 @@ class ExclusionTransfer:
                 new_files = matcher.list_edited_files(index, is_same_corpus=is_same_corpus)
             else:
                 new_files = [new.files[new_index]]
-            if index in matcher.undecided_files:
+            if index in matcher.undecided_files or (
+                is_same_corpus and not new_files and matcher.is_unsearched(index)
+            ):
                 raise ConfigurationError(
                     f"the job excludes rows of {file.path!r} in the index "
-                    f"{exclusions.fingerprint}, which stores no digests to compare it "
-                    "with this source's files of that name or size. Build this source's index with "
-                    "previous_index. If the corpora are unrelated, add that index to the mixture "
-                    "with weight=0, or start in a new checkpoint_location"
+                    f"{exclusions.fingerprint}, and no digests show whether this source's files "
+                    "hold them. Build this source's index with previous_index. If the corpora are "
+                    "unrelated, give this source a new name and add that index to the mixture with "
+                    "weight=0, or start in a new checkpoint_location"
                 )
             if file.path in old_paths:
                 versions.update(new_file.path for new_file in new_files)

@@ -144,6 +144,12 @@ class FileMatcher:
         keys = [*file.head_digests[1:2], file.sample_digest]
         return self._select_unmatched([i for key in keys for i in self._new.find_files(key)])
 
+    def is_unsearched(self, old_index: int) -> bool:
+        """Return whether the new build has files that no build has compared with `old_index`."""
+        return self._old.files[old_index].file_id not in self._new.absent_files and any(
+            file.file_id not in self._old.absent_files for file in self._unmatched.values()
+        )
+
     def find_move_targets(self, old_indices: Iterable[int], *, needs_evidence: bool) -> set[str]:
         """Return the new build's paths to which rows of the files `old_indices` may have moved.
 
