@@ -5,21 +5,12 @@ import threading
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
-from contextlib import ExitStack, suppress
 from types import TracebackType
 from typing import Any, NoReturn, Self
 
 from exactstream.batch import Batch, find_boundary
-from exactstream.checkpoint.records import (
-    SAVED_MODEL_STEP_KEY,
-    STATE_DICT_METADATA,
-    Checkpoint,
-    encode_metadata,
-)
-from exactstream.checkpoint.run_log import NO_CHECKPOINT
-from exactstream.coordination.transport.network import RestartRequest, start_coordinator_process
+from exactstream.checkpoint.records import Checkpoint, encode_metadata
 from exactstream.errors import ConfigurationError
-from exactstream.ipc.child_process import ChildProcess
 from exactstream.metrics import LoaderMetrics
 from exactstream.options import LoaderOptions, PackingOptions, Source
 from exactstream.order.state import JobSettings
@@ -31,11 +22,7 @@ from exactstream.runtime.lifecycle import OTHER_PROCESS_MESSAGE, is_failure
 from exactstream.runtime.metrics import collect_metrics
 from exactstream.runtime.resources import LoaderResources
 from exactstream.runtime.run import Run
-from exactstream.runtime.state_dict import (
-    create_state_dict,
-    find_state_dict_checkpoint,
-    get_checkpoint_id,
-)
+from exactstream.runtime.state_dict import StateDictTracker, create_state_dict
 from exactstream.storage import Location
 from exactstream.validation import check_integer, check_number, check_optional_count, check_type
 
@@ -128,15 +115,9 @@ class Loader:
         topology = configuration.resolve_topology(rank, world_size, replica_index, replica_count)
         self.rank, self.world_size = topology.rank, topology.world_size
         self.replica_index, self.replica_count = topology.replica_index, topology.replica_count
-        self._is_state_loaded = self._is_stop_requested = False
-        self._state_metadata: dict[str, Any] = dict(STATE_DICT_METADATA)
+        self._is_stop_requested = False
         self._pass_tracker = misuse.PassTracker(epoch_count)
-        with (
-            broadcast_errors(topology, options, checkpoint_location, saves_checkpoints),
-            ExitStack() as cleanup,
-        ):
-            if coordinator := start_coordinator_process(topology.worker, topology.worker_count):
-                cleanup.callback(coordinator.close)
+        with broadcast_errors(topology, options, checkpoint_location, saves_checkpoints):
             batch_size, batch_size_changes = configuration.describe_batch_sizes(global_batch_size)
             job = JobSettings(
                 sources=(),
@@ -169,25 +150,13 @@ class Loader:
                 saves_checkpoints=saves_checkpoints,
                 supersede=bool(supersede),
             )
-            cleanup.callback(self._resources.close)
-            cleanup = cleanup.pop_all()
-        with cleanup:
-            self._start_run(None, coordinator)
-            cleanup.pop_all()
+        self._state = StateDictTracker(self._resources)
+        self._start_run(None)
 
     @property
     def resumed_checkpoint(self) -> Checkpoint | None:
         """The checkpoint from which this run started."""
-        try:
-            self._run.lifecycle.wait_until_started()
-        except ConfigurationError:
-            # The arguments may be valid for the state that `load_state_dict` has yet to select.
-            store = self._resources.checkpoint_store
-            may_load_state = self._resources.saves_checkpoints and not self._is_state_loaded
-            if store and may_load_state and (latest := find_state_dict_checkpoint(store)):
-                return latest
-            raise
-        return self._run.resumed_checkpoint
+        return self._state.find_resumed_checkpoint(self._run)
 
     @property
     def global_batch_size(self) -> int:
@@ -255,9 +224,7 @@ class Loader:
             self._needs_world_size_check = not misuse.check_detected_world_size(self.world_size)
         if not self._run.delivery.has_iterated:
             misuse.check_caller()
-            self._run.lifecycle.wait_until_started()
-            if self._resources.saves_checkpoints and not self._is_state_loaded:
-                misuse.check_implicit_resume(self.resumed_checkpoint)
+            self._state.check_implicit_resume(self._run)
         if (entry := self._run.delivery.take_step()) is None:
             raise StopIteration
         return Batch(entry.step, entry.collated, self._batch_owner)
@@ -319,7 +286,7 @@ class Loader:
         checkpoint = self.resumed_checkpoint
         if self._run.delivery.has_iterated:
             checkpoint = self.save_checkpoint(
-                self._state_metadata, after_batch=after_batch
+                self._state.metadata, after_batch=after_batch
             ).result()
         return create_state_dict(checkpoint)
 
@@ -333,8 +300,7 @@ class Loader:
         Raises:
             ConfigurationError: `state` is not a result of `state_dict`.
         """
-        get_checkpoint_id(state)
-        self._state_metadata[SAVED_MODEL_STEP_KEY] = int(state["step"])
+        self._state.mark_saved(state)
 
     def load_state_dict(self, state: Mapping[str, Any] | None) -> None:
         """Resume from the result of `state_dict`, or from step 0 if it is None.
@@ -348,24 +314,13 @@ class Loader:
             CheckpointError: The location lacks that checkpoint, or it has expired.
             RolledBackError: Loading `state` would undo a rollback.
         """
-        if self._run.delivery.has_iterated:
-            raise ConfigurationError("load_state_dict must be called before the first batch")
-        if self._resources.checkpoint_store is None:
-            raise ConfigurationError("load_state_dict needs a checkpoint_location")
-        checkpoint_id = NO_CHECKPOINT if state is None else get_checkpoint_id(state)
-        with suppress(ConfigurationError):  # The arguments contradict the latest checkpoint.
-            self._run.lifecycle.wait_until_started(may_restart=True)
-        is_refused = not self._run.lifecycle.is_started
-        resumed_id = create_state_dict(self._run.resumed_checkpoint)["checkpoint_id"]
-        if is_refused or checkpoint_id != resumed_id:
+        if (checkpoint_id := self._state.choose_restart(self._run, state)) is not None:
             if not self._finalizer.detach():
                 raise ConfigurationError("the loader is closed")
-            self._run.close(RestartRequest() if is_refused else None)
-            topology = self._resources.topology
-            coordinator = start_coordinator_process(topology.worker, topology.worker_count)
-            self._start_run(checkpoint_id, coordinator)
+            self._run.close_for_restart()
+            self._start_run(checkpoint_id)
             self._run.lifecycle.wait_until_started()
-        self._is_state_loaded = True
+        self._state.is_loaded = True
 
     def request_stop(self) -> None:
         """Make all workers agree on a step after which `should_stop` is True.
@@ -399,8 +354,12 @@ class Loader:
         if self._finalizer.detach():
             _close_resources(self._run, self._resources, error)
 
-    def _start_run(self, checkpoint_id: str | None, coordinator: ChildProcess | None) -> None:
-        self._run = Run(self._resources, checkpoint_id, coordinator)
+    def _start_run(self, checkpoint_id: str | None) -> None:
+        try:
+            self._run = Run(self._resources, checkpoint_id)
+        except BaseException:
+            self._resources.close()
+            raise
         if self._is_stop_requested:
             self._run.request_stop()
         self._batch_owner = object()

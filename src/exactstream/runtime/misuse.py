@@ -6,7 +6,6 @@ from collections.abc import Iterator
 from typing import Self
 
 from exactstream.batch import Batch
-from exactstream.checkpoint.records import Checkpoint, is_state_dict_metadata
 from exactstream.errors import ConfigurationError
 from exactstream.runtime.environment import count_data_loader_workers, find_process_group_size
 
@@ -33,16 +32,6 @@ def check_caller() -> None:
             return
         if message := _UNSAFE_CALLERS.get(module_name):
             raise ConfigurationError(message)
-
-
-def check_implicit_resume(checkpoint: Checkpoint | None) -> None:
-    """Raise unless `checkpoint` was committed after its model checkpoint."""
-    if checkpoint and is_state_dict_metadata(checkpoint.metadata):
-        raise ConfigurationError(
-            f"the latest checkpoint (step {checkpoint.step}) was saved by state_dict, and the "
-            "model checkpoint that refers to it may not exist. Before the first batch, call "
-            "load_state_dict with the state stored with the model, or with None for a new model"
-        )
 
 
 def check_data_loader_worker(*, saves_checkpoints: bool) -> None:

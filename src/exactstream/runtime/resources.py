@@ -9,7 +9,9 @@ from msgspec.structs import replace
 
 from exactstream.batch import collate_step
 from exactstream.checkpoint.exclusions import extend_exclusions
+from exactstream.coordination.transport.network import start_coordinator_process
 from exactstream.index.exclusions import ExclusionRequest
+from exactstream.ipc.child_process import ChildProcess
 from exactstream.options import LoaderOptions, Source
 from exactstream.order.defaults import choose_split_count
 from exactstream.order.state import JobSettings
@@ -23,7 +25,7 @@ from exactstream.validation import check_integer
 
 
 class LoaderResources:
-    """Starts the pipeline process, and opens the indexes and the checkpoint store.
+    """Starts the child processes, and opens the indexes and the checkpoint store.
 
     `job` lacks `sources` and `default_split_count`, which depend on the indexes. `pipeline.job`
     has them. The keyword arguments are those of `Loader`.
@@ -52,6 +54,9 @@ class LoaderResources:
             transform, job.packing, options.transform, sources
         )
         with ExitStack() as cleanup:
+            self._coordinator = start_coordinator_process(topology.worker, topology.worker_count)
+            if self._coordinator:
+                cleanup.callback(self._coordinator.close)
             self.launcher = PipelineLauncher(
                 caller, options, topology.replica_index, topology.replica_count
             )
@@ -96,3 +101,8 @@ class LoaderResources:
             )
             self.collate_step = partial(collate_step, copy_tokenizers(collate)) if collate else None
             self.close = cleanup.pop_all().close
+
+    def take_coordinator_process(self) -> ChildProcess | None:
+        """Return the process for a new run's coordinator, if it needs one."""
+        process, self._coordinator, topology = self._coordinator, None, self.topology
+        return process or start_coordinator_process(topology.worker, topology.worker_count)

@@ -9,9 +9,8 @@ from functools import partial
 from exactstream.checkpoint.records import Checkpoint, CheckpointEntry
 from exactstream.checkpoint.skip_replay import ReplayTask
 from exactstream.coordination.messages import CheckpointKey, CursorReport, Heartbeat, RunSettings
-from exactstream.coordination.transport.network import NetworkThread
+from exactstream.coordination.transport.network import NetworkThread, RestartRequest
 from exactstream.errors import DataError, LaunchError, TooManyBadRowsError
-from exactstream.ipc.child_process import ChildProcess
 from exactstream.metrics import Stall, ThreadTimer
 from exactstream.order.events import PlannerEvent, SequencerEvent
 from exactstream.order.state import JobSettings, JobState, OmittedSteps, ResumeBlocks
@@ -48,12 +47,7 @@ class Run:
     The consumer's thread calls the first group of methods, the network thread the second.
     """
 
-    def __init__(
-        self,
-        resources: LoaderResources,
-        checkpoint_id: str | None,
-        coordinator_process: ChildProcess | None,
-    ) -> None:
+    def __init__(self, resources: LoaderResources, checkpoint_id: str | None) -> None:
         topology, timeouts = resources.topology, resources.options.timeouts
         self.resumed_checkpoint: Checkpoint | None = None
         self.run_number = 0
@@ -86,7 +80,7 @@ class Run:
             self,
             rendezvous,
             run_log,
-            coordinator_process,
+            resources.take_coordinator_process(),
             LateArrivalCheck(resources, settings, rendezvous, self.lifecycle).check_launch,
         )
         self._network.start()
@@ -135,6 +129,9 @@ class Run:
                 self._stop_threads(error or self.lifecycle.error, release_seconds)
         if checkpoint_error and not error:
             raise checkpoint_error
+
+    def close_for_restart(self) -> None:
+        self.close(None if self.lifecycle.is_started else RestartRequest())
 
     def _choose_checkpoint_timeout(
         self, error: BaseException | None, is_exiting: bool

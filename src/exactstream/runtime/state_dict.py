@@ -1,13 +1,20 @@
-"""The reference to a checkpoint that `Loader.state_dict` returns."""
+"""The reference to a checkpoint that `Loader.state_dict` returns, and how a run resumes it."""
 
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import Any
 
 from exactstream.checkpoint.log import read_last_record
-from exactstream.checkpoint.records import Checkpoint, is_state_dict_metadata
+from exactstream.checkpoint.records import (
+    SAVED_MODEL_STEP_KEY,
+    STATE_DICT_METADATA,
+    Checkpoint,
+    is_state_dict_metadata,
+)
 from exactstream.checkpoint.run_log import NO_CHECKPOINT
 from exactstream.errors import ConfigurationError
-from exactstream.storage import Store
+from exactstream.runtime.resources import LoaderResources
+from exactstream.runtime.run import Run
 
 _STATE_VERSION = 1
 
@@ -20,13 +27,6 @@ def create_state_dict(checkpoint: Checkpoint | None) -> dict[str, Any]:
     }
 
 
-def find_state_dict_checkpoint(store: Store) -> Checkpoint | None:
-    """Return the latest checkpoint of `store` if `Loader.state_dict` saved it."""
-    record = read_last_record(store)
-    latest = record.latest.to_checkpoint() if record and record.latest else None
-    return latest if latest and is_state_dict_metadata(latest.metadata) else None
-
-
 def get_checkpoint_id(state: Mapping[str, Any]) -> str:
     checkpoint_id = state.get("checkpoint_id") if isinstance(state, Mapping) else None
     if not isinstance(checkpoint_id, str) or state.get("version") != _STATE_VERSION:
@@ -37,3 +37,63 @@ def get_checkpoint_id(state: Mapping[str, Any]) -> str:
             f"state mismatch: checkpoint has step {step_text}, state has {state.get('step')!r}"
         )
     return checkpoint_id
+
+
+class StateDictTracker:
+    """What a loader remembers of the calls of its `state_dict` methods.
+
+    Attributes:
+        metadata: That of the next checkpoint of `state_dict`.
+        is_loaded: Whether `load_state_dict` has returned.
+    """
+
+    def __init__(self, resources: LoaderResources) -> None:
+        self.metadata: dict[str, Any] = dict(STATE_DICT_METADATA)
+        self.is_loaded = False
+        self._resources = resources
+
+    def mark_saved(self, state: Mapping[str, Any]) -> None:
+        get_checkpoint_id(state)
+        self.metadata[SAVED_MODEL_STEP_KEY] = int(state["step"])
+
+    def find_resumed_checkpoint(self, run: Run) -> Checkpoint | None:
+        try:
+            run.lifecycle.wait_until_started()
+        except ConfigurationError:
+            # The arguments may be valid for the state that `load_state_dict` has yet to select.
+            store = self._resources.checkpoint_store
+            record = read_last_record(store) if store and self._may_load_state() else None
+            latest = record.latest.to_checkpoint() if record and record.latest else None
+            if self._needs_state(latest):
+                return latest
+            raise
+        return run.resumed_checkpoint
+
+    def check_implicit_resume(self, run: Run) -> None:
+        """Raise unless the resumed checkpoint was loaded, or committed after its model's."""
+        run.lifecycle.wait_until_started()
+        if (checkpoint := run.resumed_checkpoint) and self._needs_state(checkpoint):
+            raise ConfigurationError(
+                f"the latest checkpoint (step {checkpoint.step}) was saved by state_dict, and the "
+                "model checkpoint that refers to it may not exist. Before the first batch, call "
+                "load_state_dict with the state stored with the model, or with None for a new model"
+            )
+
+    def choose_restart(self, run: Run, state: Mapping[str, Any] | None) -> str | None:
+        """Return the checkpoint ID of `state`, or None if `run` has started from it."""
+        if run.delivery.has_iterated:
+            raise ConfigurationError("load_state_dict must be called before the first batch")
+        if self._resources.checkpoint_store is None:
+            raise ConfigurationError("load_state_dict needs a checkpoint_location")
+        checkpoint_id = NO_CHECKPOINT if state is None else get_checkpoint_id(state)
+        with suppress(ConfigurationError):  # The arguments contradict the latest checkpoint.
+            run.lifecycle.wait_until_started(may_restart=True)
+        resumed_id = create_state_dict(run.resumed_checkpoint)["checkpoint_id"]
+        return None if run.lifecycle.is_started and checkpoint_id == resumed_id else checkpoint_id
+
+    def _may_load_state(self) -> bool:
+        return self._resources.saves_checkpoints and not self.is_loaded
+
+    def _needs_state(self, checkpoint: Checkpoint | None) -> bool:
+        is_state_dict = checkpoint is not None and is_state_dict_metadata(checkpoint.metadata)
+        return is_state_dict and self._may_load_state()
