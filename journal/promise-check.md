@@ -334,7 +334,7 @@ tokens of the generated corpus must arrive once. A model that wrote none of the 
 | The second read of a row with an unpicklable result raises after an outage, although steps are queued. | Lifecycles | Fixed later: see the last table of this section. |
 | In one failed launch of about 330, a replica named the exit of its shared pipeline process instead of the cause. | Lifecycles | Documented |
 | JSON Lines that is converted to Parquet under another stem gets new subset values, without a refusal. | Direct | Documented |
-| If a skip covers an epoch's last step with `drop_last`, `loader.dropped_row_ids` reports the dropped rows again after a resume. | Direct | Open |
+| If a skip covers an epoch's last step with `drop_last`, `loader.dropped_row_ids` reports the dropped rows again after a resume. | Direct | Fixed: see [future-entries.md](future-entries.md). |
 
 The long checks had drifted from the product, because only their samples run in CI. The sequential model did not
 list the dropped rest of a partly skipped row (3 of 3,000 schedules), and the programs forbade weights that apply

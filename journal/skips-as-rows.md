@@ -49,6 +49,7 @@ but a pass that starts after the change has other positions.
 A schedule entry within one round's length after a skip counted as another order, which changed earlier steps
 (seed 239 of `tests.histories`). Only an entry in the round of the last skipped item can affect that item, so the
 comparison now ends with that round. If the batch size is a multiple of `split_count`, no later step shares it.
+That now applies to order 2 only: see [future-entries.md](future-entries.md).
 
 Sending each worker only its own splits' withheld rows was considered and not built. A rebalance or a tail moves
 positions to other ranks, so the planner would have to send the rest with a phase change. The workers also read

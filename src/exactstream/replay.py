@@ -24,7 +24,7 @@ from exactstream.checkpoint.history import CheckpointHistory
 from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.records import CheckpointEntry, Skip
-from exactstream.checkpoint.skips import RunOrder, SkipStore, list_withheld_skips
+from exactstream.checkpoint.skips import RunOrder, SkipStore, list_saved_skips, list_withheld_skips
 from exactstream.errors import CheckpointError, ConfigurationError, DataError, TransformError
 from exactstream.index import Index
 from exactstream.index.exclusions import ExclusionRequest
@@ -192,7 +192,7 @@ class StepReplayer:
                 "that checkpoint was deleted because of retained_checkpoint_count"
             )
         stop, exclusions = following.state, following.state.exclusions
-        skips = tuple(skip for skip in entry.skips if skip.is_omitted(stop))
+        skips = list_saved_skips(entry, stop)
         if step >= stop.step and all(map(self._skip_store.find_resolution, entry.skips)):
             skips = list_withheld_skips(self._skip_store.select_skips(entry, change.settings))
         if previous is None:

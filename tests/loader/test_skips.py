@@ -29,30 +29,7 @@ from exactstream.order.state import OmittedSteps
 from exactstream.replay import StepReplayer
 from exactstream.storage import open_store
 from tests.support.loader_jobs import create_corpus, run_ranks
-
-
-def run_steps(arguments, step_count=None, **changes):
-    """Return the row IDs by step, and a checkpoint after them."""
-    with Loader(**arguments | changes) as loader:
-        steps = {batch.step: batch.row_ids for batch in islice(loader, step_count)}
-        return steps, loader.save_checkpoint().result()
-
-
-def skip_steps(arguments, checkpoint, steps):
-    location = arguments["checkpoint_location"]
-    roll_back_to_checkpoint(location, checkpoint.checkpoint_id, skip_steps=steps)
-
-
-def list_row_ids(steps, omitted_steps=()):
-    return sorted(i for step, ids in steps.items() if step not in omitted_steps for i in ids)
-
-
-def roll_back_finished_job(arguments, skipped_steps):
-    """Return all steps after step 2, to which the job is then rolled back."""
-    _, checkpoint = run_steps(arguments, 2)
-    steps, _ = run_steps(arguments)
-    skip_steps(arguments, checkpoint, skipped_steps)
-    return steps
+from tests.support.skip_jobs import list_row_ids, roll_back_finished_job, run_steps, skip_steps
 
 
 @pytest.mark.parametrize("unchanged_step_count", [None, 1])
@@ -307,22 +284,6 @@ def test_a_schedule_can_change_the_batch_size_right_after_the_skips(arguments):
     expected = [row_id for step, ids in steps.items() if not 6 <= step < 9 for row_id in ids]
     assert [row_id for row_ids in resized.values() for row_id in row_ids] == expected
     assert len(resized[9]) == 32
-
-
-@pytest.mark.parametrize(("split_count", "entry_step"), [(16, 8), (32, 8), (48, 9), (80, 10)])
-def test_a_weight_after_the_round_of_the_skips_changes_no_earlier_step(
-    tmp_path, arguments, split_count, entry_step
-):
-    def create_mixture(weight):
-        return {"web": Source(web_index), "code": Source(code_index, weight)}
-
-    web_index, code_index = arguments["index_location"], create_corpus(tmp_path / "code", 70)
-    arguments |= {"index_location": create_mixture(1), "split_count": split_count}
-    original = roll_back_finished_job(arguments, range(4, 8))
-    steps, _ = run_steps(arguments, index_location=create_mixture({0: 1, entry_step: 3}))
-    kept_steps = [2, 3, *range(8, entry_step)]
-    assert [steps[step] for step in kept_steps] == [original[step] for step in kept_steps]
-    assert list_row_ids(steps) == list_row_ids(original, range(4, 8))
 
 
 def test_skips_name_the_rows_of_the_run_that_delivered_them(arguments):

@@ -167,7 +167,9 @@ class SimulatedConsumer:
         self._enter_state("restart prefetch" if self._pipeline else "start prefetch")
         self._pipeline = SimulatedPipeline(self._process, state, generation, job)
         self.exclusion_levels = self._pipeline.exclusion_levels
-        self.omitted_steps = {k for s in state.omitted_steps for k in range(s.start, s.stop)}
+        self.withheld_steps = {k: 0 for s in state.omitted_steps for k in range(s.start, s.stop)}
+        for skip in state.phase.deferred_skips:
+            self.withheld_steps |= dict.fromkeys(range(skip.start, skip.stop), skip.withheld_step)
         self._boundary = self._pipeline.boundary
         self._replayed_steps.clear()
 

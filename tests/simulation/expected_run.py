@@ -33,14 +33,15 @@ class ExpectedState(NamedTuple):
 
 
 class ExpectedRun:
-    def __init__(self, start, settings, omitted_rows):
-        """`omitted_rows` has the rows to withhold by step, for the steps that this run omits."""
+    def __init__(self, start, settings, skipped_rows, withheld_steps):
+        """`withheld_steps` maps each omitted step to the step from which its rows are withheld."""
         self._settings = settings
         model = start.model.create_copy()
-        if added_steps := omitted_rows.keys() - model.omitted_steps:
-            model.restart_round()
-        for step in sorted(added_steps):
-            model.omit_step(step, omitted_rows[step] if step >= start.step else [])
+        skips = [
+            (withheld_steps[step], step, skipped_rows[step] if step >= start.step else [])
+            for step in sorted(withheld_steps.keys() - model.omitted_steps)
+        ]
+        model.set_skips(skips, settings, start.step)
         model.start_run(settings, start.step)
         self._states = {0: start._replace(model=model)}  # By step count.
         self._lookahead_model = model.create_copy()

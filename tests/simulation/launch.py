@@ -140,7 +140,7 @@ class Launch:
         if not is_last and random.random() < 0.1:
             retained_ids = self.simulation.monitor.list_retained_ids()
             requested_id = random.choice([NO_CHECKPOINT, *retained_ids])
-        job = self.simulation.workload.draw_settings(has_all_sources=is_last)
+        job = self.simulation.draw_job(requested_id, has_all_sources=is_last)
         world_size = random.choice([1, 1, 2, 2, 2, 2, 3, 3, 3, 5])
         replica_count = 2 if world_size < 3 and random.random() < 0.2 else 1
         return RunSettings(job, world_size, replica_count, not is_read_only, requested_id)

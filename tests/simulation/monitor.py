@@ -63,6 +63,7 @@ class RunHistory:
         self.run_number = 0
         self.resumed_id = None
         self.resumed = self.job = self.expected = None
+        self.skipped_tokens = set()
         self.members = {}
         self.step_counts = defaultdict(dict)  # By key and worker, for reports without a refusal.
         self.committed_entries = {}
@@ -144,7 +145,7 @@ class Monitor:
         check_equal(checkpoint_id, run.resumed_id, "promise 2: the resumed checkpoint")
         check_equal(run_number, run.run_number, "run_number")
         if run.expected is None:
-            self._apply_skips(run, process.consumer.omitted_steps)
+            self._apply_skips(run, process.consumer.withheld_steps)
 
     def check_step(self, run, worker, index, step):
         """Check a worker's step `index`, counted from the run's start. None is the job's end."""
@@ -165,6 +166,9 @@ class Monitor:
         dropped = [item for item in expected.dropped_items if item.split_id % world_size == rank]
         dropped_ids = {position for item in dropped for position, _ in item.tokens}
         check_equal(set(step.dropped_row_ids), dropped_ids, "promise 7: the dropped rows")
+        if step.step not in run.resumed.skipped_rows:
+            tokens = {(*item[:2], *token) for item in expected.items for token in item.tokens}
+            check_equal(tokens & run.skipped_tokens, set(), f"skipped tokens in step {step.step}")
         self._simulation.statistics["steps checked"] += 1
 
     def check_stop(self, run, step, should_stop):
@@ -202,15 +206,20 @@ class Monitor:
         run.resumed_id, run.resumed = checkpoint_id, self.checkpoints[checkpoint_id]
         run.job = set_exclusion_levels(run.launch.settings.job, exclusion_levels)
 
-    def _apply_skips(self, run, omitted_steps):
-        """The run may choose which skipped steps to omit. The others must have the skipped rows."""
+    def _apply_skips(self, run, withheld_steps):
+        """The run may choose which skipped steps to omit, and from which step to withhold each.
+
+        The others must have the skipped rows, and `check_step` finds those that arrive earlier.
+        """
         state, skipped_rows = run.resumed.state, run.resumed.skipped_rows
-        run.expected = ExpectedRun(state, run.job, {k: skipped_rows[k] for k in omitted_steps})
+        run.expected = ExpectedRun(state, run.job, skipped_rows, withheld_steps)
         for step, rows in skipped_rows.items():
             if step >= state.step:
-                kind = "omitted" if step in omitted_steps else "consumed"
+                run.skipped_tokens |= {(*row[:3], offset) for row in rows for offset in row[-1]}
+                kind = "omitted" if step in withheld_steps else "consumed"
+                kind = "deferred" if withheld_steps.get(step, 0) > state.step else kind
                 self._simulation.statistics[f"skipped steps: {kind}"] += 1
-                if step not in omitted_steps:
+                if step not in withheld_steps:
                     check_equal(run.expected.list_rows(step), rows, f"the skipped step {step}")
 
     def _list_skipped_rows(self, saved, step, object_names):
@@ -237,8 +246,9 @@ class Monitor:
             self.replayed_jobs[step].append(run.job)
         if origin.expected is None:  # No worker has shown which steps it omits.
             skips = SkipStore(self).select_skips(origin.record.latest, origin.record.settings)
-            steps = [range(skip.start, skip.stop) for skip in skips if skip.is_withheld]
-            self._apply_skips(origin, set().union(*steps))
+            withheld = (skip for skip in skips if skip.is_withheld)
+            steps = {k: s.withheld_step for s in withheld for k in range(s.start, s.stop)}
+            self._apply_skips(origin, steps)
         return origin.expected.list_rows(step)
 
     def _apply_record(self, record, creator):

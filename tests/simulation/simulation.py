@@ -17,6 +17,7 @@ _HANG_SECONDS = 1000  # Longer than any chain of faults and timeouts.
 
 class Simulation:
     has_retention = True
+    order_versions = (1, 2, 3)
 
     def __init__(self, seed):
         self.random = random.Random(seed)
@@ -25,7 +26,7 @@ class Simulation:
         self.trace = []
         self.launches = []
         self.addresses = {}
-        self.workload = Workload(self.random)
+        self.workload = Workload(self.random, self.order_versions)
         self.monitor = Monitor(self)
         self.faults = FaultInjector(self)
         self._max_latency_seconds = self.random.choice([0.002, 0.02, 0.06])
@@ -33,6 +34,9 @@ class Simulation:
     @property
     def can_start_launch(self):
         return len(self.launches) < _MAX_LAUNCH_COUNT
+
+    def draw_job(self, requested_checkpoint_id, *, has_all_sources):
+        return self.workload.draw_settings(has_all_sources=has_all_sources)
 
     def draw_latency(self):
         return self._max_latency_seconds * self.random.random() ** 3

@@ -39,9 +39,9 @@ def omit_exclusions(settings):
 class Workload:
     """A job of about ten steps, so that most steps are near a rebalance or an epoch's end."""
 
-    def __init__(self, random):
+    def __init__(self, random, order_versions=(1, 2, 3)):
         self._random = random
-        self.order_version = random.choice([1, 2, 3])
+        self.order_version = random.choice(order_versions)
         is_mixture, is_packed = random.random() < 0.35, random.random() < 0.35
         names = ["a", "b", "c"][: random.randint(2, 3)] if is_mixture else ["default"]
         packing = (

@@ -46,3 +46,19 @@ def draw_row_changes(generator, settings, exclusion_levels):
         transform_version=generator.choice([None, None, None, "v1", "v2"]),
         accepted_transform_versions=(None, "v1", "v2"),
     )
+
+
+def add_schedule_entry(generator, settings, step, max_batch_size):
+    """Give `step` an entry in the schedule of the batch size, or of one weight of a mixture."""
+
+    def add_entry(changes, value):
+        return tuple(sorted((dict(changes) | {step: value}).items()))
+
+    if not settings.is_mixture or generator.random() < 0.3:
+        changes = add_entry(settings.batch_size_changes, generator.randint(1, max_batch_size))
+        return replace(settings, batch_size_changes=changes)
+    sources = list(settings.sources)
+    index = generator.randrange(len(sources))
+    changes = add_entry(sources[index].weight_changes, generator.choice(WEIGHTS))
+    sources[index] = replace(sources[index], weight_changes=changes)
+    return replace(settings, sources=tuple(sources))

@@ -49,6 +49,7 @@ class BaseModel:
 
     known_names = frozenset()  # Of the sources that some run has had.
     omitted_steps = frozenset()
+    deferred_skips = ()  # (withheld step, omitted step, rows) of rows that are not yet withheld.
 
     def __init__(self, sources, split_count, sequence_length=None):
         self.sources = dict(sorted(sources.items()))
@@ -127,15 +128,30 @@ class BaseModel:
         return Item(name, source.epoch, split_id, tokens)
 
     def get_next_step(self, step):
-        return next(k for k in itertools.count(step) if k not in self.omitted_steps)
+        return next(k for k in itertools.count(step) if not self.is_omitted(k))
 
-    def omit_step(self, step, rows):
-        """Before `start_run`, withhold `rows`: (source, epoch, position, identity, offsets)."""
-        self.omitted_steps |= {step}
-        for name, *row in rows:
-            source = self.sources[name]
-            source.withhold_tokens(*row)
-            source.set_variant(source.variant)
+    def is_omitted(self, step):
+        return step in self.omitted_steps or any(step == skip[1] for skip in self.deferred_skips)
+
+    def set_skips(self, skips, settings, step):
+        """Before `start_run`, replace the `deferred_skips`, and withhold the rows that are due."""
+        started = self.create_copy()
+        self.deferred_skips = skips
+        started.set_sources(settings, self.get_next_step(step))
+        self.weight_step = started.weight_step
+        self.withhold_due_rows()
+
+    def withhold_due_rows(self):
+        """A deferred skip's rows are (source, epoch, position, identity, offsets)."""
+        due = [skip for skip in self.deferred_skips if skip[0] <= self.weight_step]
+        self.deferred_skips = [skip for skip in self.deferred_skips if skip not in due]
+        for _, step, rows in due:
+            self.restart_round()
+            self.omitted_steps |= {step}
+            for name, *row in rows:
+                source = self.sources[name]
+                source.withhold_tokens(*row)
+                source.set_variant(source.variant)
 
     def restart_round(self):
         self.remaining_slots = []
@@ -175,36 +191,54 @@ class SequentialModel(BaseModel):
     period = 1
     settings = None
     weight_changes = ()  # (item, step) of each change that is still to come.
+    order_version = 3
 
     def start_run(self, settings, step):
         """Apply the `JobSettings` of a run that starts with `step`."""
         self.set_variants(settings)
         mix, stop_items = (self.get_shares(), self.period), self.list_stop_items()
         self.settings, has_other_items = settings, self.set_item_format(settings)
-        steps = {s for source in settings.sources for s, _ in source.weight_changes if s >= step}
-        steps |= {
-            s
-            for s, _ in settings.batch_size_changes
-            if s >= step and self.compute_period(s) != self.compute_period(s - 1)
-        }
-        sizes = [
-            get_batch_size(settings, k) * (k not in self.omitted_steps)
-            for k in range(max(steps, default=0))
-        ]
-        changes = {self.next_item + sum(sizes[step:s]): s for s in sorted(steps)}
-        self.weight_changes = list(changes.items())
-        if self.next_item in changes:
+        self.plan_changes(step)
+        if self.list_stop_items() == [self.next_item]:
             self.set_mix(step - 1)
             is_pending = stop_items == [self.next_item] and not has_other_items
             if is_pending and (self.get_shares(), self.period) == mix:
                 return
             self.weight_changes = self.weight_changes[1:]
-        self.set_mix(self.get_next_step(step))
+        self.set_mix(step - 1)
+        if mix[0] or self.get_shares() or not step or self.order_version < 3:  # Or it has ended.
+            self.set_mix(self.get_next_step(step))
         if has_other_items or (self.get_shares(), self.period) != mix:
             self.reset_placement()
         if self.list_stop_items() != stop_items:
             self.remaining_slots = []
         self.start_passes()
+
+    def plan_changes(self, step):
+        """Find the item of each change, given that `step` starts with the next item."""
+        settings, self.reference = self.settings, (step, self.next_item)
+        steps = {s for source in settings.sources for s, _ in source.weight_changes}
+        steps |= {withheld_step for withheld_step, _, _ in self.deferred_skips}
+        for s, _ in settings.batch_size_changes:
+            if self.compute_period(s) != self.compute_period(s - 1):
+                steps.add(s)
+        changes = {
+            self.next_item + sum(map(self.count_step_items, range(step, s))): s
+            for s in sorted(steps)
+            if s >= step
+        }
+        self.weight_changes = list(changes.items())
+
+    def count_step_items(self, step):
+        return 0 if self.is_omitted(step) else get_batch_size(self.settings, step)
+
+    def start_job_epoch(self):
+        step, item = self.reference
+        while item < self.next_item:
+            item += self.count_step_items(step)
+            step += item <= self.next_item or not self.settings.drop_last
+        self.next_item += -self.next_item % self.split_count
+        self.plan_changes(step)
 
     def compute_period(self, step):
         batch_size = get_batch_size(self.settings, step)
@@ -266,25 +300,28 @@ class SequentialModel(BaseModel):
         if self.list_stop_items() == [self.next_item]:
             (_, step), *self.weight_changes = self.weight_changes
             self.set_mix(step)
+            self.withhold_due_rows()
         elif not self.end_passes():
             stale = [n for n in shares if self.sources[n].was_in_tail > self.sources[n].is_in_tail]
             slots = self.list_round_slots()
-            exhausted = stale or self.list_exhausted_sources(slots)
-            self.remaining_slots = [] if exhausted else slots
+            count = min((stop - self.next_item for stop in self.list_stop_items()), default=None)
+            required_slots = slots if self.order_version >= 3 else slots[:count]
+            exhausted = stale or self.list_exhausted_sources(required_slots)
+            self.remaining_slots = [] if exhausted else slots[:count]
             for name in exhausted:
                 self.rebalance_source(name)
         elif self.is_mixture:
             self.set_sources(self.settings, self.weight_step)
+            self.withhold_due_rows()
         elif not self.sources["default"].positions.start:
-            self.next_item += -self.next_item % self.split_count
+            self.start_job_epoch()
         if (self.get_shares(), self.period) != (shares, period):
             self.reset_placement()
         self.start_passes()
 
     def list_round_slots(self):
-        """Return the slots up to the end of the round, a change of weights or a tail's end."""
-        counts = [stop_item - self.next_item for stop_item in self.list_stop_items()]
-        count = min([self.split_count - self.next_item % self.split_count, *counts])
+        """Return the slots up to the end of the round or of a tail."""
+        count = self.split_count - self.next_item % self.split_count
         tails = {
             name: sum(self.count_items(name, split_id) for split_id in range(self.split_count))
             for name, source in self.sources.items()
@@ -328,6 +365,8 @@ class SequentialModel(BaseModel):
 
 
 class SequentialModelV2(SequentialModel):
+    order_version = 2
+
     def compute_period(self, step):
         """The period divides the batch sizes of all steps."""
         return math.gcd(*map(super().compute_period, [0, *dict(self.settings.batch_size_changes)]))

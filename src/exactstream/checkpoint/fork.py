@@ -20,7 +20,7 @@ from exactstream.checkpoint.log import (
 )
 from exactstream.checkpoint.manifest import add_manifest, read_settings_changes
 from exactstream.checkpoint.records import Checkpoint, ForkRecord
-from exactstream.checkpoint.skips import SkipStore
+from exactstream.checkpoint.skips import SkipStore, list_saved_skips
 from exactstream.errors import ConfigurationError
 from exactstream.storage import Location, StorageOptions, Store, open_store
 
@@ -80,7 +80,8 @@ def _has_objects_of_a_run(store: Store) -> bool:
 
 def _copy_checkpoint(source: Store, checkpoint_id: str, target: Store) -> ForkRecord:
     """Write the checkpoint's objects to `target`, and return the record that commits them."""
-    entry, manifest = read_checkpoint(source, read_last_record(source), checkpoint_id)
+    last = read_last_record(source)
+    entry, manifest = read_checkpoint(source, last, checkpoint_id)
     writer_id = secrets.token_hex(16)
     object_id = names.create_checkpoint_id(entry.step, 0, 0, writer_id)
     objects, segment = PendingObjects(), None
@@ -93,9 +94,10 @@ def _copy_checkpoint(source: Store, checkpoint_id: str, target: Store) -> ForkRe
     reference, _ = add_manifest(objects, object_id, manifest)
     objects.write_objects(target)
     fingerprints = {phase.settings.fingerprint for phase in manifest.state.phase.sources}
-    exclusions = read_exclusions(source, read_last_record(source), manifest.state.exclusions)
+    exclusions = read_exclusions(source, last, manifest.state.exclusions)
     fingerprints.update(excluded.fingerprint for excluded in exclusions.values())
-    skip_names = SkipStore(source).iterate_object_names(entry.skips)
+    skips = {*entry.skips, *list_saved_skips(entry, manifest.state)}
+    skip_names = SkipStore(source).iterate_object_names(skips)
     for name in {*map(names.get_file_table_name, fingerprints), *skip_names}:
         with suppress(FileNotFoundError):
             target.write_object(name, source.read_object(name))

@@ -54,8 +54,9 @@ class Skip(Struct, frozen=True):
     """Skipped steps whose rows are stored under `key`. See `checkpoint.skips`.
 
     Attributes:
-        withheld_step: The step at which a run with another order began to withhold the rows.
+        withheld_step: The step from which a run with another order withholds the rows.
         is_passed: Whether the cursors have passed all withheld rows, so that no run reads them.
+        rollback_step: The step of the checkpoint to which a rollback added this skip.
     """
 
     start: int
@@ -63,13 +64,14 @@ class Skip(Struct, frozen=True):
     key: str
     withheld_step: int | None = None
     is_passed: bool = False
+    rollback_step: int = 0
 
     @property
     def is_withheld(self) -> bool:
         return self.withheld_step is not None
 
     def is_omitted(self, state: JobState) -> bool:
-        return any((s.start, s.stop) == (self.start, self.stop) for s in state.omitted_steps)
+        return any((s.start, s.stop) == (self.start, self.stop) for s in state.withheld_steps)
 
 
 class CheckpointEntry(Struct, frozen=True):

@@ -2,6 +2,8 @@
 
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from exactstream.checkpoint.corpora import JobExclusions
 from exactstream.checkpoint.manifest import Manifest
 from exactstream.checkpoint.records import CheckpointEntry, Skip
@@ -18,11 +20,7 @@ class ResumePoint(NamedTuple):
 
 
 class Resumption:
-    """One run's resume of `entry`. `add_result` must follow each point that has a replay.
-
-    Attributes:
-        skips: Those of the run's checkpoints, once a point without a replay was created.
-    """
+    """One run's resume of `entry`. `add_result` must follow each point that has a replay."""
 
     def __init__(
         self,
@@ -33,7 +31,7 @@ class Resumption:
         exclusions: JobExclusions,
     ) -> None:
         self.skip_store = skip_store
-        self.skips: tuple[Skip, ...] = ()
+        self._skips: tuple[Skip, ...] = ()
         self._entry = entry
         self._state, self._saved_settings = manifest.state, manifest.settings_changes[-1].settings
         self._settings = settings
@@ -50,11 +48,18 @@ class Resumption:
         entry, skip_store, settings = self._entry, self.skip_store, self._settings
         if self._resolvers:
             return ResumePoint(entry, *self._resolvers[0].create_task(settings))
-        self.skips = skip_store.mark_passed_skips(
+        self._skips = skip_store.mark_passed_skips(
             skip_store.select_skips(entry, settings), self._state
         )
-        run = RunOrder(entry.step, settings, self._exclusions, list_withheld_skips(self.skips))
+        run = RunOrder(entry.step, settings, self._exclusions, list_withheld_skips(self._skips))
         return ResumePoint(entry, skip_store.resume_state(run, self._saved_settings, self._state))
+
+    def list_checkpoint_skips(self, state: JobState) -> tuple[Skip, ...]:
+        """Return the skips of the run's checkpoint with `state`. Deferred ones remain pending."""
+        return tuple(
+            skip if skip.is_omitted(state) else replace(skip, withheld_step=None)
+            for skip in self._skips
+        )
 
     def add_result(self, result: ReplayResult) -> None:
         self._resolvers[0].add_result(result)

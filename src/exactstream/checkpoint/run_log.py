@@ -387,5 +387,5 @@ class RunLog:
             manifest=reference,
             bad_row_segment=segment,
             root_run_number=parent.root_run_number if parent else self.run_number,
-            skips=self._resumption.skips if self._resumption else (),
+            skips=self._resumption.list_checkpoint_skips(state) if self._resumption else (),
         )

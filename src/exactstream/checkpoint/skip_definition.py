@@ -20,7 +20,13 @@ from exactstream.checkpoint.records import (
     Skip,
     StartRecord,
 )
-from exactstream.checkpoint.skips import RunOrder, SkipDefinition, SkipStore, list_withheld_skips
+from exactstream.checkpoint.skips import (
+    RunOrder,
+    SkipDefinition,
+    SkipStore,
+    list_saved_skips,
+    list_withheld_skips,
+)
 from exactstream.checkpoint.step_settings import find_settings
 from exactstream.errors import ConfigurationError, DamagedCheckpointError
 from exactstream.order.row_ranges import RowRanges
@@ -76,7 +82,10 @@ def add_skipped_steps(
     skip_store, state = SkipStore(store), manifest.state
     runs = [
         RunOrder(
-            entry.step, manifest.settings_changes[-1].settings, state.exclusions, applied_skips
+            entry.step,
+            manifest.settings_changes[-1].settings,
+            state.exclusions,
+            list_saved_skips(entry, state),
         )
     ]
     first_run_index, origin = 0, manifest
@@ -93,9 +102,8 @@ def add_skipped_steps(
                     first_run_index, origin = len(runs), read_manifest(store, resumed)
             runs.append(run)
     entry = upgrade_skips(skip_store, entry, manifest, state.exclusions, runs[0].settings)
-    for run in reversed(runs):
-        for skip in run.withheld_skips:
-            entry = _repeat_skip(skip_store, entry, skip, steps)
+    for skip in runs[-1].withheld_skips:
+        entry = _repeat_skip(skip_store, entry, skip, steps)
     saved, skips = origin.settings_changes[-1].settings, list(entry.skips)
 
     def has_branch_rows(skip: Skip) -> bool:
@@ -151,7 +159,7 @@ def _repeat_skip(
     overlap = (max(skip.start, steps.start), min(skip.stop, steps.stop))
     existing = [other for other in entry.skips if other.key == skip.key]
     added = (
-        Skip(*bounds, skip.key, None if is_origin else entry.step)
+        Skip(*bounds, skip.key, None if is_origin else entry.step, rollback_step=entry.step)
         for bounds in _list_undefined_steps(entry.step, existing, [overlap])
     )
     return replace(entry, skips=(*entry.skips, *added))

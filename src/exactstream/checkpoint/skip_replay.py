@@ -8,6 +8,8 @@ from msgspec import Struct
 from exactstream.checkpoint.records import Skip
 from exactstream.checkpoint.skips import SkippedSource, SkipResolution, SkipStore
 from exactstream.errors import ConfigurationError
+from exactstream.order.changes import find_weight_step
+from exactstream.order.schedule_base import compute_shares
 from exactstream.order.state import JobSettings, JobState
 from exactstream.order.step_rows import decode_fragments, encode_fragments, list_positions
 
@@ -79,13 +81,9 @@ class SkipResolver:
             for index, source in enumerate(state.phase.sources)
             if (parts := self._fragments[source.settings.name])
         }
-        active = {s.name for s in self._saved_settings.sources if s.get_weight(state.step - 1)}
-        has_ended = state.step < self._definition.stop
-        return SkipResolution(sources, has_ended or active <= _list_finished_sources(state))
-
-
-def _list_finished_sources(state: JobState) -> set[str]:
-    return {source.settings.name for source in state.phase.sources if source.is_finished}
+        has_ended = state.step < self._definition.stop or not compute_shares(state.phase.sources)
+        weight_step = find_weight_step(self._saved_settings, state.phase, state.step - 1)
+        return SkipResolution(sources, has_ended, weight_step)
 
 
 def _find_missing_argument(replayed: JobSettings, own: JobSettings, state: JobState) -> str | None:
@@ -93,7 +91,7 @@ def _find_missing_argument(replayed: JobSettings, own: JobSettings, state: JobSt
     if replayed.transform_version != own.transform_version:
         return f"the transform with transform_version={replayed.transform_version!r}"
     own_sources = {source.name: source for source in own.sources}
-    finished_names = _list_finished_sources(state)
+    finished_names = {source.settings.name for source in state.phase.sources if source.is_finished}
     for source in replayed.sources:
         weights = [source.get_weight(state.step)]
         weights += [weight for step, weight in source.weight_changes if step > state.step]

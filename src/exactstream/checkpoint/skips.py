@@ -2,9 +2,11 @@
 
 A rollback stores a `SkipDefinition`. The next run replays it and stores a `SkipResolution`. A run
 that has the same order as the definition consumes the steps without delivering them, so all other
-steps keep their rows. Any other run withholds the stored rows and omits the steps' numbers.
+steps keep their rows. Any other run withholds the stored rows and omits the steps' numbers. If its
+order differs only from a later step on, it withholds them from there, and earlier steps stay equal.
 """
 
+import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
@@ -19,18 +21,19 @@ from exactstream.checkpoint.names import SKIP_DIRECTORY, SKIPPED_ROW_DIRECTORY
 from exactstream.checkpoint.records import CheckpointEntry, Skip
 from exactstream.errors import ConfigurationError, DamagedCheckpointError
 from exactstream.order import step_rows
-from exactstream.order.comparison import have_same_steps
+from exactstream.order.comparison import find_differing_step, find_step_after_round
 from exactstream.order.resume import create_resumed_state
-from exactstream.order.row_changes import restart_round
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import (
+    DeferredSkip,
     JobSettings,
     JobState,
     OmittedSteps,
     Phase,
     SourcePhase,
     SourceSettings,
+    WithheldRows,
 )
 from exactstream.storage import Store
 
@@ -82,7 +85,8 @@ class SkipResolution(Struct, frozen=True):
     """The result of replaying a `SkipDefinition`."""
 
     sources: dict[str, SkippedSource]
-    is_exhausted: bool  # Whether the scheduled sources ended, after which later weights apply.
+    is_exhausted: bool  # Whether the job ended. Any later schedule entry could then continue it.
+    weight_step: int = 0  # Whose weights the last step had. They can have applied early.
 
 
 class SkipStore:
@@ -97,7 +101,7 @@ class SkipStore:
     def add_definition(self, definition: SkipDefinition) -> Skip:
         key = encoding.compute_checksum(data := encoding.encode_object(definition))
         self._definitions[key], self._unwritten[f"{SKIP_DIRECTORY}/{key}"] = definition, data
-        return Skip(definition.start, definition.stop, key)
+        return Skip(definition.start, definition.stop, key, rollback_step=definition.runs[0].step)
 
     def add_resolution(self, skip: Skip, resolution: SkipResolution) -> None:
         self._resolutions[skip.key] = resolution
@@ -143,10 +147,19 @@ class SkipStore:
         A skip gets a `withheld_step` if that run's order would have other rows in its steps.
         """
         skips = [s for s in entry.skips if s.is_withheld or s.stop > entry.step]
-        # Withholding the rows of one skip changes the order for all others.
-        while moved := next((s for s in skips if self._has_other_rows(s, skips, settings)), None):
-            skips[skips.index(moved)] = replace(moved, withheld_step=entry.step)
-        return tuple(skips)
+        pending_indices = [index for index, skip in enumerate(skips) if not skip.is_withheld]
+        while True:  # Withholding the rows of one skip changes the order for all others.
+            for index in pending_indices:
+                skip = skips[index]
+                step = self._find_withheld_step(skip, list_withheld_skips(skips), settings)
+                if step is None:
+                    continue
+                step = max(step, entry.step)
+                if skip.withheld_step is None or step < skip.withheld_step:
+                    skips[index] = replace(skip, withheld_step=step)
+                    break
+            else:
+                return tuple(skips)
 
     def mark_passed_skips(self, skips: Iterable[Skip], state: JobState) -> tuple[Skip, ...]:
         return tuple(
@@ -162,25 +175,24 @@ class SkipStore:
         Raises:
             ConfigurationError: The settings of `run` would repeat or lose rows.
         """
-        parts: defaultdict[str, list[IntArray]] = defaultdict(list)
         row_counts: Counter[tuple[int, int]] = Counter()  # Skips of two branches can share bounds.
+        fragments, deferred_skips = {}, []
         for skip in run.withheld_skips:
-            fragments = dict(self.iterate_fragments(skip, self._list_remaining(skip, state)))
-            for name, matrix in fragments.items():
+            fragments[skip] = dict(self.iterate_fragments(skip, self._list_remaining(skip, state)))
+            for name in fragments[skip]:
                 _check_fingerprint(run.settings, self._read_sources(skip)[name].phase.settings)
-                parts[name].append(matrix[matrix[:, step_rows.STEP] >= (skip.withheld_step or 0)])
             if not skip.is_omitted(state):
-                row_counts[skip.start, skip.stop] += sum(map(len, fragments.values()))
-        if row_counts:
-            added = (OmittedSteps(*bounds, count) for bounds, count in row_counts.items())
-            state = replace(state, omitted_steps=tuple(sorted((*state.omitted_steps, *added))))
-            state = restart_round(state, [s.settings.name for s in state.phase.sources])
-        merged = (step_rows.merge_fragments(n, np.concatenate(p)) for n, p in parts.items())
-        return replace(
-            create_resumed_state(run.settings, saved, state),
-            exclusions=run.exclusions,
-            withheld_rows=tuple(rows for epochs in merged for rows in epochs),
+                row_counts[skip.start, skip.stop] += sum(map(len, fragments[skip].values()))
+                deferred_skips.append(_defer_skip(skip))
+        added = (OmittedSteps(*bounds, count) for bounds, count in row_counts.items())
+        state = replace(
+            state,
+            phase=replace(state.phase, deferred_skips=tuple(sorted(deferred_skips))),
+            omitted_steps=tuple(sorted((*state.withheld_steps, *added))),
         )
+        state = create_resumed_state(run.settings, saved, state)  # It removes the due skips.
+        withheld_rows = tuple(_merge_withheld_rows(fragments, state.phase.deferred_skips))
+        return replace(state, exclusions=run.exclusions, withheld_rows=withheld_rows)
 
     def iterate_fragments(
         self, skip: Skip, source_names: Iterable[str]
@@ -209,21 +221,62 @@ class SkipStore:
             if name not in indices or not source.is_passed(state, indices[name])
         ]
 
-    def _has_other_rows(self, skip: Skip, skips: Sequence[Skip], settings: JobSettings) -> bool:
-        """Return whether a run with `skips` and `settings` would consume other rows in `skip`."""
-        if skip.is_withheld:
-            return False
+    def _find_withheld_step(
+        self, skip: Skip, withheld_skips: Sequence[Skip], settings: JobSettings
+    ) -> int | None:
+        """Return the step from which a run with `withheld_skips` and `settings` withholds `skip`.
+
+        The result is None if that run has the skip's rows in its steps, and so can consume them.
+        """
+        definition = self.read_definition(skip)
+        steps, differing_steps = self._select_defining_steps(skip, withheld_skips), []
+        for run in definition.runs:
+            own_skips, defining_skips = (
+                {_defer_skip(other, steps.start) for other in skips}
+                for skips in (withheld_skips, run.withheld_skips)
+            )
+            differing_steps += [other.withheld_step for other in own_skips ^ defining_skips]
+            step = find_differing_step(run.settings, settings, definition.state, steps)
+            differing_steps.append(steps.stop if step is None else step)
+        if min(differing_steps) not in steps:
+            return None
+        return min(skip.start, *differing_steps) if definition.state.phase.order_version >= 3 else 0
+
+    def _select_defining_steps(self, skip: Skip, withheld_skips: Iterable[Skip]) -> range:
+        """Return the steps whose scheduled values determine the rows of `skip`."""
         definition, resolution = self.read_definition(skip), self.find_resolution(skip)
-        stop_step = definition.stop if resolution and not resolution.is_exhausted else None
-        withheld = {(s.start, s.stop, s.key) for s in list_withheld_skips(skips)}
-        added = (OmittedSteps(s.start, s.stop, 0) for s in list_withheld_skips(skips))
-        omitted = {steps.start: steps for steps in (*added, *definition.state.omitted_steps)}
-        state = replace(definition.state, omitted_steps=tuple(omitted.values()))
-        return not all(
-            {(s.start, s.stop, s.key) for s in run.withheld_skips} == withheld
-            and have_same_steps(run.settings, settings, state, definition.runs[0].step, stop_step)
-            for run in definition.runs
-        )
+        first_run, state = definition.runs[0], definition.state
+        if resolution is None or resolution.is_exhausted:
+            return range(first_run.step, sys.maxsize)
+        stop_step = definition.stop
+        if state.phase.order_version < 3 and first_run.settings.is_mixture:
+            # A change of the mix inside a round postpones a rebalance at the start of that round.
+            added = (OmittedSteps(other.start, other.stop, 0) for other in withheld_skips)
+            omitted = {steps.start: steps for steps in (*added, *state.withheld_steps)}
+            state = replace(state, omitted_steps=tuple(omitted.values()))
+            stop_step = find_step_after_round(first_run.settings, state, stop_step)
+        return range(first_run.step, max(stop_step, resolution.weight_step + 1))
+
+
+def _defer_skip(skip: Skip, min_step: int = 0) -> DeferredSkip:
+    return DeferredSkip(max(min_step, skip.withheld_step or 0), skip.start, skip.stop, skip.key)
+
+
+def _merge_withheld_rows(
+    fragments: dict[Skip, dict[str, IntArray]], deferred_skips: Sequence[DeferredSkip]
+) -> Iterator[WithheldRows]:
+    """Yield the union of the `fragments` at a run's start, and at each deferred skip's step."""
+    for step in sorted({0, *(skip.withheld_step for skip in deferred_skips)}):
+        later_skips = [skip for skip in deferred_skips if skip.withheld_step > step]
+        parts: defaultdict[str, list[IntArray]] = defaultdict(list)
+        for skip, matrices in fragments.items():
+            if _defer_skip(skip) in later_skips:
+                continue
+            for name, matrix in matrices.items():
+                parts[name].append(matrix[matrix[:, step_rows.STEP] >= (skip.withheld_step or 0)])
+        for name, source_parts in parts.items():
+            for rows in step_rows.merge_fragments(name, np.concatenate(source_parts)):
+                yield replace(rows, withheld_step=step)
 
 
 def _check_fingerprint(settings: JobSettings, skipped: SourceSettings) -> None:
@@ -234,6 +287,12 @@ def _check_fingerprint(settings: JobSettings, skipped: SourceSettings) -> None:
                 f"source {source.name!r}: corpus fingerprint mismatch: the row IDs of skip_steps "
                 f"refer to {skipped.fingerprint!r}, loader has {source.fingerprint!r}"
             )
+
+
+def list_saved_skips(entry: CheckpointEntry, state: JobState) -> tuple[Skip, ...]:
+    """Return the `RunOrder.withheld_skips` of the run that saved `entry` with `state`."""
+    deferred = (Skip(s.start, s.stop, s.key, s.withheld_step) for s in state.phase.deferred_skips)
+    return (*(skip for skip in entry.skips if skip.is_omitted(state)), *deferred)
 
 
 def list_withheld_skips(skips: Iterable[Skip]) -> tuple[Skip, ...]:

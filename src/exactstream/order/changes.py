@@ -34,17 +34,18 @@ def count_items(settings: JobSettings, start_step: int, stop_step: int) -> int:
     return item_count
 
 
-def list_mix_changes(settings: JobSettings, state: JobState, item: int) -> dict[int, int]:
-    """Return each step from `state.step` on that has new weights or a new period, by first item.
+def list_change_steps(settings: JobSettings, state: JobState, item: int) -> dict[int, int]:
+    """Return the steps from `state.step` on that start a phase, by their ascending first items.
 
-    The keys ascend. `item` is the first item of `state.step`. Only a mixture's last step is short,
-    so the batch sizes determine the first items of all later steps.
+    Such a step has new weights, a new period or further withheld rows. `item` is the first item of
+    `state.step`. The keys assume full steps, so they hold up to the end of the job's epoch.
     """
     get_period = partial(
         compute_step_period, settings, state.split_count, state.phase.order_version
     )
     steps = {step for source in settings.sources for step, _ in source.weight_changes}
     steps.update(s for s, _ in settings.batch_size_changes if get_period(s) != get_period(s - 1))
+    steps.update(skip.withheld_step for skip in state.phase.deferred_skips)
     return {
         item + count_built_items(settings, state, s): s for s in sorted(steps) if s >= state.step
     }
@@ -81,18 +82,25 @@ def apply_weights(settings: JobSettings, phase: Phase, step: int) -> Phase:
     return set_weights(settings, replace(phase, sources=tuple(sources)), step)
 
 
-def set_weights(settings: JobSettings, phase: Phase, step: int) -> Phase:
-    """Change only the weights, during a run. The phase keeps the indexes that its resume chose.
+def find_weight_step(settings: JobSettings, phase: Phase, step: int) -> int:
+    """Return the step whose scheduled weights apply at `step`.
 
     If all sources with a weight at `step` are finished and none has `ends_job`, the weights of the
     next scheduled step apply early.
     """
     later_steps = {s for source in settings.sources for s, _ in source.weight_changes if s > step}
     for weight_step in (step, *sorted(later_steps)):
-        weights = {source.name: source.get_weight(weight_step) for source in settings.sources}
-        enabled = (source for source in phase.sources if weights.get(source.settings.name))
+        names = {source.name for source in settings.sources if source.get_weight(weight_step)}
+        enabled = (source for source in phase.sources if source.settings.name in names)
         if any(source.settings.ends_job or not source.is_finished for source in enabled):
             break
+    return weight_step
+
+
+def set_weights(settings: JobSettings, phase: Phase, step: int) -> Phase:
+    """Change only the weights, during a run. The phase keeps the indexes that its resume chose."""
+    weight_step = find_weight_step(settings, phase, step)
+    weights = {source.name: source.get_weight(weight_step) for source in settings.sources}
     sources = (
         replace(s, settings=replace(s.settings, weight=weights.get(s.settings.name, 0.0)))
         for s in phase.sources

@@ -1,6 +1,6 @@
-"""Decides whether two `JobSettings` put the same rows in some steps."""
+"""Finds the first step in which two `JobSettings` can have different rows."""
 
-import sys
+from bisect import bisect_left
 
 from exactstream.order.changes import compute_step_period, count_built_items
 from exactstream.order.defaults import choose_lane_counts
@@ -8,22 +8,36 @@ from exactstream.order.schedule import create_schedule
 from exactstream.order.state import Changes, JobSettings, JobState, T, get_scheduled_value
 
 
-def have_same_steps(
-    first: JobSettings, second: JobSettings, state: JobState, start_step: int, stop_step: int | None
-) -> bool:
-    """Return whether two runs from `start_step` certainly have equal steps before `stop_step`.
+def find_differing_step(
+    first: JobSettings, second: JobSettings, state: JobState, steps: range
+) -> int | None:
+    """Return the first of `steps` at which the orders of two runs from `steps.start` can differ.
 
-    `state` lies between those steps, and has the runs' `omitted_steps`. A `stop_step` of None
-    compares all steps.
+    `state` lies within `steps`. The result is None if both runs certainly have equal steps.
     """
-    if stop_step is not None and first.is_mixture:
-        # A change of the mix inside a round can postpone a rebalance at the start of that round.
-        stop_step = _find_step_after_round(first, state, stop_step)
-    steps = range(start_step, sys.maxsize if stop_step is None else stop_step)
-    return _describe_order(first, state, steps) == _describe_order(second, state, steps)
+
+    def has_difference(last_step: int) -> bool:
+        compared = range(steps.start, last_step + 1)
+        return _describe_order(first, state, compared) != _describe_order(second, state, compared)
+
+    if not has_difference(steps[-1]):
+        return None
+    if _have_other_lane_counts(first, second, state):
+        return steps.start
+    return steps[bisect_left(steps, True, key=has_difference)]
 
 
-def _find_step_after_round(settings: JobSettings, state: JobState, step: int) -> int:
+def _have_other_lane_counts(first: JobSettings, second: JobSettings, state: JobState) -> bool:
+    """A new source keeps the lane count of the run that adds it, even while it is paused."""
+    first_counts, second_counts = (
+        choose_lane_counts(s, state.split_count) for s in (first, second)
+    )
+    names = first_counts.keys() & second_counts.keys()
+    names -= {source.settings.name for source in state.phase.sources}
+    return any(first_counts[name] != second_counts[name] for name in names)
+
+
+def find_step_after_round(settings: JobSettings, state: JobState, step: int) -> int:
     """Return the first step of a mixture that shares no round with the steps before `step`."""
     schedule = create_schedule(state.phase, state.split_count)
     first_item = schedule.create_next_phase(state.slot).first_item

@@ -6,11 +6,12 @@ from exactstream.order.changes import (
     apply_weights,
     check_weights,
     compute_step_period,
-    list_mix_changes,
+    find_weight_step,
+    list_change_steps,
 )
 from exactstream.order.defaults import choose_lane_counts
 from exactstream.order.resume_checks import check_resumable
-from exactstream.order.row_changes import apply_row_changes
+from exactstream.order.row_changes import apply_row_changes, start_withholding
 from exactstream.order.schedule import create_schedule
 from exactstream.order.schedule_base import compute_shares
 from exactstream.order.splits import create_split_table
@@ -47,6 +48,9 @@ def _apply_settings(settings: JobSettings, state: JobState, has_other_items: boo
     """`has_other_items` says that the undelivered rows may give other items than before."""
     check_weights([(s.weight, s.weight_changes) for s in settings.sources], state.step)
     state = _add_sources(settings, state)
+    step = get_next_step(state.omitted_steps, state.step)
+    weight_step = find_weight_step(settings, apply_weights(settings, state.phase, step), step)
+    state = start_withholding(state, weight_step)
     if state.phase.order_version == 1:
         return _resume_version_1(settings, state, has_other_items)
     return _resume_version_2(settings, state, has_other_items)
@@ -75,7 +79,7 @@ def _resume_version_2(settings: JobSettings, state: JobState, has_other_items: b
     schedule = create_schedule(state.phase, state.split_count)
     following = schedule.create_next_phase(state.slot)
     item = following.first_item
-    change_items = list_mix_changes(settings, state, item)
+    change_items = list_change_steps(settings, state, item)
 
     def apply_mix(phase: Phase, step: int) -> Phase:
         period = compute_step_period(settings, state.split_count, phase.order_version, step)
@@ -87,11 +91,16 @@ def _resume_version_2(settings: JobSettings, state: JobState, has_other_items: b
 
     if state.phase.stop_item == item and item in change_items:
         # The planner applies this step's mix, as it would have without the resume.
-        phase = apply_mix(state.phase, state.step - 1)
+        phase = apply_mix(following, state.step - 1)
         if keeps_placement(phase):
-            return replace(state, phase=phase)
+            return replace(state, phase=phase, slot=phase.first_round * state.split_count)
     stop_item = next((stop for stop in change_items if stop > item), None)
     step = get_next_step(state.omitted_steps, state.step)
+    has_ended = not (
+        schedule.shares or compute_shares(apply_mix(following, state.step - 1).sources)
+    )
+    if has_ended and state.step and state.phase.order_version >= 3:
+        step = state.step - 1  # The job never reaches the next step's weights.
     phase = apply_mix(state.phase, step)
     if not keeps_placement(phase):
         following = reset_placement(following)

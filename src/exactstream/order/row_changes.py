@@ -5,7 +5,14 @@ from collections.abc import Container
 from msgspec.structs import replace
 
 from exactstream.order.schedule import create_schedule
-from exactstream.order.state import JobSettings, JobState, SourceCursors, SourcePhase, TokenRanges
+from exactstream.order.state import (
+    JobSettings,
+    JobState,
+    Phase,
+    SourceCursors,
+    SourcePhase,
+    TokenRanges,
+)
 from exactstream.order.token_ranges import CHANGED_TOKENS_CHECKSUM, SAME_TOKENS_CHECKSUM
 
 
@@ -27,10 +34,30 @@ def apply_row_changes(settings: JobSettings, saved: JobSettings, state: JobState
             state = _accept_other_results(state, index, keeps_tokens)
         if is_redefined or new.exclusion_key != old.exclusion_key:
             changed_names.append(old.name)
-    return restart_round(state, changed_names) if changed_names else state
+    return _restart_round(state, changed_names) if changed_names else state
 
 
-def restart_round(state: JobState, source_names: Container[str]) -> JobState:
+def withhold_deferred_rows(phase: Phase, step: int) -> Phase:
+    """Remove the `deferred_skips` that are due at `step`, and then cancel the tails of all sources.
+
+    `phase` must have no consumed item if any skip is due.
+    """
+    deferred_skips = tuple(skip for skip in phase.deferred_skips if skip.withheld_step > step)
+    if deferred_skips == phase.deferred_skips:
+        return phase
+    sources = tuple(_cancel_tail(source, phase.order_version) for source in phase.sources)
+    return replace(phase, sources=sources, deferred_skips=deferred_skips)
+
+
+def start_withholding(state: JobState, step: int) -> JobState:
+    """Apply `withhold_deferred_rows` at a resume. If a skip is due, a new round starts."""
+    if all(skip.withheld_step > step for skip in state.phase.deferred_skips):
+        return state
+    state = _restart_round(state, ())
+    return replace(state, phase=withhold_deferred_rows(state.phase, step))
+
+
+def _restart_round(state: JobState, source_names: Container[str]) -> JobState:
     """Start a new round, and cancel the tails of the sources whose undelivered rows change."""
     phase = create_schedule(state.phase, state.split_count).create_next_phase(state.slot)
     sources = {

@@ -47,7 +47,11 @@ class Schedule(ABC):
 
     @abstractmethod
     def get_sources(self, start_round: int, stop_round: int, split_ids: IntArray) -> IntArray:
-        """Return a new matrix of source indices, with a row per round and a column per split."""
+        """Return a new matrix of source indices, with a row per round and a column per split.
+
+        Each names the source that must have an item before the round is confirmed. In the phase's
+        last round, that includes slots after those of `get_occupied_slots`.
+        """
 
     @abstractmethod
     def get_occupied_slots(self, start_slot: int, stop_round: int) -> range | IntArray:

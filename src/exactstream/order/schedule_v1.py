@@ -96,7 +96,8 @@ class ScheduleV1(Schedule):
         sources = list(self.phase.sources)
         for index, counts in self.get_remaining_counts(slot).items():
             sources[index] = replace(sources[index], tail_counts=encode_tail_counts(counts))
-        return Phase(-(-slot // self._split_count), tuple(sources))
+        first_round = -(-slot // self._split_count)
+        return replace(self.phase, first_round=first_round, sources=tuple(sources))
 
     def _mix_sources(self, rounds: Sequence[int], columns: IntArray, width: int) -> IntArray:
         # Without the rotation, a split would get one source only whenever the period of the

@@ -2,6 +2,9 @@
 
 A phase can end inside a round. The next one then starts in the following round, at the split where
 that one stopped, and the slots between the two stay empty.
+
+From order version 3 on, the splits must have an item for the whole round that contains `stop_item`.
+Otherwise a schedule entry would decide whether that round starts with a rebalance.
 """
 
 import numpy as np
@@ -33,6 +36,7 @@ class ScheduleV2(Schedule):
             if (item_count := phase.sources[index].tail_item_count) is not None
         }
         stops = [int(i[-1]) + 1 if len(i) else phase.first_item for i in self._tail_items.values()]
+        tail_stop_item = min(stops, default=None)
         if phase.stop_item is not None:
             stops.append(phase.stop_item)
         if phase.first_item not in stops:
@@ -43,16 +47,19 @@ class ScheduleV2(Schedule):
             self.stop_round = phase.first_round
         elif self._stop_item is not None:
             self.stop_round = -(-(self._stop_item + self._slot_shift) // split_count)
+        self._required_stop_item = tail_stop_item if phase.order_version >= 3 else self._stop_item
         self.tail_counts = self.get_remaining_counts(0)
 
     def get_sources(self, start_round: int, stop_round: int, split_ids: IntArray) -> IntArray:
         slots = np.arange(start_round, stop_round)[:, None] * self._split_count + split_ids
-        occupied = self.get_occupied_slots(0, stop_round)
-        is_occupied = (slots >= occupied.start) & (slots < occupied.stop)
+        items = slots - self._slot_shift
+        is_required = items >= self.phase.first_item
+        if self._required_stop_item is not None:
+            is_required &= items < self._required_stop_item
         if len(self.shares) == 1:
-            return np.where(is_occupied, next(iter(self.shares)), EMPTY_SLOT)
+            return np.where(is_required, next(iter(self.shares)), EMPTY_SLOT)
         sources = np.full(slots.shape, EMPTY_SLOT)
-        sources[is_occupied] = self._mixer.select_sources(slots[is_occupied] - self._slot_shift)
+        sources[is_required] = self._mixer.select_sources(items[is_required])
         return sources
 
     def get_occupied_slots(self, start_slot: int, stop_round: int) -> range:

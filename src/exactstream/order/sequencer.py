@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Callable, Iterable
 
 import numpy as np
+from msgspec.structs import replace
 
 from exactstream.errors import TransformError
 from exactstream.order.buffers import ResultBuffer
@@ -69,7 +70,8 @@ class Sequencer:
         self.ready_round = state.slot // state.split_count
         self.confirmed_round = self.assembled_round = self.ready_round
         self.queues = QueueTable(len(sources), len(self.split_ids))
-        arguments = (self.queues, len(sources), WithheldRowTable(state, self.source_epochs))
+        self._start_state = state
+        arguments = (self.queues, len(sources), self._select_withheld_rows())
         packing = settings.packing
         self.buffer = TokenBuffer(*arguments, packing) if packing else ResultBuffer(*arguments)
         self._settings = settings
@@ -181,6 +183,12 @@ class Sequencer:
             return self._change_phase(event)
         return EMPTY_INTEGERS
 
+    def _select_withheld_rows(self) -> WithheldRowTable:
+        state = self._start_state
+        deferred_steps = {skip.withheld_step for skip in self.schedule.phase.deferred_skips}
+        rows = tuple(r for r in state.withheld_rows if r.withheld_step not in deferred_steps)
+        return WithheldRowTable(replace(state, withheld_rows=rows), self.source_epochs)
+
     def _count_remaining_positions(self) -> IntArray:
         return self.queues.lengths - self.buffer.get_stop_indices()
 
@@ -289,10 +297,11 @@ class Sequencer:
         """Return the round before which no rebalance can change this rank's rows."""
         phase, round_count = self.schedule.phase, self._count_fixed_rounds()
         stop_round = phase.sources[0].epoch_first_round + round_count
-        starts_inside_round = phase.first_item % self.split_count > 0
-        if self.assembled_round >= stop_round or (
-            starts_inside_round and self.confirmed_round <= phase.first_round
-        ):
+        # `_summarize_assembled_round` needs a round that has an item of every split.
+        has_partial_round = phase.stop_item is not None or (
+            phase.first_item % self.split_count > 0 and self.confirmed_round <= phase.first_round
+        )
+        if self.assembled_round >= stop_round or has_partial_round:
             return 0
         used_counts = self.buffer.get_stop_indices() - self.buffer.count_units()
         return min(stop_round, self.assembled_round + round_count - int(used_counts.max(initial=0)))
@@ -301,7 +310,8 @@ class Sequencer:
         if stop_round <= self.assembled_round:
             return
         occupied_slots = self.schedule.get_occupied_slots(self.assembled_slot, stop_round)
-        slots, queue_ids, item_numbers = self._slots.take_assignments(stop_round * self.split_count)
+        stop_slot = int(occupied_slots[-1]) + 1 if len(occupied_slots) else 0
+        slots, queue_ids, item_numbers = self._slots.take_assignments(stop_slot)
         start = self.queues.create_snapshot()
         taken = self.buffer.take_items(queue_ids, item_numbers)
         sources = self.queues.source_indices[queue_ids]
@@ -373,6 +383,12 @@ class Sequencer:
             if is_replaced:
                 self._set_token_ranges(index, change.token_ranges.get(index, {}))
             self.source_epochs[index] = phase.sources[index].epoch
+        if (
+            phase.deferred_skips != old_phase.deferred_skips
+        ):  # The buffer withholds rows on arrival.
+            self.buffer.withheld_rows = self._select_withheld_rows()
+            self.buffer.truncate_queues(np.arange(len(self.queues)), self.queues.cursors[:, CURSOR])
+            replaced_sources = list(range(len(phase.sources)))
         new_tails = set(change.token_ranges)
         if (self.schedule.shares, phase.period) != (old_schedule.shares, old_phase.period):
             new_tails |= self.schedule.shares.keys() - old_schedule.shares

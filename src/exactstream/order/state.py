@@ -170,14 +170,28 @@ class SourcePhase(Struct, frozen=True, omit_defaults=True):
         return self.first_position >= self.position_limit
 
 
+class DeferredSkip(Struct, frozen=True, order=True, array_like=True):
+    """Omitted steps whose rows, stored under `key`, are only withheld from `withheld_step` on.
+
+    Up to that step, the run has the order that defined the skip, and so reaches none of its rows.
+    """
+
+    withheld_step: int
+    start: int
+    stop: int
+    key: str
+
+
 class Phase(Struct, frozen=True):
     """Consecutive rounds with the same split tables and the same schedule.
 
     Attributes:
         first_item: From order version 2 on, the number of the first item. Item `n` comes from split
             `n % split_count`.
-        stop_item: The first item of the next step that has other weights or another period.
+        stop_item: The first item of the next step that has other weights, another period or further
+            withheld rows.
         period: Every run of this many items holds each source's share.
+        deferred_skips: In ascending order. Each resume derives them again from its own settings.
     """
 
     first_round: int
@@ -186,6 +200,7 @@ class Phase(Struct, frozen=True):
     first_item: int = 0
     stop_item: int | None = None
     period: int = 1
+    deferred_skips: tuple[DeferredSkip, ...] = ()
 
     def replace_sources(self, changed: dict[int, SourcePhase]) -> "Phase":
         """Return this phase with other sources at the indices of `changed`."""
@@ -294,6 +309,8 @@ class WithheldRows(Struct, frozen=True):
     row_ids: bytes  # The whole rows, from `encode_ascending`.
     # For parts of rows, in ascending order: the row ID, the start and stop offsets, the checksum.
     token_ranges: tuple[tuple[int, ...], ...]
+    # That of a `DeferredSkip`, or 0. From then on, this replaces the entries with an earlier step.
+    withheld_step: int = 0
 
 
 def get_next_step(omitted_steps: tuple[OmittedSteps, ...], step: int) -> int:
@@ -323,6 +340,12 @@ class JobState(Struct, frozen=True):
     resume_blocks: BlockRecords = {}
     omitted_steps: tuple[OmittedSteps, ...] = ()  # Disjoint, including the past ones.
     withheld_rows: tuple[WithheldRows, ...] = ()  # Each run derives them; no manifest has them.
+
+    @property
+    def withheld_steps(self) -> tuple[OmittedSteps, ...]:
+        """The `omitted_steps` that are not deferred. Every later run must omit these too."""
+        deferred_starts = {skip.start for skip in self.phase.deferred_skips}
+        return tuple(steps for steps in self.omitted_steps if steps.start not in deferred_starts)
 
     def select_rank(self, rank: int, world_size: int) -> "JobState":
         """Return this state with only the splits that `rank` owns, and one good sample row."""

@@ -171,7 +171,8 @@ class StepBuilder:
         """
         step = self._next_step
         missing_count = self._settings.get_batch_size(step) - self.pending_item_count
-        lookahead_count = missing_count + _get_min_item_count(self._settings, step + 1)
+        following_step = get_next_step(self._omitted_steps, step + 1)
+        lookahead_count = missing_count + _get_min_item_count(self._settings, following_step)
         return missing_count if lookahead_count <= min_remaining_count else lookahead_count
 
     def count_rank_items(self) -> int:

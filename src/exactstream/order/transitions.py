@@ -29,7 +29,7 @@ class Transition(NamedTuple):
 
 
 class TransitionRules(Protocol):
-    """One order version's decisions. All methods are pure."""
+    """One order version's decisions. The planner calls `end_phase` at most once per phase."""
 
     def select_sources(self, exhausted_sources: Iterable[int]) -> tuple[int, ...]:
         """Return the sources to rebalance in one exchange."""

@@ -1,13 +1,22 @@
 """Rebalances, tails, the ends of passes and changes of the mix in order versions 2 and 3."""
 
 import heapq
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Mapping
+from functools import partial
 from itertools import groupby
 
 from msgspec.structs import replace
 
-from exactstream.order.changes import compute_step_period, list_mix_changes, set_weights
+from exactstream.order.changes import (
+    compute_step_period,
+    count_built_items,
+    find_weight_step,
+    list_change_steps,
+    set_weights,
+)
 from exactstream.order.mixer import Mixer
+from exactstream.order.row_changes import withhold_deferred_rows
 from exactstream.order.schedule_base import Schedule, compute_shares
 from exactstream.order.schedule_v2 import get_phase_mixer
 from exactstream.order.splits import Ranges, divide_proportionally, move_suffixes
@@ -118,8 +127,7 @@ class RulesV2:
     def __init__(self, settings: JobSettings, state: JobState, first_item: int) -> None:
         self._settings = settings
         self._split_count = state.split_count
-        self._change_steps = list_mix_changes(settings, state, first_item)
-        self._omitted_steps = state.omitted_steps
+        self._set_reference_step(state, first_item)
         # Otherwise a round takes one row from every split, and equal lengths end in one round.
         self._moves_tails = settings.is_mixture or settings.packing is not None
 
@@ -169,7 +177,7 @@ class RulesV2:
             step = self._change_steps[phase.first_item]
             later_items = (item for item in self._change_steps if item > phase.first_item)
             phase = replace(
-                set_weights(self._settings, phase, step),
+                self._apply_step(phase, step),
                 stop_item=next(later_items, None),
                 period=compute_step_period(self._settings, split_count, phase.order_version, step),
             )
@@ -180,11 +188,11 @@ class RulesV2:
             phase = phase.replace_sources(ended)
             if phase.stop_item is not None:  # The ended sources may have been the last active ones.
                 step = self._change_steps[phase.stop_item] - 1
-                for steps in reversed(self._omitted_steps):  # Their weights are not in force yet.
+                for steps in reversed(self._state.omitted_steps):  # Their weights apply later.
                     step = steps.start - 1 if steps.start <= step < steps.stop else step
-                phase = set_weights(self._settings, phase, step)
+                phase = self._apply_step(phase, step)
             if not self._settings.is_mixture and not phase.sources[0].first_position:
-                phase = replace(phase, first_item=-(-phase.first_item // split_count) * split_count)
+                phase = self._start_job_epoch(phase)
         if (compute_shares(phase.sources), phase.period) != (
             schedule.shares,
             schedule.phase.period,
@@ -193,6 +201,33 @@ class RulesV2:
         phase, tables, _ = start_passes(phase, split_count)
         empty_table: list[Ranges] = [()] * split_count
         return Transition(phase, dict.fromkeys(ended, empty_table) | tables, {})
+
+    def _set_reference_step(self, state: JobState, first_item: int) -> None:
+        """Record that `state.step` starts with `first_item`. Later steps are counted from there."""
+        self._state, self._first_item = state, first_item
+        self._change_steps = list_change_steps(self._settings, state, first_item)
+
+    def _apply_step(self, phase: Phase, step: int) -> Phase:
+        """Weights that apply early can reach a deferred skip's rows, so those are withheld too."""
+        step = find_weight_step(self._settings, phase, step)
+        return withhold_deferred_rows(set_weights(self._settings, phase, step), step)
+
+    def _start_job_epoch(self, phase: Phase) -> Phase:
+        """Continue a job that is no mixture with split 0, after a short or a dropped step."""
+        first_item = -(-phase.first_item // self._split_count) * self._split_count
+        if phase.stop_item is None:
+            return replace(phase, first_item=first_item)
+        steps = range(self._state.step, self._change_steps[phase.stop_item])
+        item_count = phase.first_item - self._first_item
+        count_items = partial(count_built_items, self._settings, self._state)
+        if self._settings.drop_last:
+            step = steps.start + bisect_right(steps, item_count, key=count_items) - 1
+        else:
+            step = steps.start + bisect_left(steps, item_count, key=count_items)
+        self._set_reference_step(replace(self._state, step=step, phase=phase), first_item)
+        return replace(
+            phase, first_item=first_item, stop_item=min(self._change_steps, default=None)
+        )
 
     def _describe_splits(
         self, tables: PhaseTables, index: int, summaries: SourceSummaries

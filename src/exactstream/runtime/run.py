@@ -13,7 +13,7 @@ from exactstream.coordination.transport.network import NetworkThread, RestartReq
 from exactstream.errors import DataError, LaunchError, TooManyBadRowsError
 from exactstream.metrics import Stall, ThreadTimer
 from exactstream.order.events import PlannerEvent, SequencerEvent
-from exactstream.order.state import JobSettings, JobState, OmittedSteps, ResumeBlocks
+from exactstream.order.state import JobSettings, JobState, ResumeBlocks
 from exactstream.runtime.configuration import warn_about_balance
 from exactstream.runtime.delivery import StepDelivery
 from exactstream.runtime.late_arrival import LateArrivalCheck
@@ -61,7 +61,7 @@ class Run:
         )
         self._resources = resources
         self._stall_monitor = StallMonitor(self.delivery, self.lifecycle)
-        self._omitted_steps: tuple[OmittedSteps, ...] = ()
+        self._start_state: JobState | None = None
         self._has_earlier_settings = False  # Whether the pipeline replays another order.
         self._close_lock = threading.Lock()
         settings = RunSettings(
@@ -203,7 +203,7 @@ class Run:
             pipeline, state, collate_step, token, send_event, self._fail_run
         )
         self.delivery.set_step_queue(step_queue)
-        self.split_count, self._omitted_steps = state.split_count, state.omitted_steps
+        self.split_count, self._start_state = state.split_count, state
 
     def start_replay(self, task: ReplayTask) -> None:
         if self._resources.topology.worker == 0:
@@ -216,10 +216,7 @@ class Run:
 
     def start_run(self, checkpoint: CheckpointEntry | None, run_number: int) -> None:
         self.resumed_checkpoint = checkpoint.to_checkpoint() if checkpoint else None
-        if self.resumed_checkpoint:
-            self.delivery.skip_filter = SkipFilter(
-                self.resumed_checkpoint.skipped_steps, self._omitted_steps
-            )
+        self.delivery.skip_filter = SkipFilter(checkpoint, self._start_state)
         self.run_number = run_number
         if self._resources.topology.worker == 0:
             pipeline = self._resources.pipeline

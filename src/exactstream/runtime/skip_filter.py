@@ -1,10 +1,23 @@
 """Withholds the steps that a rollback skips from the consumer."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
+from operator import attrgetter
 
-from exactstream.order.state import OmittedSteps, get_next_step
-from exactstream.order.steps import StepBoundary
+from exactstream.checkpoint.records import CheckpointEntry
+from exactstream.order.state import JobState, get_next_step
+from exactstream.order.steps import Step, StepBoundary
 from exactstream.pipeline.step_queue import PrefetchedStep
+
+
+def _find_first_unreported_step(entry: CheckpointEntry, state: JobState) -> int:
+    """Return the step after the skipped ones that were consumed with the batch before `entry`."""
+    step = entry.step
+    if state.slot == state.phase.sources[0].epoch_first_round * state.split_count:
+        return step  # The epoch has no batch before the checkpoint.
+    for skip in sorted(entry.skips, key=attrgetter("start")):
+        if skip.rollback_step < entry.step and skip.start <= step < skip.stop:
+            step = skip.stop
+    return step
 
 
 class SkipFilter:
@@ -18,14 +31,15 @@ class SkipFilter:
             the consumer, and otherwise None.
     """
 
-    def __init__(
-        self, skipped_steps: Sequence[range] = (), omitted_steps: tuple[OmittedSteps, ...] = ()
-    ) -> None:
-        """`skipped_steps` is sorted, and includes `omitted_steps`, which no pipeline builds."""
+    def __init__(self, entry: CheckpointEntry | None = None, state: JobState | None = None) -> None:
+        """Take the checkpoint that the run resumes, if any, and the run's first state."""
         self.held_boundary: StepBoundary | None = None
-        self.is_unused = not skipped_steps
-        self._skipped_steps = skipped_steps
-        self._omitted_steps = omitted_steps
+        self._first_unreported = (0, 0)  # An epoch and a step.
+        if entry and state:
+            self._first_unreported = (entry.epoch, _find_first_unreported_step(entry, state))
+        self._skipped_steps = [range(*bounds) for bounds in entry.skipped_steps] if entry else []
+        self.is_unused = not self._skipped_steps
+        self._omitted_steps = state.omitted_steps if state else ()  # No pipeline builds these.
         self._held: PrefetchedStep | None = None  # Survives an exception from `take_next`.
         self._next_step = 0
 
@@ -50,6 +64,10 @@ class SkipFilter:
             self.held_boundary = held.step.boundary
         self._held = None
         return held
+
+    def was_reported(self, step: Step) -> bool:
+        """Return whether a batch before the resumed checkpoint had the dropped rows of `step`."""
+        return (step.epoch, step.step) < self._first_unreported
 
     def get_delivered_step(self, step: int) -> int:
         """Return the first step from `step` on that is not skipped."""

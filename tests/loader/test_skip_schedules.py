@@ -1,0 +1,207 @@
+"""Schedules, the ends of epochs and the end of the job around skipped steps."""
+
+import random
+from collections import Counter
+from itertools import islice
+
+import pytest
+
+from exactstream import (
+    Loader,
+    LoaderOptions,
+    PackingOptions,
+    Source,
+    TransformOptions,
+    fork_checkpoint,
+)
+from exactstream.index import open_index
+from exactstream.replay import StepReplayer
+from exactstream.storage import open_store
+from tests.support.loader_jobs import create_corpus, run_ranks
+from tests.support.skip_jobs import list_row_ids, roll_back_finished_job, run_steps, skip_steps
+
+
+@pytest.fixture(scope="module")
+def indexes(tmp_path_factory):
+    return {
+        name: create_corpus(
+            tmp_path_factory.mktemp(name),
+            row_count,
+            bad_ids=range(0, row_count, 7),
+            create_row=lambda i, name=name: {"id": i, "text": name},
+        )
+        for name, row_count in [("web", 90), ("code", 40), ("chat", 30)]
+    }
+
+
+def tokenize_row(row):
+    return [100 * (row["id"] + 1) + offset for offset in range(1 + row["id"] % 9)]
+
+
+def read_tokens(arguments, step_count=None, world_size=1):
+    """Return each step's sorted (source, epoch, token), and a checkpoint after the steps."""
+
+    def consume(loader):
+        return list(islice(loader, step_count)), loader.save_checkpoint().result()
+
+    steps, results = {}, run_ranks(world_size, consume, **arguments)
+    for batch in (batch for batches, _ in results for batch in batches):
+        tokens = steps.setdefault(batch.step, [])
+        for *key, row in zip(batch.source_names, batch.source_epochs, batch.rows, strict=True):
+            tokens += [(*key, int(token)) for token in getattr(row, "token_ids", row) if token]
+    return {step: sorted(tokens) for step, tokens in steps.items()}, results[0][1]
+
+
+def count_tokens(steps, skipped_steps=()):
+    return Counter(token for step in steps.keys() - skipped_steps for token in steps[step])
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_a_new_entry_changes_no_earlier_step_while_skips_are_pending(arguments, indexes, seed):
+    def create_sources(weight):
+        if not is_mixture:
+            return Source(indexes["web"], epoch_count=2)
+        code = Source(indexes["code"], weight, epoch_count=2)
+        return {"web": Source(indexes["web"], 2), "code": code}
+
+    generator, is_mixture, is_packed = random.Random(seed), seed % 2, seed % 4 > 1
+    arguments |= {
+        "global_batch_size": (batch_size := generator.randint(5, 9)),
+        "split_count": generator.choice([batch_size, 12, 30]),
+        "transform": tokenize_row,
+        "packing": PackingOptions(5, None, split_documents=seed % 8 < 4) if is_packed else None,
+        "options": LoaderOptions(transform=TransformOptions(process_count=0)),
+        "index_location": create_sources(1),
+    }
+    _, checkpoint = read_tokens(arguments, generator.randint(1, 8))
+    original, _ = read_tokens(arguments)
+    *first_steps, entry_step = generator.sample(list(original)[1:-1], 3)
+    for step in first_steps:
+        skip_steps(arguments, checkpoint, range(step, step + 2))
+    skipped_steps = {step + offset for step in first_steps for offset in range(2)}
+    if is_mixture and generator.random() < 0.7:
+        arguments["index_location"] = create_sources({0: 1, entry_step: 5})
+    else:
+        arguments["global_batch_size"] = {0: batch_size, entry_step: generator.choice([3, 12])}
+    steps = {}
+    for step_count in (generator.randrange(6), generator.randrange(3), None):
+        steps |= read_tokens(arguments, step_count, generator.randint(1, 3))[0]
+    kept_steps = sorted(set(range(checkpoint.step, entry_step)) - skipped_steps)
+    assert [steps[step] for step in kept_steps] == [original[step] for step in kept_steps]
+    assert count_tokens(steps) == count_tokens(original, skipped_steps)
+
+
+@pytest.mark.parametrize("entry_step", [7, 20])
+def test_a_new_weight_that_applies_early_delivers_no_skipped_row(arguments, indexes, entry_step):
+    """The source "chat" ends in step 3, and the next weights apply there."""
+
+    def create_mixture(weight):
+        return {
+            "chat": Source(indexes["chat"]),
+            "code": Source(indexes["code"], weight),
+            "web": Source(indexes["web"], {0: 0, 30: 3}),
+        }
+
+    arguments |= {"index_location": create_mixture({0: 0, 30: 1}), "global_batch_size": 8}
+    arguments["transform"] = tokenize_row
+    _, checkpoint = read_tokens(arguments, 1)
+    original, _ = read_tokens(arguments)
+    skip_steps(arguments, checkpoint, range(8, 10))
+    arguments["index_location"] = create_mixture({0: 0, entry_step: 1})
+    steps, _ = read_tokens(arguments)
+    assert [steps[1], steps[2]] == [original[1], original[2]]
+    assert count_tokens(steps) == count_tokens(original, {8, 9})
+
+
+@pytest.fixture
+def deferred_skip(arguments):
+    """Return the original steps, and a checkpoint at step 5 of a run that omits steps 20 to 22."""
+    original = roll_back_finished_job(arguments, range(20, 23))
+    arguments["global_batch_size"] = {0: 16, 10: 12}
+    return {k: ids for k, ids in original.items() if k >= 5}, run_steps(arguments, 3)[1]
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_an_entry_that_is_removed_in_time_changes_no_step(arguments, deferred_skip, is_cancelled):
+    original, checkpoint = deferred_skip
+    if is_cancelled:
+        skip_steps(arguments, checkpoint, range(0))
+    expected = {k: ids for k, ids in original.items() if is_cancelled or not 20 <= k < 23}
+    assert run_steps(arguments, global_batch_size=16)[0] == expected
+
+
+@pytest.mark.parametrize("is_forked", [False, True])
+def test_a_second_skip_names_the_rows_after_the_first_was_withheld(
+    tmp_path, arguments, deferred_skip, is_forked
+):
+    original, checkpoint = deferred_skip
+    with Loader(**arguments, read_only=True) as loader:  # It appends no start record.
+        skipped_ids = {i for batch in loader if batch.step == 30 for i in batch.row_ids}
+    skip_steps(arguments, checkpoint, range(0))
+    if is_forked:
+        fork_checkpoint(tmp_path / "checkpoints", checkpoint.checkpoint_id, tmp_path / "fork")
+        arguments["checkpoint_location"] = tmp_path / "fork"
+    skip_steps(arguments, checkpoint, range(30, 31))
+    assert list_row_ids(run_steps(arguments)[0]) == sorted({*list_row_ids(original)} - skipped_ids)
+
+
+@pytest.mark.parametrize("step_count", [2, 5, 9])
+def test_replayed_steps_include_the_start_of_withholding(arguments, deferred_skip, step_count):
+    steps = run_steps(arguments, step_count)[0] | run_steps(arguments)[0]
+    replayer = StepReplayer(open_store(arguments["checkpoint_location"]))
+    with open_index(arguments["index_location"]) as index:
+        replayed = list(replayer.replay_steps(range(5, max(steps) + 1), {"default": index}))
+    assert {s.step: [i.row_id for i in s.items] for s in replayed if not s.is_skipped} == steps
+
+
+@pytest.mark.parametrize("batch_sizes", [{0: 8, 6: 580, 8: 8}, {0: 8, 8: 580}])
+def test_drop_last_ignores_the_batch_size_of_omitted_steps(arguments, batch_sizes):
+    arguments |= {"global_batch_size": 8, "split_count": 8}
+    expected = list_row_ids(roll_back_finished_job(arguments, range(6, 8)), range(6, 8))
+    with Loader(**arguments | {"global_batch_size": batch_sizes, "drop_last": True}) as loader:
+        *batches, last = loader
+    assert last.is_last_in_epoch
+    assert len(last.dropped_row_ids) < batch_sizes[8]
+    row_ids = [row_id for batch in (*batches, last) for row_id in batch.row_ids]
+    assert sorted(row_ids + last.dropped_row_ids) == expected
+
+
+@pytest.mark.parametrize("has_omitted_steps", [False, True])
+def test_a_job_that_a_source_has_ended_stays_ended(arguments, indexes, has_omitted_steps):
+    def create_mixture(weight, ends_job=True):
+        chat = Source(indexes["chat"], weight, ends_job=ends_job)
+        return {"web": Source(indexes["web"]), "chat": chat}
+
+    arguments |= {"index_location": create_mixture(1), "global_batch_size": 4, "split_count": 4}
+    if has_omitted_steps:
+        roll_back_finished_job(arguments, range(5, 7))
+    else:
+        run_steps(arguments, 2)
+    arguments["global_batch_size"] = 16
+    weight = {0: 1, 7 if has_omitted_steps else 5: 0}
+    assert list(run_steps(arguments, index_location=create_mixture(weight))[0]) == [2, 3, 4]
+    for _ in range(2):
+        assert run_steps(arguments, index_location=create_mixture(weight))[0] == {}
+    assert run_steps(arguments, index_location=create_mixture(weight, ends_job=False))[0]
+
+
+@pytest.mark.parametrize("checkpoint_step", [2, 33, 34])
+@pytest.mark.parametrize("stop_step", [36, 40, 72])
+@pytest.mark.parametrize("step_counts", [(None, None), (0, 1, 0, 31, None), (32, None)])
+def test_each_epoch_reports_its_dropped_rows_once(
+    arguments, checkpoint_step, stop_step, step_counts
+):
+    """Each of the three epochs has 36 steps."""
+    arguments |= {"drop_last": True, "epoch_count": 3}
+    _, checkpoint = run_steps(arguments, checkpoint_step)
+
+    def list_dropped_rows(step_count):
+        with Loader(**arguments) as loader:
+            list(islice(loader, step_count))
+            loader.save_checkpoint().result()
+            return list(loader.dropped_row_ids.items())
+
+    expected = list_dropped_rows(None)
+    skip_steps(arguments, checkpoint, range(34, stop_step))
+    skip_steps(arguments, checkpoint, range(107, 108))
+    assert [entry for count in step_counts for entry in list_dropped_rows(count)] == expected
