@@ -127,8 +127,8 @@ def test_process_of_a_loader_that_raised_is_killed(arguments, monkeypatch, has_r
     if not has_rendezvous:
         del arguments["checkpoint_location"]
     arguments["options"] = LoaderOptions(timeouts=TimeoutOptions(launch_error_seconds=1))
-    with pytest.raises(ConfigurationError, match="seed"):
-        Loader(**arguments, rank=0, world_size=2, seed="7")
+    with pytest.raises(ConfigurationError, match="prefetch_rows"):
+        Loader(**arguments, rank=0, world_size=2, prefetch_rows="7")
     (child,) = children
     assert child.describe_exit().startswith("signal 9")
 
