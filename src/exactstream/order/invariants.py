@@ -1,10 +1,11 @@
 """Checks a state before it is committed."""
 
-from collections.abc import Iterator, Sequence
+from collections import deque
+from collections.abc import Sequence
 from itertools import compress
 
 from exactstream.errors import CheckpointError
-from exactstream.order.splits import Ranges, count_positions, is_partition, slice_ranges
+from exactstream.order.splits import Ranges, count_positions, is_partition
 from exactstream.order.state import JobState, TokenRange
 
 
@@ -17,7 +18,7 @@ def check_state(state: JobState) -> None:
         name, token_ranges = source.settings.name, state.token_ranges.get(index, {})
         parts: list[Ranges] = [((0, source.first_position),)] if source.first_position else []
         for split_id in compress(split_ids, table):
-            parts += _omit_leading_parts(table[split_id], token_ranges.get(split_id, ()))
+            parts.append(_omit_leading_parts(table[split_id], token_ranges.get(split_id, ())))
         is_complete = len(table) == len(cursors.cursors) == state.split_count
         if not (is_complete and is_partition(parts, source.stop_position)):
             raise CheckpointError(f"the splits of source {name!r} do not partition its positions")
@@ -26,11 +27,15 @@ def check_state(state: JobState) -> None:
                 raise CheckpointError(f"cursor {cursor} is outside split {split_id} of {name!r}")
 
 
-def _omit_leading_parts(ranges: Ranges, token_ranges: Sequence[TokenRange]) -> Iterator[Ranges]:
-    """Yield a split's positions. A divided row counts only where its last token is."""
-    start_index = 0
-    for bounds in token_ranges:
-        if bounds.stop < bounds.row_length:
-            yield slice_ranges(ranges, start_index, bounds.index)
-            start_index = bounds.index + 1
-    yield slice_ranges(ranges, start_index, count_positions(ranges))
+def _omit_leading_parts(ranges: Ranges, token_ranges: Sequence[TokenRange]) -> Ranges:
+    """Return a split's positions. A divided row counts only where its last token is."""
+    omitted_indices = deque(b.index for b in token_ranges if b.stop < b.row_length)
+    kept_ranges, stop_index = [], 0
+    for start, stop in ranges:
+        next_position, stop_index = start, stop_index + stop - start
+        while omitted_indices and omitted_indices[0] < stop_index:
+            position = stop - (stop_index - omitted_indices.popleft())
+            kept_ranges.append((next_position, position))
+            next_position = position + 1
+        kept_ranges.append((next_position, stop))
+    return tuple((start, stop) for start, stop in kept_ranges if start != stop)

@@ -64,7 +64,7 @@ class PipelineClient(StepQueue):
         sequencer = Sequencer(
             settings.job, state, settings.rank, settings.world_size, lambda _: None
         )
-        super().__init__(settings.job, state.split_count, sequencer.start, collate_step)
+        super().__init__(settings.job, state, sequencer.start, collate_step)
         self.send_event = send_event
         self.fail_run = fail_run
         self._handle = handle

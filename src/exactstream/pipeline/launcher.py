@@ -107,9 +107,7 @@ class PipelineLauncher:
             from exactstream.pipeline.pipeline import Pipeline
 
             pipeline = Pipeline(settings, state, self.pool, send_event)
-            return StartedPipeline(
-                LocalStepQueue(pipeline, state.split_count, collate_step), monitors
-            )
+            return StartedPipeline(LocalStepQueue(pipeline, state, collate_step), monitors)
         start_process = partial(self._start_in_child, settings, state)
         if self._replica_count > 1:
             row_form = (xxhash.xxh3_128_digest(self._pickled_caller), settings.lists_as_numpy)

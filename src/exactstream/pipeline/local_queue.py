@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Any
 
 from exactstream.order.events import PlannerEvent
+from exactstream.order.state import JobState
 from exactstream.order.steps import Step
 from exactstream.pipeline.pipeline import Pipeline
 from exactstream.pipeline.step_queue import PipelineStatus, StepQueue
@@ -13,9 +14,9 @@ class LocalStepQueue(StepQueue):
     """Starts `pipeline` with itself as the `PipelineOutput`."""
 
     def __init__(
-        self, pipeline: Pipeline, split_count: int, collate_step: Callable[[Step], Any] | None
+        self, pipeline: Pipeline, state: JobState, collate_step: Callable[[Step], Any] | None
     ) -> None:
-        super().__init__(pipeline.settings.job, split_count, pipeline.boundary, collate_step)
+        super().__init__(pipeline.settings.job, state, pipeline.boundary, collate_step)
         self._pipeline = pipeline
         self._status = PipelineStatus()
         pipeline.start(self)

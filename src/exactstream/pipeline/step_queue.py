@@ -12,7 +12,7 @@ import numpy as np
 
 from exactstream.order.events import PlannerEvent, ProbeRequest
 from exactstream.order.packing import PackedSequences
-from exactstream.order.state import JobSettings
+from exactstream.order.state import JobSettings, JobState, get_next_step
 from exactstream.order.steps import SOURCE_INDEX, Step, StepBoundary, compute_release_round
 
 REQUIRED_STEP_COUNT = 2  # Built whatever the limits, so that no rank can block another.
@@ -68,14 +68,14 @@ class StepQueue(ABC):
     def __init__(
         self,
         job: JobSettings,
-        split_count: int,
+        state: JobState,
         boundary: StepBoundary,
         collate_step: Callable[[Step], Any] | None,
     ) -> None:
         self.boundary = boundary
         self._job = job
         self._collate_step = collate_step
-        self._split_count = split_count
+        self._split_count, self._omitted_steps = state.split_count, state.omitted_steps
         self._entries: SimpleQueue[PrefetchedStep | BaseException | None] = SimpleQueue()
         self._get_open_entries = weakref.ref(self._entries)  # Steps can arrive after `close`.
         self._added_step_count = self._taken_step_count = 0
@@ -161,7 +161,10 @@ class StepQueue(ABC):
 
     def get_required_round(self) -> int:
         """Return the rounds that other ranks need confirmed to take the same steps."""
-        stop_round = compute_release_round(self._job, self._split_count, self.boundary)
+        boundary = self.boundary._replace(
+            step=get_next_step(self._omitted_steps, self.boundary.step)
+        )
+        stop_round = compute_release_round(self._job, self._split_count, boundary)
         return min(stop_round, self._assembled_round)
 
     def handle_event(self, event: PlannerEvent) -> None:
