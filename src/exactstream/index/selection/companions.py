@@ -2,7 +2,6 @@
 
 import json
 import posixpath
-from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import suppress
 
@@ -14,7 +13,7 @@ from exactstream.formats.registry import (
     get_companion_path,
 )
 from exactstream.index.selection.conflicts import Conflict
-from exactstream.index.selection.globs import iterate_directories
+from exactstream.index.selection.globs import collect_directories, group_paths, iterate_directories
 from exactstream.storage import ObjectVersion, Store
 from exactstream.threads import map_requests
 
@@ -83,8 +82,7 @@ def find_unused_arrays(
 def list_mds_indexes(paths: Collection[str], entries: Entries) -> set[str]:
     """Return the `index.json` files in the directories above the MDS shards among `paths`."""
     shard_paths = (path for path in paths if find_format_by_extension(path) == "mds")
-    names = {f"{prefix}index.json" for path in shard_paths for prefix in iterate_directories(path)}
-    return names & entries.keys()
+    return {f"{prefix}index.json" for prefix in collect_directories(shard_paths)} & entries.keys()
 
 
 def find_unlisted_shards(store: Store, selected: Entries, entries: Entries) -> list[str]:
@@ -135,12 +133,13 @@ def _read_shard_names(store: Store, prefix: str) -> list[list[str]]:
         ) from error
 
 
+def _get_family(path: str) -> str:
+    return _FAMILIES.get(find_format_by_extension(path) or "", "JSON Lines, Parquet or Arrow files")
+
+
 def find_other_families(selected: Entries) -> Iterator[Conflict]:
     """Keep the largest family of formats. Text beside its own tokens would be trained twice."""
-    families = defaultdict(list)
-    for path in selected:
-        format_name = find_format_by_extension(path) or ""
-        families[_FAMILIES.get(format_name, "JSON Lines, Parquet or Arrow files")].append(path)
+    families = group_paths(selected, _get_family)
     kept_name = max(families, key=lambda name: sum(selected[p].size for p in families[name]))
     for name, paths in families.items():
         if name != kept_name:

@@ -9,11 +9,12 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
+from posixpath import dirname
 from typing import NamedTuple
 
 from exactstream.formats.registry import get_companion_path, remove_extension
 from exactstream.index.selection.dataset_card import read_configurations
-from exactstream.index.selection.globs import iterate_directories
+from exactstream.index.selection.globs import collect_directories, group_paths
 from exactstream.storage import ObjectVersion, Store
 
 _MAX_LISTED_NAMES = 8
@@ -84,18 +85,11 @@ def _join_names(names: Collection[str]) -> str:
     return ", ".join(list(names)[:_MAX_LISTED_NAMES]) + ", ..." * (len(names) > _MAX_LISTED_NAMES)
 
 
-def _group_paths(paths: Sequence[str], get_key: Callable[[str], str]) -> dict[str, list[str]]:
-    groups = defaultdict(list)
-    for path in paths:
-        groups[get_key(path)].append(path)
-    return groups
-
-
 def _find_linked_directories(store: Store, paths: Sequence[str]) -> Iterator[Conflict]:
     if store.is_remote:
         return
     root = Path(store.location).resolve()
-    groups = _group_paths(paths, lambda path: path.rpartition("/")[0])
+    groups = group_paths(paths, dirname)
     targets = {directory: (root / directory).resolve() for directory in groups}
     first_names = {target: name for name, target in targets.items() if target == root / name}
     links = [
@@ -122,14 +116,10 @@ def _find_other_versions(
                 kept_version = store.read_object(reference_path).decode(errors="replace").strip()
             if kept_version not in versions:
                 kept_version = max(versions.items(), key=partial(_rank_version, store))[0]
+            other_names = versions.keys() - {kept_version}
             yield Conflict(
                 f"{description} ({_join_names(versions)}) other than {kept_version}",
-                [
-                    path
-                    for name, group in versions.items()
-                    if name != kept_version
-                    for path in group
-                ],
+                sorted(path for name in other_names for path in versions[name]),
                 [f"**/*-{name}*" for name in versions],
             )
         if any(len(versions) > 1 for versions in series.values()):
@@ -146,8 +136,7 @@ def _rank_version(store: Store, version: tuple[str, list[str]]) -> tuple[bool, i
 def _list_parents_with_file(
     name: str, all_paths: Collection[str], paths: Sequence[str]
 ) -> list[str]:
-    prefixes = {prefix for path in paths for prefix in iterate_directories(path)}
-    return sorted(prefix for prefix in prefixes if prefix + name in all_paths)
+    return sorted(prefix for prefix in collect_directories(paths) if prefix + name in all_paths)
 
 
 def _find_other_saved_splits(
@@ -189,8 +178,7 @@ def _find_derived_directories(paths: Sequence[str]) -> Iterator[Conflict]:
     for name, origin, description in _DERIVED_DIRECTORIES:
         pattern = re.compile(rf"(?P<parent>(?:[^/]+/)*?)(?:{name})/")
         if matches := {path: match for path in paths if (match := pattern.match(path))}:
-            other_paths = (path for path in paths if path not in matches)
-            directories = {prefix for path in other_paths for prefix in iterate_directories(path)}
+            directories = collect_directories(path for path in paths if path not in matches)
             template = rf"\g<parent>{origin}"
             if derived := [
                 p for p, match in matches.items() if match.expand(template) in directories
@@ -206,14 +194,14 @@ def _get_split_name(path: str) -> str:
 
 
 def _find_held_out_splits(paths: Sequence[str]) -> Iterator[Conflict]:
-    groups = _group_paths(paths, _get_split_name)
+    groups = group_paths(paths, _get_split_name)
     if groups.pop("", None):
         for name, group in groups.items():
             yield Conflict(f"the held-out split {name!r}", group, [f"**/{name}", f"**/*{name}*"])
 
 
 def _find_converted_copies(paths: Sequence[str]) -> Iterator[Conflict]:
-    groups = [group for group in _group_paths(paths, remove_extension).values() if group[1:]]
+    groups = [group for group in group_paths(paths, remove_extension).values() if group[1:]]
     if groups:
         yield Conflict(
             f"copies in another format or compression, as of {groups[0][0]!r}",
@@ -249,7 +237,7 @@ def _find_merged_datasets(
 
     paths = [path for path in paths if entries[path].size and get_companion_path(path) in entries]
     paths_by_size = {entries[path].size: path for path in paths}
-    for group in _group_paths(paths, lambda path: path.rpartition("/")[0]).values():
+    for group in group_paths(paths, dirname).values():
         size = sum(entries[path].size for path in group)
         for merged_path in filter(None, map(paths_by_size.get, (size, size // 2))):
             parts = [path for path in group if path != merged_path]

@@ -3,16 +3,28 @@
 import glob
 import re
 from bisect import bisect_left
-from collections.abc import Iterable, Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from fnmatch import fnmatchcase
 from itertools import takewhile
 
 _HIDDEN_PREFIXES = (".", "_")
 
 
-def is_hidden_name(name: str) -> bool:
+def _is_hidden_name(name: str) -> bool:
     """Return whether wildcards skip `name`. As in Spark, a partition `_key=value` is visible."""
     return name.startswith(".") or (name.startswith("_") and "=" not in name)
+
+
+def is_hidden_path(path: str) -> bool:
+    return any(map(_is_hidden_name, path.split("/")))
+
+
+def group_paths(paths: Iterable[str], get_key: Callable[[str], str]) -> dict[str, list[str]]:
+    groups = defaultdict(list)
+    for path in paths:
+        groups[get_key(path)].append(path)
+    return groups
 
 
 def matches_pattern(path: str, pattern: str) -> bool:
@@ -27,7 +39,7 @@ def _split_glob(pattern: str) -> list[str]:
 def _match_parts(parts: Sequence[str], patterns: Sequence[str], is_exclusion: bool) -> bool:
     if not parts or not patterns:
         return not patterns and (is_exclusion or not parts)
-    is_hidden = not is_exclusion and is_hidden_name(parts[0])
+    is_hidden = not is_exclusion and _is_hidden_name(parts[0])
     if patterns[0] == "**":
         return _match_parts(parts, patterns[1:] or ["*"], is_exclusion) or (
             not is_hidden and _match_parts(parts[1:], patterns, is_exclusion)
@@ -47,6 +59,10 @@ def iterate_directories(path: str) -> Iterator[str]:
     stop = 0
     while stop := path.find("/", stop) + 1:
         yield path[:stop]
+
+
+def collect_directories(paths: Iterable[str]) -> set[str]:
+    return {prefix for path in paths for prefix in iterate_directories(path)}
 
 
 def iterate_candidates(

@@ -3,9 +3,9 @@
 import enum
 import re
 import zlib
-from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Mapping
 from contextlib import suppress
+from functools import partial
 
 import zstandard
 
@@ -13,6 +13,7 @@ from exactstream.formats.compressed import create_zstd_decompressor
 from exactstream.formats.json_rows import BYTE_ORDER_MARK
 from exactstream.formats.json_scan import MAX_ROW_BYTES
 from exactstream.formats.registry import find_format_by_extension, find_format_by_magic
+from exactstream.index.selection.globs import group_paths
 from exactstream.storage import ObjectVersion, Store
 from exactstream.threads import map_requests
 
@@ -37,25 +38,19 @@ def has_ambiguous_extension(path: str) -> bool:
     return is_candidate and ".tar." not in path.lower() and not find_format_by_extension(path)
 
 
-def classify_json_files(store: Store, files: Iterable[ObjectVersion]) -> dict[str, JsonContent]:
-    """Return the content of each file, by path.
+def classify_json_files(store: Store, files: Mapping[str, ObjectVersion]) -> dict[str, JsonContent]:
+    """Return the content of each file with an ambiguous extension, by path.
 
     Paths that differ only in their numbers form a series, whose largest file decides for all. A
     shard with one row or with damage is therefore selected with the rest of its series.
     """
-    series: dict[str, list[ObjectVersion]] = defaultdict(list)
-    for file in files:
-        series[re.sub(r"[0-9a-f]{4,}|\d+", "0", file.name)].append(file)
+    paths = filter(has_ambiguous_extension, files)
+    series = list(group_paths(paths, lambda path: re.sub(r"[0-9a-f]{4,}|\d+", "0", path)).values())
+    largest_files = [files[max(group, key=lambda path: files[path].size)] for group in series]
     contents = map_requests(
-        lambda members: _classify_file(store, max(members, key=lambda file: file.size)),
-        list(series.values()),
-        is_concurrent=store.has_high_latency,
+        partial(_classify_file, store), largest_files, is_concurrent=store.has_high_latency
     )
-    return {
-        file.name: content
-        for members, content in zip(series.values(), contents, strict=True)
-        for file in members
-    }
+    return {path: kind for group, kind in zip(series, contents, strict=True) for path in group}
 
 
 def _classify_file(store: Store, file: ObjectVersion) -> JsonContent:

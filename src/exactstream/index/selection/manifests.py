@@ -15,7 +15,7 @@ from urllib.parse import unquote
 from exactstream.errors import ConfigurationError, DataError, ExactStreamError
 from exactstream.index.selection.commands import format_index_command
 from exactstream.index.selection.delta_log import read_delta_snapshot
-from exactstream.index.selection.globs import iterate_directories
+from exactstream.index.selection.globs import collect_directories, iterate_directories
 from exactstream.storage import Store
 
 
@@ -183,7 +183,7 @@ def find_superseded_paths(
         writers.setdefault(match.string[: match.start()], str(match.lastgroup))
     if not writers:
         return {}
-    prefixes = writers.keys() & {p for path in selected_paths for p in iterate_directories(path)}
+    prefixes = writers.keys() & collect_directories(selected_paths)
     sizes_by_prefix: dict[str, dict[str, int]] = defaultdict(dict)
     for path, size in file_sizes.items():
         for prefix in prefixes.intersection(iterate_directories(path)):

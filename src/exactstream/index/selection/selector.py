@@ -143,7 +143,7 @@ class _Selector:
             if patterns := self._request.patterns:
                 if not any(globs.matches_pattern(path, pattern) for pattern in patterns):
                     self._ignore_file(path, "no pattern matches")
-            elif any(map(globs.is_hidden_name, path.split("/"))):
+            elif globs.is_hidden_path(path):
                 self._ignore_file(path, "hidden name")
             elif _CACHE_FILE.search(path):
                 self._ignore_file(path, "cached result of map or filter")
@@ -208,8 +208,7 @@ class _Selector:
 
     def classify_json_files(self) -> list[str]:
         """Ignore the ambiguous files that are not JSON Lines. Return the large arrays' paths."""
-        files = [entry for path, entry in self._selected.items() if has_ambiguous_extension(path)]
-        contents = classify_json_files(self._store, files)
+        contents = classify_json_files(self._store, self._selected)
         for path, content in contents.items():
             if content is not JsonContent.ROWS:
                 self._ignore_file(path, "not JSON Lines")
@@ -262,7 +261,7 @@ class _Selector:
         """Return the ignored files that hold rows, unless a readable copy is selected."""
         stems = set(map(remove_extension, self._selected))
         paths = sorted({file.path for file in self._ignored_files} - self._excluded_paths)
-        visible_paths = [p for p in paths if not any(map(globs.is_hidden_name, p.split("/")))]
+        visible_paths = [path for path in paths if not globs.is_hidden_path(path)]
 
         def lacks_copy(path: str) -> bool:
             return (stem := remove_extension(path)) != path and stem not in stems
