@@ -36,61 +36,63 @@ class ExclusionTransfer:
         """Add `exclusions` of the build `old`. `new` is the build of `target`.
 
         Raises:
-            ConfigurationError: A compiled list would add too many ranges.
+            ConfigurationError: The builds cannot be compared, or a compiled list is too long.
         """
-        matcher, parts, range_count = FileMatcher(old, new), [self.ranges], 0
+        matcher = FileMatcher(old, new, is_same_corpus=is_same_corpus)
+        self._add_paths(exclusions, matcher)
+        self._add_rows(exclusions, matcher)
+        if matcher.undecided_files:
+            raise ConfigurationError(
+                f"the job excludes rows of {old.files[min(matcher.undecided_files)].path!r} in the "
+                f"index {exclusions.fingerprint}, and no digests show whether this source's files "
+                "hold them. Build this source's index with previous_index. If the corpora are "
+                "unrelated, give this source a new name and add that index to the mixture with "
+                "weight=0, or start in a new checkpoint_location"
+            )
+
+    def _add_paths(self, exclusions: Exclusions, matcher: FileMatcher) -> None:
+        """Exclude the later versions of the wholly excluded files."""
+        old_paths, old_files = set(exclusions.paths), matcher.old.files
+        indices = [
+            i for i, file in enumerate(old_files) if file.path in old_paths and file.row_count
+        ]
+        versions = {file.path for index in indices for file in matcher.list_versions(index)}
+        # An excluded file is usually deleted, so only evidence of its rows elsewhere is a refusal.
+        self.edited_paths |= matcher.find_move_targets(indices, needs_evidence=True)
+        # A version that has received the rows of other files cannot be excluded without them.
+        other_indices = set(range(len(old_files))).difference(indices)
+        mixed_paths = versions & matcher.find_move_targets(other_indices, needs_evidence=True)
+        self.edited_paths |= mixed_paths
+        self.paths |= versions - mixed_paths
+
+    def _add_rows(self, exclusions: Exclusions, matcher: FileMatcher) -> None:
+        """Add the rows of `paths`, and the excluded rows of all other files."""
+        old, new, old_paths = matcher.old, matcher.new, set(exclusions.paths)
         old_rows, new_rows = _FileRowReader(exclusions, old), _FileRowReader(self.target, new)
-        old_paths, versions, partial_indices = set(exclusions.paths), set[str](), []
+        parts, range_count, indices = [self.ranges, new.select_file_rows(self.paths)], 0, []
         range_row_counts = np.diff(old_rows.ranges.count_rows_before(np.array(old.row_offsets)))
         for index, file in enumerate(old.files):
-            if not (range_row_counts[index] or (file.row_count and exclusions.compiled_lists)):
+            max_row_count = file.row_count if exclusions.compiled_lists else range_row_counts[index]
+            if not max_row_count or file.path in old_paths:
                 continue
-            new_index = matcher.find_match(index)
-            if new_index is None:
-                new_files = matcher.list_edited_files(index, is_same_corpus=is_same_corpus)
-            else:
-                new_files = [new.files[new_index]]
-            if index in matcher.undecided_files or (
-                is_same_corpus and not new_files and matcher.is_unsearched(index)
-            ):
-                raise ConfigurationError(
-                    f"the job excludes rows of {file.path!r} in the index "
-                    f"{exclusions.fingerprint}, and no digests show whether this source's files "
-                    "hold them. Build this source's index with previous_index. If the corpora are "
-                    "unrelated, give this source a new name and add that index to the mixture with "
-                    "weight=0, or start in a new checkpoint_location"
-                )
-            if file.path in old_paths:
-                versions.update(new_file.path for new_file in new_files)
-                continue
-            if not (new_files or old.moves != new.moves):
+            versions = matcher.list_versions(index)
+            if not (versions or matcher.move_steps):
                 continue
             if not (rows := old_rows.read_rows(index)).row_count:
                 continue
-            partial_indices.append(index)
-            if new_index is None:
-                self.edited_paths.update(new_file.path for new_file in new_files)
-            else:
-                start, stop = new.row_offsets[new_index : new_index + 2]
-                rows = rows.subtract_rows(new_rows.read_rows(new_index))
-                bounds = rows.slice_rows(0, stop - start).bounds + start
-                parts.append(RowRanges(bounds[::2], bounds[1::2]))
-                range_count += len(bounds) // 2
-                if exclusions.compiled_lists and range_count > MAX_UNCOMPILED_RANGE_COUNT:
-                    raise self._create_long_list_error(exclusions)
-        self.edited_paths |= matcher.find_move_targets(partial_indices, needs_evidence=False)
-        # An excluded file is usually deleted, so only evidence of its rows elsewhere is a refusal.
-        excluded_targets, other_targets = (
-            matcher.find_move_targets(indices, needs_evidence=True)
-            for indices in (
-                [index for index, file in enumerate(old.files) if file.path in old_paths],
-                [index for index, file in enumerate(old.files) if file.path not in old_paths],
-            )
-        )
-        # A version that has received the rows of other files cannot be excluded without them.
-        self.edited_paths |= excluded_targets | (versions & other_targets)
-        self.paths |= versions - other_targets
-        self.ranges = RowRanges.from_union([*parts, new.select_file_rows(self.paths)])
+            indices.append(index)
+            if (new_index := matcher.matches.get(index)) is None:
+                self.edited_paths.update(version.path for version in versions)
+                continue
+            start, stop = new.row_offsets[new_index : new_index + 2]
+            rows = rows.subtract_rows(new_rows.read_rows(new_index))
+            bounds = rows.slice_rows(0, stop - start).bounds + start
+            parts.append(RowRanges(bounds[::2], bounds[1::2]))
+            range_count += len(bounds) // 2
+            if exclusions.compiled_lists and range_count > MAX_UNCOMPILED_RANGE_COUNT:
+                raise self._create_long_list_error(exclusions)
+        self.edited_paths |= matcher.find_move_targets(indices, needs_evidence=False)
+        self.ranges = RowRanges.from_union(parts)
 
     def subtract_transfer(self, other: "ExclusionTransfer") -> None:
         self.paths -= other.paths

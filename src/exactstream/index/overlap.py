@@ -14,6 +14,7 @@ from exactstream.errors import DataError
 from exactstream.formats.registry import find_format_by_extension, remove_extension
 from exactstream.index.file_table import (
     IndexedFile,
+    RowMove,
     ScanOptions,
     compute_file_offsets,
     decode_file_table,
@@ -85,14 +86,25 @@ class FileMatcher:
     File IDs decide if one build descends from the other, and digests or checksums otherwise. Only
     for unrelated builds, a file is scanned if it may have grown, or if one table lacks digests.
 
+    Args:
+        is_same_corpus: Whether both builds belong to one source, so that relative paths agree.
+
     Attributes:
-        undecided_files: By old index, a file that `find_match` could neither match nor rule out.
+        matches: By old index, the new index of each file that has been matched so far.
+        move_steps: The moves from the old build back to a common ancestor, and on to the new one.
+        undecided_files: By old index, a file that could be neither matched nor ruled out.
             The caller must not conclude that the new build lacks the old file.
     """
 
-    def __init__(self, old: BuildFiles, new: BuildFiles) -> None:
-        self._old, self._new = old, new
-        self._matches: dict[int, int] = {}
+    def __init__(self, old: BuildFiles, new: BuildFiles, *, is_same_corpus: bool = False) -> None:
+        self.old, self.new, self._is_same_corpus = old, new, is_same_corpus
+        shared_moves = set(old.moves).intersection(new.moves)
+        self.move_steps = [
+            RowMove(move.target_ids, move.origin_ids, move.has_evidence)
+            for move in reversed(old.moves)
+            if move not in shared_moves
+        ] + [move for move in new.moves if move not in shared_moves]
+        self.matches: dict[int, int] = {}
         self._unmatched = {index: file for index, file in enumerate(new.files) if file.row_count}
         self.undecided_files: dict[int, IndexedFile] = {}
         self._failed_scan_count = 0
@@ -102,76 +114,69 @@ class FileMatcher:
                 queues[get_key(new, file)].append(index)
             queues.pop(None, None)
             for index, file in enumerate(old.files):
-                if index not in self._matches and (queue := queues.get(get_key(old, file))):
+                if index not in self.matches and (queue := queues.get(get_key(old, file))):
                     self._add_match(index, queue.popleft())
 
     def find_match(self, old_index: int) -> int | None:
         """Return the index of the new build's file that is the old build's file `old_index`."""
-        old_file = self._old.files[old_index]
-        if old_index in self._matches or old_file.file_id in self._new.absent_files:
-            return self._matches.get(old_index)
+        old_file = self.old.files[old_index]
+        if old_index in self.matches or old_file.file_id in self.new.absent_files:
+            return self.matches.get(old_index)
         likely, possible = self._list_candidates(old_file)
         for index in dict.fromkeys(likely + possible):
             if index not in likely and self._failed_scan_count == _MAX_FAILED_SCAN_COUNT:
-                self.undecided_files.setdefault(old_index, self._new.files[index])
+                self.undecided_files.setdefault(old_index, self.new.files[index])
                 break
-            if self._compare_rows(old_file, self._new.files[index]):
+            if self._compare_rows(old_file, self.new.files[index]):
                 self._add_match(old_index, index)
                 self._failed_scan_count = 0
                 self.undecided_files.pop(old_index, None)
                 return index
-            if _is_scan_inconclusive(old_file, self._new.files[index]):
-                self.undecided_files[old_index] = self._new.files[index]
+            if _is_scan_inconclusive(old_file, self.new.files[index]):
+                self.undecided_files[old_index] = self.new.files[index]
             self._failed_scan_count += index not in likely
         return None
 
-    def list_edited_files(self, old_index: int, *, is_same_corpus: bool) -> list[IndexedFile]:
-        """Return the unmatched files that are similar to, or have the URL of, file `old_index`.
-
-        With `is_same_corpus`, an equal relative path suffices.
-        """
-        old_file, new = self._old.files[old_index], self._new
-        files = self._select_unmatched(new.find_files(self._old.get_url(old_file)))
-        if is_same_corpus:
+    def list_versions(self, old_index: int) -> list[IndexedFile]:
+        """Return the match of file `old_index`, or else the similar files and those at its path."""
+        old_file, new = self.old.files[old_index], self.new
+        if (new_index := self.find_match(old_index)) is not None:
+            return [new.files[new_index]]
+        files = self._select_unmatched(new.find_files(self.old.get_url(old_file)))
+        files += self.list_similar_files(old_index)
+        if self._is_same_corpus:
             path = remove_extension(old_file.path)
             equal_names = self._select_unmatched(new.find_files(_get_stem(old_file)))
             files += [file for file in equal_names if remove_extension(file.path) == path]
-        return files + self.list_similar_files(old_index)
+            if not files and old_file.file_id not in new.absent_files:
+                # No build has searched the files that the old one never had for this file's rows.
+                added = (
+                    f for f in self._unmatched.values() if f.file_id not in self.old.absent_files
+                )
+                if added_file := next(added, None):
+                    self.undecided_files[old_index] = added_file
+        return files
 
     def list_similar_files(self, old_index: int) -> list[IndexedFile]:
         """Return the unmatched files with the first 16 rows or the sample of file `old_index`."""
-        file = self._old.files[old_index]
+        file = self.old.files[old_index]
         keys = [*file.head_digests[1:2], file.sample_digest]
-        return self._select_unmatched([i for key in keys for i in self._new.find_files(key)])
-
-    def is_unsearched(self, old_index: int) -> bool:
-        """Return whether the new build has files that no build has compared with `old_index`."""
-        return self._old.files[old_index].file_id not in self._new.absent_files and any(
-            file.file_id not in self._old.absent_files for file in self._unmatched.values()
-        )
+        return self._select_unmatched([i for key in keys for i in self.new.find_files(key)])
 
     def find_move_targets(self, old_indices: Iterable[int], *, needs_evidence: bool) -> set[str]:
-        """Return the new build's paths to which rows of the files `old_indices` may have moved.
-
-        This follows the moves from the old build back to a common ancestor, and on to the new one.
-        """
-        old, new = self._old, self._new
-        shared_moves = set(old.moves).intersection(new.moves)
-        steps = [(move, move.target_ids, move.origin_ids) for move in reversed(old.moves)]
-        steps += [(move, move.origin_ids, move.target_ids) for move in new.moves]
-        file_ids, target_ids = {old.files[index].file_id for index in old_indices}, set[int]()
-        for move, from_ids, to_ids in steps:
-            is_followed = move not in shared_moves and (move.has_evidence or not needs_evidence)
-            if is_followed and not file_ids.isdisjoint(from_ids):
-                file_ids.update(to_ids)
-                target_ids.update(to_ids)
-        return {file.path for file in new.files if file.file_id in target_ids}
+        """Return the new build's paths to which rows of the files `old_indices` may have moved."""
+        file_ids, target_ids = {self.old.files[index].file_id for index in old_indices}, set[int]()
+        for move in self.move_steps:
+            if (move.has_evidence or not needs_evidence) and file_ids.intersection(move.origin_ids):
+                file_ids.update(move.target_ids)
+                target_ids.update(move.target_ids)
+        return {file.path for file in self.new.files if file.file_id in target_ids}
 
     def _select_unmatched(self, new_indices: list[int]) -> list[IndexedFile]:
         return [self._unmatched[index] for index in new_indices if index in self._unmatched]
 
     def _add_match(self, old_index: int, new_index: int) -> None:
-        self._matches[old_index] = new_index
+        self.matches[old_index] = new_index
         del self._unmatched[new_index]
 
     def _list_candidates(self, old_file: IndexedFile) -> tuple[list[int], list[int]]:
@@ -179,7 +184,7 @@ class FileMatcher:
 
         Those of the first list have its head digests or URL, and the others only its size or name.
         """
-        old, new = self._old, self._new
+        old, new = self.old, self.new
 
         def find_files(key: Hashable) -> list[int]:
             return [index for index in new.find_files(key) if index in self._unmatched]
@@ -201,8 +206,8 @@ class FileMatcher:
     def _compare_rows(self, old_file: IndexedFile, new_file: IndexedFile) -> bool:
         """Scan the file with more rows, and return whether it begins with those of the other."""
         if old_file.row_count > new_file.row_count:
-            return _scan_for_prefix(self._old.data_store, old_file, new_file, self._new.options)
-        return _scan_for_prefix(self._new.data_store, new_file, old_file, self._old.options)
+            return _scan_for_prefix(self.old.data_store, old_file, new_file, self.new.options)
+        return _scan_for_prefix(self.new.data_store, new_file, old_file, self.old.options)
 
 
 def _is_scan_inconclusive(first: IndexedFile, second: IndexedFile) -> bool:
