@@ -53,6 +53,10 @@ load of 15 to 25 on 32 cores. These files are short, so the sample has 31% of th
 
 The last column was measured on three files, and scaled to four.
 
+Rank 0's own part, for 60,000 files of 40,000 rows with synthetic samples and no I/O, took 4 s and 198 MiB with 600 files
+replaced. With all replaced, it took 18 s, or 35 s after a global shuffle, and 326 MiB (one run each). The samples are then
+thinned to 17 rows a file.
+
 ## What failed
 
 - At first, a digest in any one unchanged file was common. A test corpus had the same rows as gzip and as zstd, so the
