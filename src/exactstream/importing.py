@@ -21,3 +21,7 @@ def import_transform(name: str) -> Callable[..., Any]:
     if not callable(transform):
         raise ConfigurationError(f"transform {name!r} is not callable (expected module:function)")
     return cast(Callable[..., Any], transform)
+
+
+def import_optional_transform(name: str | None) -> Callable[..., Any] | None:
+    return import_transform(name) if name else None

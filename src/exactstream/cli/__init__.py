@@ -11,6 +11,7 @@ import sys
 from collections.abc import Sequence
 from importlib import import_module
 
+from exactstream import __version__
 from exactstream.cli.output import print_error
 from exactstream.errors import ExactStreamError
 
@@ -40,6 +41,7 @@ def build_parser(selected_command: str | None) -> argparse.ArgumentParser:
         prog="exactstream",
         description="A streaming data loader that skips bad rows and resumes exactly.",
     )
+    parser.add_argument("--version", action="version", version=f"%(prog)s {__version__}")
     subparsers = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
     for command, summary in COMMAND_SUMMARIES.items():
         subparser = subparsers.add_parser(command, help=summary, allow_abbrev=False)

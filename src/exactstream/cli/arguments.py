@@ -3,7 +3,8 @@
 import argparse
 import math
 from collections.abc import Callable
-from typing import TypeVar
+from inspect import signature
+from typing import Any, TypeAlias, TypeVar
 
 from exactstream.storage import StorageOptions
 
@@ -11,6 +12,7 @@ from exactstream.storage import StorageOptions
 _INTERACTIVE_RETRY_SECONDS = 15.0
 
 T = TypeVar("T")
+OptionGroup: TypeAlias = "argparse.ArgumentParser | argparse._ArgumentGroup"
 
 
 def parse_index(text: str, minimum: int = 0) -> int:
@@ -91,19 +93,48 @@ def parse_columns(text: str) -> tuple[str, ...]:
     return tuple(text.split(","))
 
 
+def add_list_option(group: OptionGroup, option: str, metavar: str, help_text: str) -> None:
+    """Add a repeatable option. It takes a value for each word of `metavar`."""
+    names = tuple(metavar.split())
+    group.add_argument(
+        option,
+        action="append",
+        default=[],
+        nargs=len(names) if names[1:] else None,
+        metavar=names,
+        help=f"{help_text}; repeatable",
+    )
+
+
+def add_seconds_option(
+    group: OptionGroup, option: str, default: float, help_text: str = "", dest: str | None = None
+) -> None:
+    help_text = f"{help_text} (default: {default:g})"
+    group.add_argument(
+        option, dest=dest, type=parse_number, default=default, metavar="SECONDS", help=help_text
+    )
+
+
+def call_with_arguments(
+    function: Callable[..., T], arguments: argparse.Namespace, prefix: str = "", **values: Any
+) -> T:
+    """Give each parameter of `function` its value in `values`, or else the option of its name."""
+    for name in signature(function).parameters:
+        if prefix + name in arguments:
+            values.setdefault(name, getattr(arguments, prefix + name))
+    return function(**values)
+
+
 def add_storage_options(
     parser: argparse.ArgumentParser, retry_timeout_seconds: float = _INTERACTIVE_RETRY_SECONDS
 ) -> None:
     """Add the options that `create_storage_options` reads."""
     group = parser.add_argument_group("storage")
-    for option, default, meaning in [
-        ("--retry-timeout", retry_timeout_seconds, "how long a storage operation is retried"),
-        ("--request-timeout", StorageOptions.request_timeout_seconds, "the limit for one request"),
-    ]:
-        help_text = f"{meaning} (default: {default:g})"
-        group.add_argument(
-            option, type=parse_number, default=default, metavar="SECONDS", help=help_text
-        )
+    add_seconds_option(
+        group, "--retry-timeout", retry_timeout_seconds, "how long a storage operation is retried"
+    )
+    default = StorageOptions.request_timeout_seconds
+    add_seconds_option(group, "--request-timeout", default, "the limit for one request")
 
 
 def create_storage_options(arguments: argparse.Namespace) -> StorageOptions:

@@ -9,18 +9,21 @@ from functools import partial
 from pathlib import Path
 
 import exactstream
-from exactstream.cli.arguments import parse_count, parse_index, parse_number
-from exactstream.cli.loader_arguments import (
-    add_loader_arguments,
-    create_loader_options,
+from exactstream.cli.arguments import (
+    add_seconds_option,
+    call_with_arguments,
+    parse_count,
+    parse_index,
+    parse_number,
 )
+from exactstream.cli.loader_arguments import add_loader_arguments, create_loader_options
 from exactstream.cli.output import escape_text
 from exactstream.cli.source_arguments import (
     create_sources,
     describe_sources,
     identify_compiled_list,
 )
-from exactstream.importing import import_transform
+from exactstream.importing import import_optional_transform
 from exactstream.options import PackingOptions
 from exactstream.testing.events import LoggedSettings
 from exactstream.testing.faults import FAULT_POINTS, FAULT_SIGNALS, Fault
@@ -34,6 +37,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--world-size", type=parse_count, metavar="COUNT")
     add(
         "--barrier",
+        dest="barrier_address",
         type=_parse_address,
         metavar="HOST:PORT",
         help="run in lock-step; rank 0 listens at this address",
@@ -42,9 +46,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def add_worker_arguments(parser: argparse.ArgumentParser) -> None:
     """Add the arguments that `run` passes on to each worker."""
-    add = parser.add_argument_group("worker").add_argument
+    group = parser.add_argument_group("worker")
+    add = group.add_argument
     add("--log-directory", type=Path, required=True, metavar="PATH", help="gets a file per process")
-    add("--step-time", type=parse_number, default=0.0, metavar="SECONDS", help="sleep in each step")
+    add_seconds_option(group, "--step-time", 0.0, "sleep in each step", dest="step_seconds")
     add("--stop-step", type=parse_index, metavar="STEP", help="stop before this step")
     add(
         "--checkpoint-interval",
@@ -55,13 +60,7 @@ def add_worker_arguments(parser: argparse.ArgumentParser) -> None:
     add("--wait-for-checkpoints", action="store_true", help="block until each one has an outcome")
     add("--no-final-checkpoint", action="store_true", help="do not save after the last step")
     add("--no-digests", action="store_true", help="do not log a checksum of each row")
-    add(
-        "--barrier-timeout",
-        type=parse_number,
-        default=300.0,
-        metavar="SECONDS",
-        help="default: 300",
-    )
+    add_seconds_option(group, "--barrier-timeout", 300.0, dest="barrier_timeout_seconds")
     add(
         "--inject-fault",
         type=_parse_fault,
@@ -102,18 +101,12 @@ def run_command(arguments: argparse.Namespace) -> int:
     handler = logging.StreamHandler()
     handler.setFormatter(_EscapingFormatter("%(levelname)s %(name)s[%(process)d]: %(message)s"))
     logging.basicConfig(level=arguments.log_level.upper(), handlers=[handler])
-    options = ConsumerOptions(
-        log_directory=arguments.log_directory,
-        step_seconds=arguments.step_time,
-        stop_step=arguments.stop_step,
-        read_only=arguments.read_only,
+    options = call_with_arguments(
+        ConsumerOptions,
+        arguments,
         has_checkpoint_location=arguments.checkpoint_location is not None,
-        checkpoint_interval=arguments.checkpoint_interval,
-        wait_for_checkpoints=arguments.wait_for_checkpoints,
         with_final_checkpoint=not arguments.no_final_checkpoint,
         with_digests=not arguments.no_digests,
-        barrier_address=arguments.barrier,
-        barrier_timeout_seconds=arguments.barrier_timeout,
         faults=arguments.inject_fault,
     )
     run_consumer(partial(_create_loader, arguments), _create_logged_settings(arguments), options)
@@ -132,20 +125,19 @@ def _create_loader(arguments: argparse.Namespace) -> "exactstream.Loader":
         create_sources(arguments),
         global_batch_size=arguments.global_batch_size,
         seed=arguments.seed,
-        transform=import_transform(arguments.transform) if arguments.transform else None,
+        transform=import_optional_transform(arguments.transform),
         transform_version=arguments.transform_version,
-        accepted_transform_versions=arguments.accepted_transform_version,
+        accepted_transform_versions=arguments.accepted_transform_versions,
         checkpoint_location=arguments.checkpoint_location,
         rank=arguments.rank,
         world_size=arguments.world_size,
         split_count=arguments.split_count,
-        shuffle=not arguments.no_shuffle,
+        shuffle=arguments.shuffle,
         drop_last=arguments.drop_last,
         prefetch_rows=arguments.prefetch_rows,
         max_bad_row_fraction=arguments.max_bad_row_fraction,
         read_only=arguments.read_only,
         supersede=arguments.supersede,
-        columns=arguments.columns,
         packing=PackingOptions(length, arguments.separator_token_id) if length else None,
         options=create_loader_options(arguments),
     )
@@ -158,7 +150,7 @@ def _create_logged_settings(arguments: argparse.Namespace) -> LoggedSettings:
     return LoggedSettings(
         global_batch_size=batch_size,
         batch_size_changes=changes,
-        shuffle=not arguments.no_shuffle,
+        shuffle=arguments.shuffle,
         transform_version=arguments.transform_version,
         seed=arguments.seed,
         sources=tuple(identify_compiled_list(s, arguments) for s in describe_sources(arguments)),

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from exactstream import build_index, list_checkpoints
 from exactstream.cli.demo_corpus import ROW_COUNT, SHARD_COUNT, generate_demo_corpus, tokenize_row
-from exactstream.cli.output import add_json_option, print_json, print_line
+from exactstream.cli.output import add_json_option, print_line, print_result
 from exactstream.cli.verify import print_report
 from exactstream.errors import ConfigurationError, ExactStreamError
 from exactstream.order.state import DEFAULT_SOURCE_NAME
@@ -67,10 +67,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         raise ConfigurationError(f"--output-directory must be new or empty, got {kept}")
     with nullcontext(kept) if kept else tempfile.TemporaryDirectory(prefix="exactstream-") as path:
         report = _run_demo(Path(path))
-    if arguments.json:
-        print_json(report)
-    else:
-        print_report(report, with_timing=False)
+    print_result(arguments, report, print_report)
     return int(not report.is_exact)
 
 

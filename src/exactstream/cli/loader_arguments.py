@@ -4,7 +4,9 @@ import argparse
 from dataclasses import fields
 
 from exactstream.cli.arguments import (
+    add_seconds_option,
     add_storage_options,
+    call_with_arguments,
     create_storage_options,
     parse_batch_size,
     parse_count,
@@ -12,12 +14,7 @@ from exactstream.cli.arguments import (
     parse_number,
 )
 from exactstream.cli.source_arguments import add_source_arguments
-from exactstream.options import (
-    LoaderOptions,
-    PrefetchOptions,
-    TimeoutOptions,
-    TransformOptions,
-)
+from exactstream.options import LoaderOptions, PrefetchOptions, TimeoutOptions, TransformOptions
 from exactstream.storage import StorageOptions
 
 
@@ -38,7 +35,7 @@ def add_loader_arguments(parser: argparse.ArgumentParser) -> None:
     add("--data-location", metavar="LOCATION")
     add("--seed", type=int, default=0)
     add("--split-count", type=parse_count, metavar="COUNT")
-    add("--no-shuffle", action="store_true")
+    add("--no-shuffle", dest="shuffle", action="store_false")
     add("--drop-last", action="store_true")
     add("--read-only", action="store_true")
     add("--supersede", action="store_true", help="end a live run instead of waiting for it")
@@ -50,7 +47,7 @@ def add_loader_arguments(parser: argparse.ArgumentParser) -> None:
         add(option, type=parse_index, default=field.default, metavar="COUNT")
     for field in fields(TimeoutOptions):
         option = f"--{field.name.removesuffix('_seconds').replace('_', '-')}-timeout"
-        add(option, dest=field.name, type=parse_number, default=field.default, metavar="SECONDS")
+        add_seconds_option(group, option, getattr(TimeoutOptions, field.name), dest=field.name)
     _add_transform_pool_arguments(add_transform_arguments(parser))
     _add_packing_arguments(parser)
     add_source_arguments(parser)
@@ -72,6 +69,7 @@ def _add_transform_pool_arguments(group: "argparse._ArgumentGroup") -> None:
     add("--transform-version", metavar="TEXT")
     add(
         "--accepted-transform-version",
+        dest="accepted_transform_versions",
         action="append",
         default=[],
         nargs="?",
@@ -81,12 +79,7 @@ def _add_transform_pool_arguments(group: "argparse._ArgumentGroup") -> None:
     add("--transform-threads", type=parse_index, default=0, metavar="COUNT")
     add("--transform-processes", type=parse_index, metavar="COUNT", help="0: no child process")
     add("--transform-retries", type=parse_index, default=defaults.retry_count, metavar="COUNT")
-    add(
-        "--transform-timeout",
-        type=parse_number,
-        default=defaults.timeout_seconds,
-        metavar="SECONDS",
-    )
+    add_seconds_option(group, "--transform-timeout", defaults.timeout_seconds, "for one call")
 
 
 def _add_packing_arguments(parser: argparse.ArgumentParser) -> None:
@@ -97,14 +90,9 @@ def _add_packing_arguments(parser: argparse.ArgumentParser) -> None:
 
 def create_loader_options(arguments: argparse.Namespace) -> LoaderOptions:
     """Return the `options` argument of `Loader`."""
-    values = vars(arguments)
     return LoaderOptions(
-        prefetch=PrefetchOptions(
-            **{field.name: values[f"prefetch_{field.name}"] for field in fields(PrefetchOptions)}
-        ),
-        timeouts=TimeoutOptions(
-            **{field.name: values[field.name] for field in fields(TimeoutOptions)}
-        ),
+        prefetch=call_with_arguments(PrefetchOptions, arguments, "prefetch_"),
+        timeouts=call_with_arguments(TimeoutOptions, arguments),
         transform=TransformOptions(
             thread_count=arguments.transform_threads,
             process_count=arguments.transform_processes,

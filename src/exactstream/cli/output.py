@@ -4,8 +4,10 @@ import argparse
 import json
 import re
 import sys
-from collections.abc import Iterable, Sequence
-from typing import TextIO
+from collections.abc import Callable, Iterable, Sequence
+from typing import TextIO, TypeVar
+
+T = TypeVar("T")
 
 _PRINTABLE_ASCII = bytes(range(0x20, 0x7F))
 _FORMULA_START = re.compile(r"\n(?= *[-=+@])")
@@ -71,6 +73,11 @@ def print_json(value: object) -> None:
     import msgspec
 
     print(json.dumps(msgspec.to_builtins(value, enc_hook=_convert_to_builtin), indent=2))
+
+
+def print_result(arguments: argparse.Namespace, result: T, print_text: Callable[[T], None]) -> None:
+    """Print `result` as JSON if `--json` was passed, and otherwise with `print_text`."""
+    (print_json if arguments.json else print_text)(result)
 
 
 def _convert_to_builtin(value: object) -> object:

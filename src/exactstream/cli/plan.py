@@ -13,7 +13,9 @@ from contextlib import ExitStack
 from dataclasses import replace
 
 from exactstream.cli.arguments import (
+    add_seconds_option,
     add_storage_options,
+    call_with_arguments,
     create_storage_options,
     parse_batch_size,
     parse_count,
@@ -26,8 +28,8 @@ from exactstream.cli.arguments import (
 from exactstream.cli.output import (
     add_json_option,
     format_bytes,
-    print_json,
     print_line,
+    print_result,
     print_table,
 )
 from exactstream.estimation import JobPlan, PlanRequest, compute_plan
@@ -61,7 +63,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--tokens-per-row", type=parse_number, nargs="+", metavar="COUNT", help="if known")
     add("--sequence-length", type=parse_count, metavar="COUNT", help="plan for packing")
     add("--result-bytes", type=parse_count, metavar="COUNT", help="memory of a transformed row")
-    add("--step-seconds", type=parse_number, default=PlanRequest.step_seconds, metavar="SECONDS")
+    add_seconds_option(parser, "--step-seconds", PlanRequest.step_seconds)
     add("--prefetch-rows", type=parse_index, default=PlanRequest.prefetch_rows, metavar="COUNT")
     add(
         "--prefetch-max-bytes",
@@ -96,23 +98,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     check_optional_count("split_count", arguments.split_count, MAX_SPLIT_COUNT)
-    request = PlanRequest(
-        global_batch_size=arguments.global_batch_size,
+    check_number("bad_row_fraction", arguments.bad_row_fraction, 0, 1)
+    check_number("step_seconds", arguments.step_seconds, 1e-6)
+    request = call_with_arguments(
+        PlanRequest,
+        arguments,
         world_sizes=arguments.workers,
-        split_count=arguments.split_count,
-        bad_row_fraction=check_number("bad_row_fraction", arguments.bad_row_fraction, 0, 1),
-        drop_last=arguments.drop_last,
-        weights=arguments.weights,
-        epoch_counts=arguments.epoch_counts,
-        subsets=arguments.subsets,
         ending_sources=arguments.ends_job,
-        tokens_per_row=arguments.tokens_per_row,
-        stop_step=arguments.stop_step,
-        sequence_length=arguments.sequence_length,
-        result_bytes=arguments.result_bytes,
-        step_seconds=check_number("step_seconds", arguments.step_seconds, 1e-6),
-        prefetch_rows=arguments.prefetch_rows,
-        prefetch_max_bytes=arguments.prefetch_max_bytes,
+        startup_seconds=0.0,
+        store_limits=None,
     )
     options = LoaderOptions(storage=create_storage_options(arguments))
     sources = {str(i): s for i, s in enumerate(request.create_sources(arguments.index_location))}
@@ -127,10 +121,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         check_number("startup_seconds", startup_seconds, 0)
         request = replace(request, store_limits=limits, startup_seconds=startup_seconds)
         plan = compute_plan(indexes, request)
-    if arguments.json:
-        print_json(plan)
-    else:
-        _print_plan(plan, arguments.index_location)
+    print_result(arguments, plan, lambda _: _print_plan(plan, arguments.index_location))
     return 0
 
 

@@ -8,7 +8,7 @@ import signal
 from collections import defaultdict
 from collections.abc import Sequence
 
-from exactstream.cli.arguments import parse_count, parse_number
+from exactstream.cli.arguments import add_seconds_option, parse_count
 from exactstream.cli.consume import add_worker_arguments
 from exactstream.cli.loader_arguments import create_loader_options
 from exactstream.cli.output import print_error
@@ -23,16 +23,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def _add_launch_arguments(parser: argparse.ArgumentParser) -> None:
-    add = parser.add_argument_group("launch").add_argument
+    group = parser.add_argument_group("launch")
+    add = group.add_argument
     add("--workers", type=parse_count, required=True, metavar="COUNT", help="the world size")
     add("--no-lock-step", action="store_true", help="do not wait for other ranks after each step")
-    add(
-        "--grace-period",
-        type=parse_number,
-        default=10.0,
-        metavar="SECONDS",
-        help="how long the other workers may run after one has failed (default: 10)",
-    )
+    add_seconds_option(group, "--grace-period", 10.0, "how long workers outlive a failed one")
 
 
 def run_command(arguments: argparse.Namespace) -> int:

@@ -7,6 +7,7 @@ from functools import cache, partial
 from operator import attrgetter
 
 from exactstream.cli.arguments import (
+    add_list_option,
     add_storage_options,
     create_storage_options,
     parse_columns,
@@ -16,14 +17,20 @@ from exactstream.cli.arguments import (
 from exactstream.cli.build_selection import select_build
 from exactstream.cli.checkpoint_location import open_location
 from exactstream.cli.loader_arguments import add_transform_arguments
-from exactstream.cli.output import add_json_option, print_json, print_line, print_table
+from exactstream.cli.output import (
+    add_json_option,
+    print_json,
+    print_line,
+    print_result,
+    print_table,
+)
 from exactstream.cli.row_inspection import inspect_row, print_row
+from exactstream.cli.source_arguments import get_index_locations
 from exactstream.errors import ConfigurationError
 from exactstream.formats import ReadOptions
-from exactstream.importing import import_transform
+from exactstream.importing import import_optional_transform, import_transform
 from exactstream.index import Index, open_index
 from exactstream.options import PackingOptions, Source, TransformOptions
-from exactstream.order.state import DEFAULT_SOURCE_NAME
 from exactstream.replay import ReplayedStep, StepReplayer
 from exactstream.runtime.configuration import check_token_sources, create_transform_caller
 from exactstream.transform.executor import TransformPool
@@ -36,14 +43,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     subject = parser.add_mutually_exclusive_group(required=True)
     subject.add_argument("--row", type=parse_index, metavar="ROW_ID")
     subject.add_argument("--step", type=parse_step_range, metavar="STEP|START:STOP")
-    add(
-        "--source",
-        action="append",
-        default=[],
-        nargs=2,
-        metavar=("NAME", "INDEX_LOCATION"),
-        help="one source of a mixture; repeatable with --step",
-    )
+    add_list_option(parser, "--source", "NAME INDEX_LOCATION", "one source of a mixture")
     add("--data-location", metavar="LOCATION", help="if the data moved after indexing")
     add("--checkpoint-location", metavar="LOCATION", help="the job whose row or steps to show")
     add_json_option(parser)
@@ -59,22 +59,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="decode and transform all rows between the surrounding checkpoints; needed with "
         "packing, and after the latest checkpoint",
     )
-    add = add_transform_arguments(parser).add_argument
-    add("--lists-as-numpy", action="store_true")
-    add("--filter", metavar="MODULE:FUNCTION")
+    group = add_transform_arguments(parser)
+    group.add_argument("--lists-as-numpy", action="store_true")
+    group.add_argument("--filter", metavar="MODULE:FUNCTION")
     for option in ("--source-filter", "--source-transform"):
-        add(option, action="append", default=[], nargs=2, metavar=("NAME", "MODULE:FUNCTION"))
+        add_list_option(group, option, "NAME MODULE:FUNCTION", "that of one source")
     add_storage_options(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    if bool(arguments.source) == (arguments.index_location is not None):
-        raise ConfigurationError("pass either index_location or --source")
-    locations = dict(arguments.source) or {DEFAULT_SOURCE_NAME: arguments.index_location}
-    if len(locations) > 1 and (arguments.step is None or arguments.data_location):
-        raise ConfigurationError(f"--row and --data-location take one source, got {len(locations)}")
-    if unknown := dict(arguments.source_filter + arguments.source_transform).keys() - locations:
-        raise ConfigurationError(f"no --source is named {min(unknown)!r}")
+    locations = get_index_locations(arguments)
+    if len(locations) > 1 and arguments.step is None:
+        raise ConfigurationError(f"--row takes one source, got {len(locations)}")
     with ExitStack() as resources:
         show_subject = _show_row if arguments.step is None else _show_steps
         show_subject(arguments, locations, resources)
@@ -93,7 +89,7 @@ def _open_index(
 
 
 def _list_filters(arguments: argparse.Namespace) -> dict[str, str]:
-    names = list(dict(arguments.source)) or [DEFAULT_SOURCE_NAME]
+    names = get_index_locations(arguments)
     filters = dict.fromkeys(names, arguments.filter) if arguments.filter else {}
     return filters | dict(arguments.source_filter)
 
@@ -115,7 +111,7 @@ def _create_pool(
         name: Source(
             name,
             filter=import_transform(filters[name]) if name in filtered_names else None,
-            transform=import_transform(transforms[name]) if name in transforms else None,
+            transform=import_optional_transform(transforms.get(name)),
         )
         for name in filtered_names.union(transforms)
     }
@@ -123,7 +119,7 @@ def _create_pool(
     options = TransformOptions(
         batch_size=arguments.transform_batch_size, with_context=arguments.transform_with_context
     )
-    transform = import_transform(arguments.transform) if arguments.transform else None
+    transform = import_optional_transform(arguments.transform)
     if (caller := create_transform_caller(transform, packing, options, sources)) is None:
         return None
     pool = TransformPool(caller, options)
@@ -138,15 +134,8 @@ def _show_row(
     index = resources.enter_context(_open_index(arguments, location, arguments.columns))
     index = select_build(arguments, index, source)
     context = create_row_context(arguments.seed, source, arguments.epoch, arguments.row)
-    row = inspect_row(
-        index,
-        context,
-        _create_pool(arguments, resources, False, frozenset(_list_filters(arguments))),
-    )
-    if arguments.json:
-        print_json(row)
-    else:
-        print_row(row)
+    pool = _create_pool(arguments, resources, False, frozenset(_list_filters(arguments)))
+    print_result(arguments, inspect_row(index, context, pool), print_row)
 
 
 def _show_steps(

@@ -9,6 +9,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from exactstream.cli.arguments import (
+    add_list_option,
     create_storage_options,
     parse_columns,
     parse_epoch_count,
@@ -16,7 +17,7 @@ from exactstream.cli.arguments import (
     parse_weight,
 )
 from exactstream.errors import ConfigurationError
-from exactstream.importing import import_transform
+from exactstream.importing import import_optional_transform
 from exactstream.options import Source
 from exactstream.storage import open_store
 from exactstream.testing.events import LoggedSource
@@ -36,37 +37,41 @@ _OPTIONS: dict[str, tuple[Callable[[str], Any], str, str]] = {
 
 
 def add_source_arguments(parser: argparse.ArgumentParser) -> None:
-    add = parser.add_argument_group("sources", "These are the arguments of Source.").add_argument
-
-    def add_repeatable(option: str, help_text: str, *metavar: str) -> None:
-        count = len(metavar)
-        add(option, action="append", default=[], nargs=count, metavar=metavar, help=help_text)
-
-    text = "one source of a mixture; repeatable. WEIGHT may be a schedule such as 0:3,9000:1"
-    add_repeatable("--source", text, "NAME", "INDEX_LOCATION", "WEIGHT")
-    for option, (parse_value, metavar, text) in _OPTIONS.items():
-        add(f"--{option}", type=parse_value, action="append", metavar=metavar, help=text)
-        add_repeatable(f"--source-{option}", "the same for a mixture", "NAME", metavar)
-    add_repeatable("--source-transform", "replaces --transform", "NAME", "MODULE:FUNCTION")
-    add_repeatable("--source-ends-job", "end the job with this source", "NAME")
-    add_repeatable("--source-allow-repeated-rows", "see Source", "NAME")
+    group = parser.add_argument_group("sources", "These are the arguments of Source.")
+    text = "one source of a mixture, whose WEIGHT may be a schedule such as 0:3,9000:1"
+    add_list_option(group, "--source", "NAME INDEX_LOCATION WEIGHT", text)
+    for option, (parse, metavar, text) in _OPTIONS.items():
+        group.add_argument(f"--{option}", type=parse, action="append", metavar=metavar, help=text)
+        add_list_option(group, f"--source-{option}", f"NAME {metavar}", "the same for a mixture")
+    add_list_option(group, "--source-transform", "NAME MODULE:FUNCTION", "replaces --transform")
+    add_list_option(group, "--source-ends-job", "NAME", "end the job with this source")
+    add_list_option(group, "--source-allow-repeated-rows", "NAME", "see Source")
 
 
-def describe_sources(arguments: argparse.Namespace) -> list[LoggedSource]:
-    """Return the sources sorted by name, without I/O. Raise `ConfigurationError` if invalid."""
-    names = [name for name, _, _ in arguments.source]
+def get_index_locations(arguments: argparse.Namespace) -> dict[str, str]:
+    """Return each source's location by name. Raise `ConfigurationError` for an invalid name."""
+    names = [name for name, *_ in arguments.source]
     if bool(names) == (arguments.index_location is not None):
         raise ConfigurationError("pass either index_location or --source")
     if len(set(names)) < len(names):
         raise ConfigurationError(f"--source names must be distinct, got {names}")
     if len(names) > 1 and arguments.data_location is not None:
         raise ConfigurationError(f"--data-location takes one source, got {len(names)}")
-    weights = {name: weight for name, _, weight in arguments.source} or {_ONLY_NAME: "1"}
+    locations = {name: location for name, location, *_ in arguments.source}
+    locations = locations or {_ONLY_NAME: arguments.index_location}
     for key, entries in vars(arguments).items():
-        if key.startswith("source_") and (unknown := {e[0] for e in entries} - weights.keys()):
-            raise ConfigurationError(f"no --source is named {min(unknown)!r}")
-        option = key.replace("_", "-")
-        if names and entries and option in _OPTIONS and option != "columns":
+        for entry in entries if key.startswith("source_") else ():
+            if (name := entry if isinstance(entry, str) else entry[0]) not in locations:
+                raise ConfigurationError(f"no --source is named {name!r}")
+    return locations
+
+
+def describe_sources(arguments: argparse.Namespace) -> list[LoggedSource]:
+    """Return the sources sorted by name, without I/O. Raise `ConfigurationError` if invalid."""
+    weights = dict.fromkeys(get_index_locations(arguments), "1")
+    weights |= {name: weight for name, _, weight in arguments.source}
+    for option in _OPTIONS if arguments.source else ():
+        if option != "columns" and getattr(arguments, option.replace("-", "_")):
             raise ConfigurationError(f"with --source, replace --{option} by --source-{option} NAME")
     try:
         return [_describe_source(arguments, *entry) for entry in sorted(weights.items())]
@@ -90,7 +95,7 @@ def _describe_source(arguments: argparse.Namespace, name: str, weight_text: str)
     fields["weight"], fields["weight_changes"] = check_weight(parse_weight(weight_text))
     return LoggedSource(
         name,
-        ends_job=[name] in arguments.source_ends_job,
+        ends_job=name in arguments.source_ends_job,
         transform=dict(arguments.source_transform).get(name),
         excluded_paths=tuple(values["excluded_path"]),
         list_location=min(locations, default=None),
@@ -111,22 +116,22 @@ def identify_compiled_list(source: LoggedSource, arguments: argparse.Namespace) 
 
 def create_sources(arguments: argparse.Namespace) -> Source | dict[str, Source]:
     """Return the first argument of `Loader`. This imports the sources' functions."""
-    locations = {name: location for name, location, _ in arguments.source}
+    locations = get_index_locations(arguments)
     sources = {
         source.name: Source(
-            locations.get(source.name, arguments.index_location),
+            locations[source.name],
             {0: source.weight, **dict(source.weight_changes)},
             epoch_count=source.epoch_count,
             ends_job=source.ends_job,
             data_location=arguments.data_location,
             columns=source.columns,
-            allow_repeated_rows=[source.name] in arguments.source_allow_repeated_rows,
+            allow_repeated_rows=source.name in arguments.source_allow_repeated_rows,
             subset=source.subset,
-            filter=import_transform(source.filter) if source.filter else None,
-            transform=import_transform(source.transform) if source.transform else None,
+            filter=import_optional_transform(source.filter),
+            transform=import_optional_transform(source.transform),
             excluded_paths=source.excluded_paths,
             excluded_row_ids=source.list_location or source.excluded_row_ids,
         )
         for source in describe_sources(arguments)
     }
-    return sources if locations else sources[_ONLY_NAME]
+    return sources if arguments.source else sources[_ONLY_NAME]

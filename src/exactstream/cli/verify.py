@@ -8,8 +8,18 @@ import os
 from contextlib import closing
 from pathlib import Path
 
-from exactstream.cli.arguments import add_storage_options, create_storage_options, parse_count
-from exactstream.cli.output import add_json_option, print_json, print_line, print_table
+from exactstream.cli.arguments import (
+    add_list_option,
+    add_storage_options,
+    create_storage_options,
+    parse_count,
+)
+from exactstream.cli.output import (
+    add_json_option,
+    print_line,
+    print_result,
+    print_table,
+)
 from exactstream.cli.token_arguments import add_token_options, create_token_options
 from exactstream.index import open_index
 from exactstream.order.state import DEFAULT_SOURCE_NAME
@@ -36,29 +46,16 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="searched recursively",
     )
     add("--data", metavar="LOCATION", help="the data files of a job with one source")
-    add(
-        "--source",
-        action="append",
-        default=[],
-        nargs=2,
-        metavar=("NAME", "LOCATION"),
-        help="the data files of one source of a mixture; repeatable",
-    )
+    add_list_option(parser, "--source", "NAME LOCATION", "the data files of a mixture's source")
     add("--pattern", action="append", metavar="GLOB", help="as given to `index`")
-    add("--exclude", action="append", default=[], metavar="GLOB", help="as given to `index`")
-    add(
-        "--allow-damaged",
-        action="append",
-        default=[],
-        metavar="INDEX_LOCATION",
-        help="of each file that this index lists as damaged, expect only the rows that it kept",
-    )
     for option, metavar, help_text in [
+        ("--exclude", "GLOB", "as given to `index`"),
+        ("--allow-damaged", "INDEX_LOCATION", "expect only the rows that it kept of damaged files"),
         ("--transform", "MODULE:FUNCTION", "once for each transform that any run or source had"),
         ("--filter", "MODULE:FUNCTION", "once for each filter"),
         ("--index", "INDEX_LOCATION", "gives the row counts of excluded files that are gone"),
     ]:
-        add(option, action="append", default=[], metavar=metavar, help=help_text)
+        add_list_option(parser, option, metavar, help_text)
     add("--checkpoint-location", metavar="LOCATION", help="also check its commit log and bad rows")
     add("--reference", type=Path, metavar="LOG_DIRECTORY", help="a job that must have equal steps")
     add("--allow-incomplete", action="store_true", help="accept a job that has not finished")
@@ -91,10 +88,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         process_count=arguments.processes,
     )
     report = verify_logs(arguments.log_directories, data, options)
-    if arguments.json:
-        print_json(report)
-    else:
-        print_report(report, with_timing=arguments.timing)
+    print_result(arguments, report, lambda _: print_report(report, with_timing=arguments.timing))
     return int(not report.is_exact)
 
 
@@ -119,7 +113,7 @@ def _describe_data(location: str, arguments: argparse.Namespace) -> DataFiles:
     ).add_indexed_files(files)
 
 
-def print_report(report: VerificationReport, *, with_timing: bool) -> None:
+def print_report(report: VerificationReport, *, with_timing: bool = False) -> None:
     """Print the runs, the epochs, the violations and the result."""
     _print_runs(report.runs)
     if with_timing:
