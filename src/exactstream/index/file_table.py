@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Protocol
 
 import msgspec
@@ -69,6 +69,16 @@ class RowMove(msgspec.Struct, array_like=True, frozen=True, gc=False):
     origin_ids: tuple[int, ...]
     target_ids: tuple[int, ...]
     has_evidence: bool = True
+
+
+def follow_moves(file_ids: Iterable[int], moves: Iterable[RowMove]) -> set[int]:
+    """Return the IDs of the files to which a series of `moves` may take rows of `file_ids`."""
+    reached_ids, target_ids = set(file_ids), set[int]()
+    for move in moves:
+        if not reached_ids.isdisjoint(move.origin_ids):
+            reached_ids.update(move.target_ids)
+            target_ids.update(move.target_ids)
+    return target_ids
 
 
 def compute_file_offsets(files: Sequence[IndexedFile]) -> IntArray:

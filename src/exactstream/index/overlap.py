@@ -18,6 +18,7 @@ from exactstream.index.file_table import (
     ScanOptions,
     compute_file_offsets,
     decode_file_table,
+    follow_moves,
 )
 from exactstream.index.reader import Index
 from exactstream.index.subsets import select_subset
@@ -165,11 +166,8 @@ class FileMatcher:
 
     def find_move_targets(self, old_indices: Iterable[int], *, needs_evidence: bool) -> set[str]:
         """Return the new build's paths to which rows of the files `old_indices` may have moved."""
-        file_ids, target_ids = {self.old.files[index].file_id for index in old_indices}, set[int]()
-        for move in self.move_steps:
-            if (move.has_evidence or not needs_evidence) and file_ids.intersection(move.origin_ids):
-                file_ids.update(move.target_ids)
-                target_ids.update(move.target_ids)
+        moves = (move for move in self.move_steps if move.has_evidence or not needs_evidence)
+        target_ids = follow_moves((self.old.files[index].file_id for index in old_indices), moves)
         return {file.path for file in self.new.files if file.file_id in target_ids}
 
     def _select_unmatched(self, new_indices: list[int]) -> list[IndexedFile]:
