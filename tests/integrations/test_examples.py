@@ -166,9 +166,6 @@ def test_packed_fine_tuning_killed_and_resized(corpus, tmp_path):
     steps = merge_ranks(records + run_workers(5, *command, tmp_path))
     assert list_step_numbers(steps, 5)[0] >= 3
     assert_same_training(steps, merge_ranks(expected_records))
-    target_count = 0
-    for text in read_texts(corpus).values():
-        prompt, _, response = text.encode().partition(b" ")
-        offsets = range(len(prompt) + 1, len(text.encode()) + 1) if response else ()
-        target_count += sum(offset % 256 > 0 for offset in offsets)  # A sequence's first has none.
+    responses = (text.encode().partition(b" ")[2] for text in read_texts(corpus).values())
+    target_count = sum(len(response) + 1 for response in responses if response)  # With separators.
     assert sum(record["target_count"] for record in expected_records) == target_count
