@@ -103,11 +103,10 @@ MUTATIONS = [
     Mutation(
         "treat_read_error_as_bad_row",
         "index/fetch.py",
-        "return [self._fetch_adjacent_extents(file, selections[0])]",
-        "try:\n"
-        "                return [self._fetch_adjacent_extents(file, selections[0])]\n"
-        "            except OSError:\n"
-        "                return [[b'unreadable']]",
+        "except (FileNotFoundError, ObjectChangedError):",
+        "except OSError:\n"
+        "                            payload = [b'unreadable']\n"
+        "                            break",
         f"{_LOADER_TESTS}::test_read_error_makes_no_row_bad",
         "rows were lost or repeated",
     ),

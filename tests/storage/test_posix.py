@@ -6,12 +6,13 @@ import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 
 from exactstream.errors import StorageError
 from exactstream.storage import ObjectChangedError, StorageOptions, open_store
-from exactstream.storage.posix import keep_files_open
+from exactstream.storage.posix import SequentialReader
 
 
 @pytest.fixture(params=["unnamed", "named"])
@@ -154,27 +155,28 @@ def test_kept_descriptors_are_bounded_and_closed(tmp_path):
         return sum(path.startswith(f"{tmp_path}/") for path in paths)
 
     store, names = open_store(tmp_path), "abcdefghij"
-    with keep_files_open():
+    with closing(SequentialReader(store)) as reader:
         for name in names:
             (tmp_path / name).write_text(f"-{name}")
         for name in sorted(2 * names) + list(names):
-            assert store.read_range(name, 1, 2) == name.encode()
-        assert count_open_files() == 4
+            assert reader.read_range(name, 1, 2) == name.encode()
+        assert count_open_files() == 1
     assert count_open_files() == 0
+    assert store.statistics[:2] == (30, 30) and not store.running_reads
     (tmp_path / "j").unlink()
     with pytest.raises(FileNotFoundError):
-        store.read_range("j", 1, 2)
+        reader.read_range("j", 1, 2)
 
 
 def test_kept_descriptor_hides_no_error(tmp_path, monkeypatch):
     store = open_store(tmp_path)
     store.write_object("a", b"abcd")
-    with keep_files_open():
-        assert store.read_range("a", 0, 1, object_size=4) == b"a"
+    with closing(SequentialReader(store)) as reader:
+        assert reader.read_range("a", 0, 1, object_size=4) == b"a"
         inject_errors(monkeypatch, "pread", errno.ESTALE, 2)
-        assert store.read_range("a", 1, 2, object_size=4) == b"b"
+        assert reader.read_range("a", 1, 2, object_size=4) == b"b"
         with pytest.raises(ObjectChangedError, match="expected 5"):
-            store.read_range("a", 1, 2, object_size=5)
+            reader.read_range("a", 1, 2, object_size=5)
         os.truncate(tmp_path / "a", 3)
         with pytest.raises(ObjectChangedError, match="is truncated"):
-            store.read_range("a", 2, 4)
+            reader.read_range("a", 2, 4)

@@ -25,6 +25,7 @@ Payload: TypeAlias = list[Any]
 """The verified bytes of each extent that `BlockDecoder.select_extents` returned, in that order."""
 
 FetchedBlocks: TypeAlias = "Iterable[tuple[Block, Payload]]"
+PendingBlocks: TypeAlias = "Iterable[tuple[Block, Payload | None]]"
 
 CopyMode: TypeAlias = Literal["minimal", "auto", "always"]
 """Which rows get a seekable copy: those without any affordable block in the file, those without a

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
+from contextlib import closing
 from functools import partial
 from itertools import chain
 from operator import attrgetter
@@ -10,9 +11,19 @@ from operator import attrgetter
 from xxhash import xxh3_64_intdigest
 
 from exactstream.errors import DataError
-from exactstream.formats.base import Block, BlockDecoder, Buffer, Extent, FileRecord, Payload
+from exactstream.formats.base import (
+    Block,
+    BlockDecoder,
+    Buffer,
+    Extent,
+    FetchedBlocks,
+    FileRecord,
+    Payload,
+    PendingBlocks,
+)
 from exactstream.index.pages import SHORT_CHECKSUM_MASK
 from exactstream.storage import ObjectChangedError, Store
+from exactstream.storage.posix import SequentialReader
 from exactstream.threads import map_requests
 
 _READ_ATTEMPT_COUNT = 2
@@ -33,22 +44,40 @@ class ExtentFetcher:
     def fetch_blocks(self, blocks: Sequence[Block], decoder: BlockDecoder) -> list[Payload]:
         """Read blocks of one file, with one request for adjacent bytes."""
         file, selections = blocks[0].file, list(map(decoder.select_extents, blocks))
-        if len(blocks) == len(selections[0]) == 1:
-            return [self._fetch_adjacent_extents(file, selections[0])]
-        fetch_group = partial(self._fetch_adjacent_extents, file)
-        is_concurrent = self.has_high_latency
-        if len(blocks) == 1 and not is_concurrent:  # Sorting costs more than a local read.
-            return [[*chain(*map(fetch_group, _group_adjacent_extents(selections[0])))]]
         extents = sorted({*chain(*selections)}, key=attrgetter("is_in_sidecar", "start", "stop"))
         payloads = map_requests(
-            fetch_group,
+            partial(self._fetch_adjacent_extents, file),
             _group_adjacent_extents(extents),
-            is_concurrent=is_concurrent,
+            is_concurrent=self.has_high_latency,
             max_thread_count=_MAX_CONCURRENT_READS,
         )
         # Copies let each block release its memory alone.
         buffers = dict(zip(extents, map(bytes, chain(*payloads)), strict=True))
         return [[buffers[extent] for extent in selection] for selection in selections]
+
+    def read_missing_payloads(self, blocks: PendingBlocks, decoder: BlockDecoder) -> FetchedBlocks:
+        """Read each payload that is None just before its use, so that it is in the CPU cache."""
+        with (
+            closing(SequentialReader(self._data_store)) as data_reader,
+            closing(SequentialReader(self._index_store)) as index_reader,
+        ):
+            for block, payload in blocks:
+                if payload is None:
+                    file, payload = block.file, []
+                    for extent in decoder.select_extents(block):
+                        start, stop = extent.start, extent.stop
+                        try:
+                            if extent.is_in_sidecar:
+                                data = index_reader.read_range(file.sidecar_name, start, stop)
+                            else:
+                                data = data_reader.read_range(file.path, start, stop, file.size)
+                        except (FileNotFoundError, ObjectChangedError):
+                            data = b""
+                        if not _matches_checksum(data, extent):
+                            (payload,) = self.fetch_blocks([block], decoder)  # It names the cause.
+                            break
+                        payload.append(data)
+                yield block, payload
 
     def _read_range(self, file: FileRecord, start: int, stop: int, is_in_sidecar: bool) -> bytes:
         try:
@@ -75,12 +104,9 @@ class ExtentFetcher:
         start, stop = first_extent.start, extents[-1].stop
         for _ in range(_READ_ATTEMPT_COUNT):
             data = self._read_range(file, start, stop, first_extent.is_in_sidecar)
-            if len(extents) == 1:
-                if _matches_checksum(data, first_extent):
-                    return [data]
-                continue
-            view = memoryview(data)
-            payload = [view[extent.start - start : extent.stop - start] for extent in extents]
+            view, payload = memoryview(data), list[Buffer]([data])
+            if len(extents) > 1:
+                payload = [view[extent.start - start : extent.stop - start] for extent in extents]
             if all(map(_matches_checksum, payload, extents)):
                 return payload
         remedy = "; delete it and build the index again" * first_extent.is_in_sidecar

@@ -318,7 +318,10 @@ class Index:
         """
         start, pairs = 0, zip(blocks, payloads, strict=True)
         for format_name, group in groupby(pairs, lambda pair: pair[0].file.format_name):
-            fetched = ((b, payload or self.fetch_blocks((b,))[0]) for b, payload in group)
+            if self.copy_reader:
+                fetched = self.copy_reader.read_missing_payloads(group)
+            else:
+                fetched = self._fetcher.read_missing_payloads(group, self._decoders[format_name])
             for opened in (self.copy_reader or self._decoders[format_name]).open_blocks(fetched):
                 if ROW_ID not in opened.rows:
                     part = blocks[start : (start := start + len(opened.byte_counts))]

@@ -13,7 +13,6 @@ from exactstream.order.ragged import EMPTY_INTEGERS, encode_runs, expand_ranges,
 from exactstream.order.shuffle import IntArray
 from exactstream.reading.block_table import BlockSource, BlockTable
 from exactstream.reading.row_store import OPEN_ROW_OVERHEAD_BYTES, RowStore
-from exactstream.storage.posix import keep_files_open
 
 # The states of an entry. An extracted block is closed, and only its planned rows are kept.
 FREE, ABSENT, REQUESTED, STORED, OPEN, EXTRACTED = range(6)
@@ -162,11 +161,10 @@ class BlockCache:
             ids = entry_ids[:count]
             blocks, payloads = self.blocks[ids].tolist(), self._payloads[ids].tolist()
             self._payloads[ids] = None
-            with keep_files_open():
-                for rows, byte_counts in sources[source_index].open_blocks(blocks, payloads):
-                    ids, entry_ids = entry_ids[: len(byte_counts)], entry_ids[len(byte_counts) :]
-                    self._row_sizes[ids] = byte_counts // self._row_counts[ids]
-                    self._hold_rows(ids, OPEN, self._row_counts[ids], rows, separates_rows)
+            for rows, byte_counts in sources[source_index].open_blocks(blocks, payloads):
+                ids, entry_ids = entry_ids[: len(byte_counts)], entry_ids[len(byte_counts) :]
+                self._row_sizes[ids] = byte_counts // self._row_counts[ids]
+                self._hold_rows(ids, OPEN, self._row_counts[ids], rows, separates_rows)
 
     def take_rows(self, entry_ids: IntArray, row_indices: IntArray) -> RowTable:
         """Remove planned rows from their open or extracted blocks, and free the finished blocks."""

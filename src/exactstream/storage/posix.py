@@ -3,21 +3,22 @@
 import errno
 import os
 import stat
-import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from functools import cached_property
 from typing import BinaryIO
 
 from exactstream.storage.base import (
     ObjectVersion,
     StorageOptions,
+    Store,
     check_object_name,
     check_object_size,
 )
 from exactstream.storage.durable_file import TEMPORARY_PREFIX, publish_file, sync_ancestors
 from exactstream.storage.mounts import Mount, ReadLatencyMonitor
+from exactstream.storage.priority import current_priority
 from exactstream.storage.retry import Result, RetryingStore, TransientError
 
 _TRANSIENT_ERROR_NUMBERS = frozenset(
@@ -44,36 +45,8 @@ _TRANSIENT_ERROR_NUMBERS = frozenset(
 )
 
 
-_MAX_OPEN_FILE_COUNT = 4
-_OpenFiles = dict[tuple[object, str], tuple[int, int]]  # Descriptor and size, by store and name.
-
-
-class _ThreadState(threading.local):
-    open_files: _OpenFiles | None = None  # Set inside `keep_files_open`.
-
-
-_thread_state = _ThreadState()
-
-
-@contextmanager
-def keep_files_open() -> Iterator[None]:
-    """Let this thread's ranged reads reuse the descriptors of the last few files.
-
-    A file that is deleted or replaced meanwhile is noticed by the first read after the exit.
-    """
-    open_files: _OpenFiles = {}
-    outer_files, _thread_state.open_files = _thread_state.open_files, open_files
-    try:
-        yield
-    finally:
-        _thread_state.open_files = outer_files
-        for descriptor, _ in open_files.values():
-            with suppress(OSError):
-                os.close(descriptor)
-
-
 class PosixStore(RetryingStore):
-    """Implements `Store` with one file per object. See also `keep_files_open`."""
+    """Implements `Store` with one file per object. See also `SequentialReader`."""
 
     is_remote = False
 
@@ -146,17 +119,9 @@ class PosixStore(RetryingStore):
 
     def _read_range(self, name: str, start: int, stop: int, object_size: int | None) -> bytes:
         start_time = time.perf_counter()
-        data, key, open_files = b"", (self, name), _thread_state.open_files
-        if open_files and (file := open_files.get(key)) and object_size in (None, file[1]):
-            self._count_request()
-            try:  # noqa: SIM105  `suppress` costs as much as a small read.
-                data = os.pread(file[0], stop - start, start)
-            except OSError:
-                pass
-        if len(data) < stop - start:
-            data = self._run_on_path(
-                "read", name, lambda path: _read_file_range(key, path, start, stop, object_size)
-            )
+        data = self._run_on_path(
+            "read", name, lambda path: _read_file_range(path, start, stop, object_size)
+        )
         self._latency_monitor.record_read(time.perf_counter() - start_time, len(data))
         self._count_bytes_read(len(data))
         return data
@@ -222,6 +187,56 @@ class PosixStore(RetryingStore):
         return str(error)
 
 
+class SequentialReader:
+    """Reads ranges of a store in one thread, and keeps the last file open until `close`.
+
+    Each read of a `PosixStore` is a single `pread`. If anything is wrong with that, and in any
+    other store, `Store.read_range` does the read, with its retries and errors.
+    """
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._posix_store = store if isinstance(store, PosixStore) else None
+        self._name = ""
+        self._descriptor = self._size = -1
+        self._request_count = self._byte_count = 0  # Since the file was opened.
+
+    def read_range(self, name: str, start: int, stop: int, object_size: int | None = None) -> bytes:
+        """See `Store.read_range`."""
+        if store := self._posix_store:
+            start_time = time.perf_counter()
+            try:
+                if name != self._name:
+                    self._open_object(store, name)
+                data = os.pread(self._descriptor, stop - start, start)
+            except OSError:
+                self.close()
+            else:
+                if len(data) == stop - start and object_size in (None, self._size):
+                    store._latency_monitor.record_read(time.perf_counter() - start_time, len(data))
+                    self._request_count += 1
+                    self._byte_count += stop - start
+                    return data
+        return self._store.read_range(name, start, stop, object_size=object_size)
+
+    def close(self) -> None:
+        if self._name and (store := self._posix_store):
+            store.running_reads.discard(self._running_read)
+            with store._lock:
+                store._request_count += self._request_count
+                store._bytes_read += self._byte_count
+            with suppress(OSError):
+                os.close(self._descriptor)
+            self._name, self._descriptor, self._request_count, self._byte_count = "", -1, 0, 0
+
+    def _open_object(self, store: PosixStore, name: str) -> None:
+        self.close()
+        self._name, self._running_read = name, (time.monotonic(), name, current_priority.get())
+        store.running_reads.add(self._running_read)
+        self._descriptor = os.open(store._get_path(name), os.O_RDONLY)
+        self._size = os.fstat(self._descriptor).st_size
+
+
 def _check_mounted(mount: Mount) -> None:
     """Keep a missing file system from being taken for an empty location."""
     if not mount.is_mounted():
@@ -241,12 +256,10 @@ def _open_file(path: str, flags: int) -> int:
         return os.open(path, flags)
 
 
-def _read_file_range(
-    key: tuple[object, str], path: str, start: int, stop: int, expected_size: int | None
-) -> bytes:
+def _read_file_range(path: str, start: int, stop: int, expected_size: int | None) -> bytes:
     descriptor = _open_file(path, os.O_RDONLY)
     try:
-        check_object_size(path, size := os.fstat(descriptor).st_size, stop, expected_size)
+        check_object_size(path, os.fstat(descriptor).st_size, stop, expected_size)
         parts = []
         while start < stop:
             part = os.pread(descriptor, stop - start, start)
@@ -254,23 +267,9 @@ def _read_file_range(
                 raise TransientError(f"unexpected end of file at offset {start}")
             parts.append(part)
             start += len(part)
-    except BaseException:
+    finally:
         os.close(descriptor)
-        raise
-    _release_descriptor(key, descriptor, size)
     return b"".join(parts)  # Does not copy a single part.
-
-
-def _release_descriptor(key: tuple[object, str], descriptor: int, size: int) -> None:
-    """Close `descriptor`, or inside `keep_files_open` the older one that it displaces."""
-    if (open_files := _thread_state.open_files) is None:
-        os.close(descriptor)
-        return
-    displaced, open_files[key] = open_files.pop(key, None), (descriptor, size)
-    if len(open_files) > _MAX_OPEN_FILE_COUNT:
-        displaced = open_files.pop(next(iter(open_files)))
-    if displaced:
-        os.close(displaced[0])
 
 
 def _has_broken_link(path: str) -> bool:

@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import closing
 from functools import cached_property, partial
 from itertools import chain, pairwise
 from typing import NoReturn
@@ -17,6 +18,7 @@ from exactstream.formats.base import (
     FileRecord,
     IntArray,
     Payload,
+    PendingBlocks,
     ReadOptions,
 )
 from exactstream.formats.compressed import thread_state
@@ -44,6 +46,7 @@ from exactstream.index.shuffled.blocks import (
 from exactstream.index.shuffled.row_map import ShuffledRowMap
 from exactstream.order.shuffle import compute_offsets
 from exactstream.storage import ObjectChangedError, Store
+from exactstream.storage.posix import SequentialReader
 
 _READ_ATTEMPT_COUNT = 2
 
@@ -136,13 +139,24 @@ class CopyReader:
 
     def fetch_blocks(self, blocks: Sequence[Block]) -> list[Payload]:
         """Read consecutive blocks of one object with one request."""
+        return self._read_frames(blocks, self._store)
+
+    def read_missing_payloads(self, blocks: PendingBlocks) -> FetchedBlocks:
+        """See `ExtentFetcher.read_missing_payloads`."""
+        with closing(SequentialReader(self._store)) as reader:
+            for block, payload in blocks:
+                yield block, payload or self._read_frames([block], reader)[0]
+
+    def _read_frames(
+        self, blocks: Sequence[Block], reader: Store | SequentialReader
+    ) -> list[Payload]:
         name, starts = blocks[0].path, [block.extents[0].start for block in blocks]
         group_position = self._group_positions[self._find_group(blocks[0].stored_position)]
         seeds = [
             compute_block_seed(name, block.stored_position - group_position, block.row_count)
             for block in blocks
         ]
-        read_range = partial(self._store.read_range, name)
+        read_range = partial(reader.read_range, name)
         stop = blocks[-1].extents[0].stop
         parts = [slice(a - starts[0], b - starts[0]) for a, b in pairwise([*starts, stop])]
         for _ in range(_READ_ATTEMPT_COUNT):
