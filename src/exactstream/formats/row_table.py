@@ -40,6 +40,11 @@ class RowTable(dict[str, NDArray[Any]]):
     def row_count(self) -> int:
         return len(self[CODEC])
 
+    @property
+    def has_one_codec(self) -> bool:
+        addresses = np.frombuffer(self[CODEC].tobytes(), np.intp)
+        return len(addresses) > 0 and bool((addresses == addresses[0]).all())
+
     def take_rows(self, indices: NDArray[np.int64]) -> "RowTable":
         return RowTable({key: values.take(indices, axis=0) for key, values in self.items()})
 
@@ -64,12 +69,11 @@ class RowTable(dict[str, NDArray[Any]]):
 
     def group_by_codec(self) -> Iterator[tuple[Any, NDArray[np.int64], "RowTable"]]:
         """Yield each codec with the indices and the table of its rows."""
-        codecs = self[CODEC].tolist()
-        if codecs and codecs.count(codecs[0]) == len(codecs):
-            yield codecs[0], np.arange(len(codecs)), self
+        if self.has_one_codec:
+            yield self[CODEC][0], np.arange(self.row_count), self
             return
         groups: dict[RowCodec, list[int]] = {}
-        for index, codec in enumerate(codecs):
+        for index, codec in enumerate(self[CODEC].tolist()):
             groups.setdefault(codec, []).append(index)
         for codec, group in groups.items():
             yield codec, (indices := np.array(group)), self.take_rows(indices)

@@ -152,10 +152,11 @@ class RowProcessor:
             key = (task.source_indices.item(offset), task.row_ids.item(offset))
             is_decoded[offset] &= key not in self._divided_rows
             self._divided_rows.setdefault(key, None)
-        started = _StartedTask(
-            task, offsets := is_decoded.nonzero()[0], stored_tokens=stored_tokens
-        )
-        rows, errors = task.select_rows(offsets).decode_rows()
+        offsets = is_decoded.nonzero()[0]
+        if not self._settings.packing:
+            offsets = (order := task.list_delivery_order())[is_decoded[order]]
+        started = _StartedTask(task, offsets, stored_tokens=stored_tokens)
+        rows, errors = task.rows.take_rows(offsets).decode_rows()
         if errors:
             started.decode_errors = {offsets.item(index): error for index, error in errors.items()}
             started.offsets = np.delete(offsets, list(errors))
@@ -204,10 +205,8 @@ class RowProcessor:
         sample = [value for value in results if value is not None] if self._has_filters else results
         sample = sample[:: len(sample) // _SAMPLED_RESULT_COUNT + 1]
         row_bytes = sum(map(estimate_object_bytes, sample)) / max(1, len(sample))
-        values = create_object_array(results)
-        if len(values) < len(task.row_ids):
-            values, decoded_values = np.empty(len(task.row_ids), object), values
-            values[started.offsets] = decoded_values
+        values = np.empty(len(task.row_ids), object)
+        values.put(started.offsets, create_object_array(results))
         if self._has_filters:
             self._suggest_good_rows(started, failures)
         bad_rows = {}

@@ -140,13 +140,13 @@ class BlockCache:
         self._set_state(entry_ids, STORED, self.stored_sizes[entry_ids])
 
     def require_rows(self, entry_ids: IntArray, row_indices: IntArray) -> None:
-        """Make an open block absent if one of these planned rows was taken before.
+        """Make an open block absent if one of these planned rows was freed when it was taken.
 
         A rebalance, a tail or the next epoch can plan a row again.
         """
-        is_open = self.states[entry_ids] == OPEN
-        offsets = self._store.find_offsets(entry_ids := entry_ids[is_open], row_indices[is_open])
-        if len(entry_ids := entry_ids[self._store.find_released(offsets)]):
+        offsets = ((self.states == OPEN) & (self._is_separated > 0))[entry_ids].nonzero()[0]
+        offsets = offsets[self._store.find_released(entry_ids[offsets], row_indices[offsets])]
+        if len(entry_ids := entry_ids[offsets]):
             self._store.remove_entries(entry_ids := np.unique(entry_ids))
             self._set_state(entry_ids, ABSENT, 0)
             self._unread_counts[entry_ids] = self._row_counts[entry_ids]
@@ -168,15 +168,16 @@ class BlockCache:
 
     def take_rows(self, entry_ids: IntArray, row_indices: IntArray) -> RowTable:
         """Remove planned rows from their open or extracted blocks, and free the finished blocks."""
-        offsets = self._store.find_offsets(entry_ids, row_indices)
-        rows = self._store.rows.take_rows(offsets)
+        rows = self._store.get_rows(entry_ids, row_indices)
         counts = np.bincount(entry_ids, minlength=len(self.states))
         self.planned_counts -= counts
-        counts *= (is_released := self._unread_counts < _RETAINED_ROW_COUNT)
+        counts *= self._unread_counts < _RETAINED_ROW_COUNT
         self._unread_counts -= counts
-        self._held_sizes -= (sizes := counts * self._row_sizes * self._is_separated)
-        np.subtract.at(self.byte_counts, self.states, sizes)
-        self._store.release_rows(offsets[is_released[entry_ids]], offsets[sizes[entry_ids] > 0])
+        if (sizes := counts * self._row_sizes * self._is_separated).any():
+            self._held_sizes -= sizes
+            np.subtract.at(self.byte_counts, self.states, sizes)
+            is_freed = sizes[entry_ids] > 0
+            self._store.release_rows(entry_ids[is_freed], row_indices[is_freed])
         self._free_finished_entries()
         return rows
 
@@ -198,7 +199,7 @@ class BlockCache:
             if unread_count > 0:
                 self._extracted_counts[key] = unread_count
         self._unread_counts[entry_ids] = 0
-        rows = store.rows.take_rows(store.find_offsets(entry_ids.repeat(counts), row_indices))
+        rows = store.get_rows(entry_ids.repeat(counts), row_indices)
         store.remove_entries(entry_ids)
         self._hold_rows(entry_ids, EXTRACTED, counts, rows, True)
         return expand_ranges(np.zeros_like(counts), counts)
@@ -223,7 +224,7 @@ class BlockCache:
         if is_separated:
             rows.separate_rows()
         self._is_separated[entry_ids] = is_separated
-        self._store.add_entries(entry_ids, counts, rows)
+        self._store.add_entries(entry_ids, counts, rows, is_separated)
         row_sizes = self._row_sizes[entry_ids] + self._store.row_overhead_bytes
         self._set_state(entry_ids, state, counts * row_sizes)
 

@@ -25,9 +25,15 @@ class RowTask(NamedTuple):
     excluded_offsets: IntArray  # These rows cannot be decoded.
     divided_offsets: IntArray  # These rows can occur more than once in this phase.
 
-    def select_rows(self, offsets: IntArray) -> RowTable:
-        """Return the rows at the ascending and distinct `offsets`."""
-        return self.rows if len(offsets) == len(self.row_ids) else self.rows.take_rows(offsets)
+    def list_delivery_order(self) -> IntArray:
+        """Return the rows' offsets by source, and then by round.
+
+        Results that are allocated in this order are also read and freed sequentially, which the
+        CPU can prefetch. See journal/row-path.md.
+        """
+        sources = self.source_indices[self.counts.cumsum() - 1]
+        keys = expand_ranges(sources * self.counts.max(), self.counts)
+        return keys.astype(np.min_scalar_type(keys.max())).argsort(kind="stable")  # A radix sort.
 
 
 def take_task(
