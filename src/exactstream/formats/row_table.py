@@ -40,10 +40,10 @@ class RowTable(dict[str, NDArray[Any]]):
     def row_count(self) -> int:
         return len(self[CODEC])
 
-    @property
-    def has_one_codec(self) -> bool:
-        addresses = np.frombuffer(self[CODEC].tobytes(), np.intp)
-        return len(addresses) > 0 and bool((addresses == addresses[0]).all())
+    def has_runs(self, key: str, lengths: Any) -> bool:
+        """Return whether each of these consecutive runs of rows shares one object under `key`."""
+        addresses = np.frombuffer(self[key].tobytes(), np.intp)  # This reads no object.
+        return np.array_equal(addresses, addresses[np.cumsum(lengths) - 1].repeat(lengths))
 
     def take_rows(self, indices: NDArray[np.int64]) -> "RowTable":
         return RowTable({key: values.take(indices, axis=0) for key, values in self.items()})
@@ -69,7 +69,7 @@ class RowTable(dict[str, NDArray[Any]]):
 
     def group_by_codec(self) -> Iterator[tuple[Any, NDArray[np.int64], "RowTable"]]:
         """Yield each codec with the indices and the table of its rows."""
-        if self.has_one_codec:
+        if self.row_count and self.has_runs(CODEC, self.row_count):
             yield self[CODEC][0], np.arange(self.row_count), self
             return
         groups: dict[RowCodec, list[int]] = {}

@@ -37,7 +37,7 @@ class RowStore:
         objects = RowTable({key: values for key, values in rows.items() if values.dtype == object})
         numbers = RowTable({key: values for key, values in rows.items() if key not in objects})
         self._numbers.add_entries(entry_ids, counts, numbers)
-        if not is_separated and rows.has_one_codec:
+        if not is_separated and all(rows.has_runs(key, counts) for key in objects):
             objects, counts = objects.take_rows(counts.cumsum() - 1), np.ones_like(counts)
         self._objects.add_entries(entry_ids, counts, objects)
 
