@@ -80,6 +80,7 @@ def iterate_steps(case: Case, indexes: dict[str, Index]):
         split_tables=[[table[i] for i in split_ids] for table in state.split_tables],
         cursors=[SourceCursors([0] * len(split_ids), [0] * len(split_ids))] * len(sources),
     )
+    release_free_memory()  # Only the coordinator holds the state of all splits.
     events, options = deque(), PrefetchOptions()
     settings = PipelineSettings(job, 0, case.world_size, indexes, None, options, bool(packing))
     scheduler = Scheduler(settings, state, events.append)
@@ -129,6 +130,7 @@ def measure_case(directory: Path, case: Case) -> list:
         global_batch_size=_BATCH_SIZE,
         world_sizes=[case.world_size],
         split_count=_BATCH_SIZE,
+        stop_step=_STEP_COUNT,
         sequence_length=_SEQUENCE_LENGTH if case.result == "packed" else None,
         step_seconds=_STEP_SECONDS,
     )

@@ -47,6 +47,7 @@ class SimulatedSource:
         self.has_high_latency = has_high_latency
         self.stored_byte_count = self.decoded_byte_count = _ROW_BYTES * row_count
         self.blocks_per_segment, self.segments_per_page = 3, 7
+        self.root_byte_count = 0
         starts = range(0, row_count, block_row_count)
         self._blocks = [range(row_count)[start : start + block_row_count] for start in starts]
         self.block_count = len(starts)

@@ -46,6 +46,7 @@ class SimulatedCopy:
 
     has_high_latency = True
     blocks_per_segment, segments_per_page = len(_BLOCK_ROW_COUNTS), 1
+    root_byte_count = 0
 
     def __init__(self, segment_count=30_700):
         self.copy_reader = self

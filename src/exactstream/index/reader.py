@@ -43,6 +43,8 @@ from exactstream.order.state import WHOLE_SUBSET, Exclusions
 from exactstream.storage import Location, ObjectChangedError, StorageOptions, Store, open_store
 
 _CACHED_PAGE_BLOCK_COUNT = 1024  # For reads by row ID. A job's `BlockTable` holds its own pages.
+_INDEX_OBJECT_BYTES = 12_000  # The Python objects of an index and its stores.
+_COPIED_FILE_BYTES = 40  # A file's entries in `CopyLayout` and in the arrays of `CopyReader`.
 _REPLACED_ROOT_NAME = re.compile(layout.get_replaced_root_name("([0-9a-f]+)"))
 
 
@@ -85,6 +87,11 @@ def _open_data_store(
     if data_location is None:
         data_location = locate_data(root, index_store, options)
     return open_store(data_location, options)
+
+
+def _estimate_root_bytes(root: layout.Root) -> int:
+    file_bytes = _COPIED_FILE_BYTES * root.file_count if root.copy else 0
+    return _INDEX_OBJECT_BYTES + len(root.segment_row_counts) + len(root.inline_table) + file_bytes
 
 
 @lru_cache(maxsize=8)
@@ -133,6 +140,7 @@ class Index:
         fingerprint: Identifies the files' paths, content and block boundaries, but no location.
         has_token_rows: Whether the files are Megatron files or flat token arrays.
         copy_reader: The reader of the shuffled copy, if the index has one.
+        root_byte_count: The approximate memory of an open index from which nothing is read.
         selection: The rows that a job's source may read. All others keep their row IDs.
     """
 
@@ -172,6 +180,7 @@ class Index:
         self._decoders = Decoders(read_options)
         self._fetcher = ExtentFetcher(data_store, index_store)
         self.copy_reader = CopyReader(root.copy, index_store, read_options) if root.copy else None
+        self.root_byte_count = _estimate_root_bytes(root)
         self.row_map = self.copy_reader.row_map if self.copy_reader else IDENTITY_MAP
         self.selection = RowSelection(root.row_count, self.row_map)
         self.edited_paths: list[str] = []  # Set with a subset. See `IndexedFile.is_edited`.

@@ -34,6 +34,14 @@ class Layout:
         self._segment_order = segment_order.astype(np.int32)
         self._segment_positions = compute_offsets(segment_row_counts[segment_order])
 
+    @property
+    def byte_count(self) -> int:
+        """The memory of the arrays, with those of an inner layout."""
+        return sum(
+            value.byte_count if isinstance(value, Layout) else getattr(value, "nbytes", 0)
+            for value in vars(self).values()
+        )
+
     @cached_property
     def _segment_starts(self) -> IntArray:
         return compute_offsets(np.diff(self._segment_positions)[self._segment_order.argsort()])

@@ -20,6 +20,7 @@ from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import REQUIRED_STEP_COUNT
 from exactstream.reading.block_cache import EXTRACTED, OPEN
 from exactstream.reading.limits import PrefetchLimits
+from exactstream.reading.memory import compute_stored_limit
 from exactstream.reading.planner import RowPlan
 from exactstream.reading.read_policy import (
     FIRST_STEP_COUNT,
@@ -67,9 +68,7 @@ class Scheduler:
             settings.job, self.sequencer, sources, settings.prefetch.max_bytes, state.resume_blocks
         )
         self.cache = self._plan.cache
-        self._limits = PrefetchLimits(
-            self._plan, settings.prefetch.max_bytes, settings.prefetch_rows, settings.has_transform
-        )
+        self._limits = PrefetchLimits(self._plan, settings.prefetch_rows, settings.has_transform)
         self._depth = self._limits.depth
         self._rank_share = len(self.sequencer.split_ids) / self.sequencer.split_count
         self.read_policy = ReadPolicy(
@@ -169,14 +168,15 @@ class Scheduler:
 
     def take_reads(self, now: float) -> Iterator[ReadRequest]:
         """Yield the reads to start now, the most urgent first."""
-        plan, depth, settings = self._plan, self._depth, self._settings
+        plan, depth = self._plan, self._depth
         queued_step_count = self.sequencer.builder.step_count - depth.step_count
         demanded_deadline = plan.demand_deadline if self._has_untaken_demands else -1
         result_count = (self._result_item - self._consumed_item_count) * self._rank_share
         memory, batch_size = self._limits.memory, self._get_batch_size()
-        free_bytes = settings.prefetch.max_bytes - plan.page_byte_count - memory.reserve_bytes
-        free_bytes -= result_count * self.item_bytes
         open_bytes = min(self._limits.lane_bytes, memory.block_bytes)
+        stored_bytes = compute_stored_limit(
+            plan.budget_bytes, open_bytes + plan.page_byte_count + result_count * self.item_bytes
+        )
         demand = ReadDemand(
             consumed_item_count=self._consumed_item_count,
             demanded_deadline=demanded_deadline,
@@ -184,10 +184,10 @@ class Scheduler:
             batch_size=batch_size,
             items_per_second=depth.steps_per_second * batch_size,
             item_bytes=self._limits.stored_item_bytes,
-            free_bytes=free_bytes,
+            free_bytes=open_bytes + stored_bytes,
             reserve_bytes=memory.reserve_bytes,
             unopened_bytes=max(0, open_bytes - self.cache.byte_counts[[OPEN, EXTRACTED]].sum()),
-            stored_bytes_per_lane=(free_bytes - open_bytes) / max(1, plan.lane_counts.sum()),
+            stored_bytes_per_lane=stored_bytes / max(1, plan.lane_counts.sum()),
             is_read_ahead_allowed=self._limits.is_read_ahead_allowed,
             is_starved=self._has_untaken_demands and not queued_step_count,
             has_high_latency=self._limits.has_high_latency,

@@ -15,7 +15,7 @@ from exactstream.order.layout_base import Layout
 from exactstream.order.ragged import extend_array
 from exactstream.order.shuffle import IntArray, compute_offsets
 
-_MAX_SLICES_PER_LANE = 3
+MAX_SLICES_PER_LANE = 3
 _OFFSET_BITS = 40  # A row's *address* is its segment's ID, followed by its offset there.
 _MIN_SLICE_BLOCK_COUNT = 8
 # The fields of a slice: its first and stop addresses; its first block's stored position, ID and
@@ -29,6 +29,7 @@ class BlockSource(CorpusShape, Protocol):
     row_count: int
     stored_byte_count: int
     decoded_byte_count: int
+    root_byte_count: int
     blocks_per_segment: int
     segments_per_page: int
     selection: RowSelection
@@ -105,7 +106,7 @@ class BlockTable:
         self, page_id: int, page: LoadedPage, addresses: IntArray, lane_count: int, max_bytes: float
     ) -> None:
         """Keep a page, or its parts around `addresses` if the lanes' pages exceed `max_bytes`."""
-        length, slice_count = len(page.row_counts), _MAX_SLICES_PER_LANE * lane_count
+        length, slice_count = len(page.row_counts), MAX_SLICES_PER_LANE * lane_count
         block_bytes = page.byte_count / length + self._row_offsets.itemsize
         block_count = min(self.source.block_count, slice_count * self._blocks_per_page)
         offsets, indices = compute_offsets(np.array(page.row_counts)), np.arange(length)
@@ -173,7 +174,7 @@ class BlockTable:
 
     def evict_slices(self, lane_count: int, max_bytes: float) -> None:
         """Drop the slices used least recently, except about two for each of `lane_count` lanes."""
-        max_count, use_numbers = _MAX_SLICES_PER_LANE * lane_count, self._fields[_USE_NUMBER]
+        max_count, use_numbers = MAX_SLICES_PER_LANE * lane_count, self._fields[_USE_NUMBER]
         if self.byte_count <= max_bytes / 4 or np.count_nonzero(use_numbers) <= max_count:
             return
         is_kept = (use_numbers == 0) | (use_numbers >= np.sort(use_numbers)[-2 * lane_count - 1])

@@ -26,14 +26,11 @@ class PrefetchLimits:
         lane_bytes: The memory of a newly opened block for each of its lanes.
     """
 
-    def __init__(
-        self, plan: RowPlan, max_bytes: int, prefetch_rows: int | None, has_transform: bool
-    ) -> None:
+    def __init__(self, plan: RowPlan, prefetch_rows: int | None, has_transform: bool) -> None:
         self.depth = DepthController(has_transform)
         self.task_row_count = 2 * max(1, len(plan.sequencer.split_ids))
         self.has_high_latency = False
         self._plan = plan
-        self._max_bytes = max_bytes
         self._prefetch_rows = prefetch_rows
         self._row_seconds = self._result_bytes = 0.0
         self._estimate_time = -math.inf
@@ -76,7 +73,7 @@ class PrefetchLimits:
         self._open_row_bytes: float = max(1.0, float((rates * row_sizes).sum()) / self.row_rate)
         lane_row_counts = np.minimum(plan.lane_counts / block_counts, 1) * row_counts
         self.lane_bytes = float((lane_row_counts * row_sizes).sum())
-        self.memory = divide_budget(self._max_bytes, self.lane_bytes, lane_row_counts.sum())
+        self.memory = divide_budget(plan.budget_bytes, self.lane_bytes, lane_row_counts.sum())
 
     def record_task(self, row_count: int, seconds: float, result_bytes: float) -> None:
         """Adapt `task_row_count` to a finished task, whose mean result has `result_bytes`."""
@@ -110,5 +107,5 @@ class PrefetchLimits:
         if self._prefetch_rows is None:
             read_count = self.count_read_ahead_steps() * batch_size * self.has_high_latency
         planned_bytes = self.stored_item_bytes + PLANNED_ROW_BYTES * self.row_rate
-        read_count = min(read_count, self._max_bytes / planned_bytes)
+        read_count = min(read_count, self._plan.budget_bytes / planned_bytes)
         return result_count, read_count if self.is_read_ahead_allowed else 0.0

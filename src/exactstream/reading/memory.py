@@ -5,19 +5,17 @@ import sys
 from itertools import islice
 from typing import Any, NamedTuple
 
-from exactstream.reading.depth import DepthController
-from exactstream.reading.read_policy import count_read_ahead_steps
-
 PLANNED_ROW_BYTES = 128  # The plan's record, its temporary copies, and an extracted row's object.
 PAGE_SHARE = 1 / 8  # Of the budget, for the block records of all lanes.
 RESERVE_SHARE = 1 / 16  # Of the budget, for the blocks of the next task.
+# Resident memory over the size of stored blocks. They outlive the buffers around them, which
+# fragments the heap. See journal/index-memory.md.
+STORED_MEMORY_FACTOR = 1.25
 _BLOCK_SHARE = 0.75  # Of the budget, for open blocks and the rows extracted from closed ones.
 _RESULT_SHARE = 0.125
 _MIN_SEPARATED_ROW_BYTES = 4096  # An object per shorter row costs more than a local read.
-_HELD_SHARE = 0.6  # Of an open block with separated rows, on average.
+HELD_SHARE = 0.6  # Of an open block with separated rows, on average.
 _EXTRACTION_MARGIN = 1.15  # Extracted rows are planned in increments, and have overhead.
-_ALLOCATOR_FACTOR = 1.1  # Resident memory over allocated memory, from `benchmarks/memory.py`.
-_MAX_WORKING_BYTES = 32 << 20  # The decoded rows of a task, its plan and their copies.
 _SAMPLE_LENGTH = 4
 _MAX_NESTING_DEPTH = 4
 
@@ -42,7 +40,12 @@ class MemoryLimits(NamedTuple):
     separates_rows: bool = False
 
 
-def divide_budget(max_bytes: int, lane_bytes: float, lane_row_count: float) -> MemoryLimits:
+def subtract_index_bytes(max_bytes: int, index_bytes: float) -> float:
+    """Return the budget to divide. Indexes reduce it by at most half, which limits the rereads."""
+    return max(max_bytes / 2, max_bytes - index_bytes)
+
+
+def divide_budget(max_bytes: float, lane_bytes: float, lane_row_count: float) -> MemoryLimits:
     """Return the limits of a worker whose lanes need `lane_bytes` to keep a block open each.
 
     If that is too much, as many blocks as possible stay open, and each of the others is read in
@@ -56,58 +59,15 @@ def divide_budget(max_bytes: int, lane_bytes: float, lane_row_count: float) -> M
     part_count = math.ceil(_EXTRACTION_MARGIN * planned_bytes / block_bytes)
     part_bytes = planned_bytes / part_count
     limits = limits._replace(separates_rows=lane_bytes >= _MIN_SEPARATED_ROW_BYTES * lane_row_count)
-    held_bytes = max(block_bytes, lane_bytes * (_HELD_SHARE if limits.separates_rows else 1))
+    held_bytes = max(block_bytes, lane_bytes * (HELD_SHARE if limits.separates_rows else 1))
     open_share = (block_bytes - part_bytes) / (held_bytes - part_bytes)
     amplification = open_share + (1 - open_share) * part_count
     return limits._replace(extracted_bytes=part_bytes, read_amplification=amplification)
 
 
-class WorkerLoad(NamedTuple):
-    """What one worker's memory depends on. Item counts are that worker's."""
-
-    lane_bytes: float  # Of one open block for each lane.
-    lane_row_count: float  # In `lane_bytes`.
-    page_bytes: float  # Of the index pages that those lanes are in.
-    step_item_count: float
-    round_item_count: float
-    max_item_count: float  # Of an epoch.
-    stored_item_bytes: float
-    result_item_bytes: float
-    steps_per_second: float
-    has_transform: bool
-    has_high_latency: bool
-
-
-class MemoryPrediction(NamedTuple):
-    byte_count: float
-    read_amplification: float  # 1 if no block is read again.
-
-
-def predict_memory(load: WorkerLoad, max_bytes: int, prefetch_rows: int | None) -> MemoryPrediction:
-    """Predict the memory of blocks, index pages and rows once the scheduler's queues are full."""
-    limits = divide_budget(max_bytes, load.lane_bytes, load.lane_row_count)
-    depth = DepthController(load.has_transform)
-    depth.step_count, depth.steps_per_second = sys.maxsize, load.steps_per_second
-    result_count = depth.count_result_steps(load.has_high_latency) * load.step_item_count
-    result_count = min(result_count, limits.result_bytes / load.result_item_bytes)
-    result_count = max(result_count, load.round_item_count + 2 * load.step_item_count)
-    queue_count = count_read_ahead_steps(depth.step_count, load.steps_per_second)
-    queue_count *= load.step_item_count * load.has_high_latency
-    if prefetch_rows is not None:
-        queue_count = max(prefetch_rows, load.round_item_count, 2 * load.step_item_count)
-        result_count = min(result_count, queue_count)
-    result_count = min(result_count, load.max_item_count)
-    byte_count = load.page_bytes + result_count * load.result_item_bytes
-    # A lane starts inside a block, which may stay after the lane has left it.
-    held_bytes = load.lane_bytes * (_HELD_SHARE if limits.separates_rows else 1)
-    held_bytes += min(load.lane_bytes, RESERVE_SHARE / 2 * max_bytes)
-    byte_count += min(held_bytes, _BLOCK_SHARE * max_bytes)
-    if not limits.extracted_bytes:
-        stored_count = min(queue_count, load.max_item_count) - result_count
-        queue_bytes = stored_count * load.stored_item_bytes
-        byte_count += max(0, min(queue_bytes, (1 - RESERVE_SHARE) * max_bytes - byte_count))
-    byte_count += min(_MAX_WORKING_BYTES, 2 * result_count * load.result_item_bytes)
-    return MemoryPrediction(_ALLOCATOR_FACTOR * byte_count, limits.read_amplification)
+def compute_stored_limit(budget_bytes: float, other_bytes: float) -> float:
+    """Return the bytes of stored blocks that fit beside the pages, open blocks and results."""
+    return ((1 - RESERVE_SHARE) * budget_bytes - other_bytes) / STORED_MEMORY_FACTOR
 
 
 def release_free_memory() -> None:

@@ -22,7 +22,7 @@ from exactstream.order.shuffle import IntArray, group_indices
 from exactstream.order.state import BlockRecords, JobSettings
 from exactstream.reading.block_cache import BlockCache
 from exactstream.reading.block_table import BlockSource, BlockTable, LocatedRows
-from exactstream.reading.memory import PAGE_SHARE, RESERVE_SHARE
+from exactstream.reading.memory import PAGE_SHARE, RESERVE_SHARE, subtract_index_bytes
 from exactstream.reading.read_queue import ReadQueue
 
 ENTRY_ID, ROW_INDEX, STORED_POSITION = range(3)  # The fields of a planned row.
@@ -58,8 +58,8 @@ class RowPlan:
         self.demand_deadline = self.page_byte_count = 0
         self.sequencer = sequencer
         self.sources = sources
-        self._max_idle_bytes = RESERVE_SHARE / 2 * max_bytes  # For blocks that no lane is in.
-        self._max_page_bytes = PAGE_SHARE * max_bytes
+        self._max_bytes = max_bytes
+        self._index_byte_count = sum(source.root_byte_count for source in sources.values())
         self._resume_blocks = resume_blocks
         self._settings = settings
         # By source: its pass, its layout, and the positions that this covers, if not all.
@@ -72,6 +72,16 @@ class RowPlan:
         self._waiting_queues: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
         self._item_rates: Any = np.empty(0)
         self.change_phase(EMPTY_INTEGERS)
+
+    @property
+    def budget_bytes(self) -> float:
+        """What the sources' roots and layouts leave of `max_bytes`."""
+        return subtract_index_bytes(self._max_bytes, self._index_byte_count)
+
+    @property
+    def _max_idle_bytes(self) -> float:
+        """The memory for blocks that no lane is in."""
+        return RESERVE_SHARE / 2 * self.budget_bytes
 
     def change_phase(self, replaced_ids: IntArray) -> None:
         """Discard the plans of `replaced_ids`, and the positions that a rebalance has removed."""
@@ -198,13 +208,15 @@ class RowPlan:
         ranges = RowRanges(*(bounds := self.sequencer.queues.list_ranges(index)))
         if is_partial := not is_current and ranges.contains_rows(positions).all():
             layout.discard_other_positions(*bounds)
+        self._index_byte_count += layout.byte_count - (entry[1].byte_count if entry else 0)
         self._layouts[index] = (pass_key, layout, ranges if is_partial else None)
         return layout
 
     def _get_page_limits(self, index: int) -> tuple[int, float]:
         """Return a source's lanes, and their share of the memory for block records."""
         lane_count = max(1, self.lane_counts.item(index))
-        return lane_count, self._max_page_bytes * lane_count / max(1, self.lane_counts.sum())
+        share = PAGE_SHARE * lane_count / max(1, self.lane_counts.sum())
+        return lane_count, share * self.budget_bytes
 
     def _get_block_table(self, index: int) -> BlockTable:
         """Create a source's table on first use. A rank reads few sources of a large mixture."""
