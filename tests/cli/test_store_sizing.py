@@ -47,6 +47,15 @@ def test_plan_predicts_the_requests_and_bytes_of_an_epoch(index_location, cli):
     assert world["resume_lost_seconds"] is None
 
 
+def test_plan_predicts_the_merged_requests_of_a_short_epoch(index_location, cli):
+    plan = cli.get_json("plan", index_location, *PLAN_OPTIONS, "--prefetch-rows=10000")
+    with Loader(index_location, global_batch_size=16, prefetch_rows=10_000) as loader:
+        assert len(list(loader)) == plan["steps_per_epoch"]
+        request_count = loader.get_metrics().request_count
+    # The count depends on how soon the reads finish. Without merging, it is over 3 times as high.
+    assert plan["worlds"][0]["epoch_request_count"] == pytest.approx(request_count, rel=0.5)
+
+
 def test_store_is_measured_with_reads_only(index_location, fault_proxy, cli):
     fault_proxy.set_faults(latency_seconds=0.2)
     fault_proxy.clear_requests()

@@ -17,6 +17,10 @@ from exactstream.storage.hedging import HEDGE_DELAY_SECONDS
 # the coordinator's address, the log's hint, its last record, the absent next one, the manifest, the
 # listing of earlier runs, and a worker's read of the address.
 _STARTUP_REQUEST_COUNT = 8
+# The steps that are read before read-ahead begins, and those that it then plans at once. Both are
+# fitted to measured requests.
+_DEMANDED_STEP_COUNT = 4
+_FIRST_READ_AHEAD_STEP_COUNT = 30
 
 
 @dataclass(frozen=True)
@@ -94,8 +98,10 @@ class _SourceReads:
         # The rows that a queue must read before the first step.
         self._first_row_count = math.ceil(batch_size / split_count) * source.item_row_count
         self._read_ahead_step_count = request.read_ahead_step_count
+        self._first_read_ahead_step_count: float = _FIRST_READ_AHEAD_STEP_COUNT
         if request.prefetch_rows is not None:
             self._read_ahead_step_count = request.prefetch_rows * world_size / batch_size
+            self._first_read_ahead_step_count = self._read_ahead_step_count
         self._max_page_read_count: float = world_size * source.page_count
         if source.loaded_table_bytes > source.share * request.prefetch_max_bytes * PAGE_SHARE / 4:
             self._max_page_read_count = math.inf  # See `BlockTable.evict_slices`.
@@ -108,6 +114,12 @@ class _SourceReads:
         segment_count = self._step_block_count / self._segment_length
         length = self._count_request_blocks(self._read_ahead_step_count)
         request_count = segment_count * math.ceil(self._segment_length / length)
+        # A request passes its segment's end if its worker plans the next segment at the same time.
+        # That is likely only if the first read-ahead covers much of the epoch.
+        step_count = min(self._first_read_ahead_step_count, epoch_step_count - _DEMANDED_STEP_COUNT)
+        merged_share = (max(0, step_count) / max(1, epoch_step_count)) ** 2 / self._world_size
+        merged_count = min(request_count, self._step_block_count / self._count_request_blocks(0))
+        request_count -= merged_share * (request_count - merged_count)
         page_count = min(segment_count, self._max_page_read_count / max(1, epoch_step_count))
         byte_count = amplification * self._step_block_count * source.block_bytes
         return (

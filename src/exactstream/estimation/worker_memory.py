@@ -21,8 +21,9 @@ from exactstream.reading.memory import (
 from exactstream.reading.read_queue import limit_request_bytes
 
 _LAYOUT_SEGMENT_BYTES = 12  # For each of the worker's own segments.
-_UNPACKED_SEGMENT_BYTES = 28  # For each segment of the source whose layout is being created.
+_UNPACKED_SEGMENT_BYTES = 20  # For each segment of the source whose layout is being created.
 _UNPACKED_PAGE_BYTES = 16  # For each page of a source that the worker reads.
+_FIXED_BYTES = 2 << 20  # The decompressor and the scheduler's own arrays.
 _MAX_WORKING_BYTES = 32 << 20  # The decoded rows of a task, its plan and their copies.
 _ALLOCATOR_FACTOR = 1.1  # Resident memory over allocated memory, except for stored blocks.
 
@@ -65,7 +66,7 @@ def predict_memory(
     open_bytes += min(lane_bytes, RESERVE_SHARE / 2 * budget_bytes)
 
     byte_count = index_bytes + page_bytes + min(open_bytes, limits.block_bytes) + result_bytes
-    byte_count += min(_MAX_WORKING_BYTES, result_bytes / 2)
+    byte_count += _FIXED_BYTES + min(_MAX_WORKING_BYTES, result_bytes / 2)
     byte_count += _UNPACKED_SEGMENT_BYTES * max(s.segment_count for s in sources)
     byte_count += _UNPACKED_PAGE_BYTES * sum(
         min(1, queue_counts[s]) * s.page_count for s in sources
@@ -113,7 +114,7 @@ def _count_queued_items(
 def _predict_page_bytes(
     lane_counts: dict[SourceSizes, float], request: PlanRequest, rank_share: float, max_bytes: float
 ) -> float:
-    """A lane adds a slice of a page for each segment, until `BlockTable.evict_slices` drops some."""
+    """A lane adds a page slice for each segment, until `BlockTable.evict_slices` drops some."""
     item_count = (request.stop_step or math.inf) * request.max_batch_size * rank_share
     max_lane_bytes, byte_count = max_bytes / sum(lane_counts.values()), 0.0
     for source, lane_count in lane_counts.items():
