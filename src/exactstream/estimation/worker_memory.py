@@ -71,9 +71,10 @@ def predict_memory(
     byte_count += _UNPACKED_PAGE_BYTES * sum(
         min(1, queue_counts[s]) * s.page_count for s in sources
     )
+    byte_count *= _ALLOCATOR_FACTOR
+    free_bytes = max(0, request.prefetch_max_bytes - byte_count)
     return MemoryPrediction(
-        _ALLOCATOR_FACTOR * byte_count
-        + STORED_MEMORY_FACTOR * max(0, min(stored_bytes, max_stored_bytes)),
+        byte_count + min(STORED_MEMORY_FACTOR * stored_bytes, free_bytes),
         limits.read_amplification,
         max_stored_bytes / sum(lane_counts.values()),
     )
