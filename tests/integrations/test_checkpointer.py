@@ -4,6 +4,7 @@ import shutil
 from functools import partial
 from itertools import islice
 from pathlib import Path
+from threading import current_thread, main_thread
 from unittest.mock import patch
 
 import pytest
@@ -302,3 +303,18 @@ def test_stage_count_changes_only_with_unique_names(create_loader, small_corpus,
     assert resume_stages("unique") == (pytest.approx([-1, -2]), [1, 2])
     with pytest.raises(ConfigurationError, match="Resume with replica_count=2"):
         resume_stages("equal")
+
+
+def test_upload_thread_does_not_use_cuda(create_loader, tmp_path, monkeypatch):
+    """Its current device would be 0 on every rank, and a synchronization fails a graph capture."""
+
+    def raise_error(*_):
+        raise RuntimeError("the upload thread used a CUDA stream")
+
+    job = Job()
+    with create_loader() as loader:
+        checkpointer = job.create_checkpointer(loader, tmp_path)
+        job.run_steps([batch := next(loader)])
+        monkeypatch.setattr(torch.cuda, "is_available", lambda: current_thread() != main_thread())
+        monkeypatch.setattr(torch.cuda, "current_stream", raise_error)
+        assert checkpointer.save_checkpoint(batch).result().step == 1

@@ -4,6 +4,7 @@ import os
 import re
 import secrets
 import time
+from functools import partial
 
 import xxhash
 from torch.distributed.checkpoint import filesystem
@@ -45,9 +46,11 @@ class ModelLocation:
 
     def create_writer(self, name: str) -> StorageWriter:
         # `async_save` would stage with the public subclass, which turns a `Counter` into a `dict`.
+        # With copy-ahead, the upload thread would synchronize a stream of CUDA device 0.
+        create_writer = partial(filesystem._FileSystemWriter, per_thread_copy_ahead=0)
         if not self._model_store.is_remote:
-            return filesystem._FileSystemWriter(f"{self._model_store.location}/{name}")
-        writer = filesystem._FileSystemWriter(name, sync_files=False)
+            return create_writer(f"{self._model_store.location}/{name}")
+        writer = create_writer(name, sync_files=False)
         writer.fs = self._file_system
         return writer
 
