@@ -114,13 +114,18 @@ class _SourceReads:
         segment_count = self._step_block_count / self._segment_length
         length = self._count_request_blocks(self._read_ahead_step_count)
         request_count = segment_count * math.ceil(self._segment_length / length)
+        lane_start_count = self._queue_count * source.lane_count / max(1, epoch_step_count)
+        request_count += lane_start_count * self._count_starting_requests(length, epoch_step_count)
+        request_count = min(request_count, self._step_block_count)
         # A request passes its segment's end if its worker plans the next segment at the same time.
         # That is likely only if the first read-ahead covers much of the epoch.
         step_count = min(self._first_read_ahead_step_count, epoch_step_count - _DEMANDED_STEP_COUNT)
         merged_share = (max(0, step_count) / max(1, epoch_step_count)) ** 2 / self._world_size
         merged_count = min(request_count, self._step_block_count / self._count_request_blocks(0))
         request_count -= merged_share * (request_count - merged_count)
-        page_count = min(segment_count, self._max_page_read_count / max(1, epoch_step_count))
+        page_count = min(
+            segment_count + lane_start_count, self._max_page_read_count / max(1, epoch_step_count)
+        )
         byte_count = amplification * self._step_block_count * source.block_bytes
         return (
             amplification * request_count + page_count,
@@ -149,6 +154,18 @@ class _SourceReads:
         byte_count = request_count * mean_length * source.block_bytes
         byte_count += self._world_size * source.stored_root_bytes
         return request_count + page_count, byte_count + page_count * source.stored_page_bytes
+
+    def _count_starting_requests(self, max_length: int, epoch_step_count: int) -> float:
+        """Count a lane's extra requests while their length grows to `max_length` blocks."""
+        max_length = min(max_length, self._segment_length)
+        block_step_count = self._queue_count * self._source.lane_count / self._step_block_count
+        step, request_count = 0.0, 1 - 1 / max_length  # The lane starts inside a segment.
+        while step < min(epoch_step_count, self._read_ahead_step_count):
+            if (length := self._count_request_blocks(step)) >= max_length:
+                break
+            request_count += 1 - length / max_length
+            step += length * block_step_count
+        return request_count
 
     def _count_request_blocks(self, remaining_step_count: float) -> int:
         """Return the most blocks of a request that starts this many steps before its deadline."""
