@@ -28,7 +28,25 @@ is built whole if a position outside them is requested. Layouts of subsets and o
 | 64 | 121 | 164 | 136 | 163 |
 | 1,024 | 22 | 14 | 35 | 12 |
 
-The layouts' 90 MB at 8 ranks and 500 sources are still outside the budget.
+The layouts' 90 MB at 8 ranks and 500 sources were still outside the budget.
+
+## Roots, layouts and fragmentation
+
+A shuffled copy of 40 TB cannot be made of hard links, so it had never been measured. `benchmarks/virtual_index.py` now
+computes pages and objects when they are read. It showed a second excess, in the default setup on an object store: 721 MiB,
+of which 80 to 120 were free heap between stored blocks. `plan` was off by over 20% in 12 of 36 cases.
+
+| Change | MiB on 8 ranks, before and after |
+|---|---|
+| Roots and layouts reduce the budget, by at most half | 500 sources in place: 730, 587. Open blocks then free each row alone, and none is read again. |
+| Stored blocks count 1.25 times their size (with the first change, which takes 4 MiB here) | One remote copy: 721, 610 |
+
+Lowering the whole budget by the allocator's share would also have closed blocks that fit today. A window of each layout
+would save 80 MiB, but every miss would permute all of a source's segments again. Neither was built.
+
+`plan` lacked the roots (32 MiB for 500 sources in place) and the unpacked arrays of one source. It also assumed two
+pages for each lane, which takes a whole segment to reach, so it now uses `--stop-step`. Its constants come from
+`tracemalloc` and resident sizes in these same cases, so their agreement is a calibration, not an independent test.
 
 ## Costs
 

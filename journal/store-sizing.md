@@ -27,10 +27,27 @@ machine's 32 cores had a load of 35 to 140 from other work. The idle figures are
 | Requests of an epoch of 245 steps (G = 2,048) | 2,114 | | **About 8,000** |
 
 - The model has no term for waiting for a core. Imports alone took 0.7 to 5.4 s there, against 0.3 to 0.6 s of CPU time.
-- It omits the small requests of the first read-ahead, about three per split. They dominate an epoch of two minutes, which
+- At first it omitted the small requests of the first read-ahead, about three per split. They dominate an epoch of two minutes, which
   is read whole in 20 s. For the same reason, this corpus has no steady request rate to compare with the plan's 17 a second.
 - Two launches of 100 s are left out of the lost times. They stopped at step 239 until their kill, while the read pool
   had a defect that lost its idle threads. A launch passed that step after the fix.
+
+## Short epochs
+
+The model now follows a lane's requests as they grow from 20 steps to their full length. The table compares it with
+one simulated rank of `benchmarks.rank_memory` on a remote copy, times the ranks. Both include index pages.
+
+| Steps | G | Ranks | Requests | Planned |
+|---|---|---|---|---|
+| 234 | 2,048 | 32; 256 | 9,600; 11,264 | 10,510 |
+| 976 | 2,048 | 64 | 21,184 | 21,594 |
+| 3,906 | 2,048 | 256 | 67,072 | 67,369 |
+| 3,750 | 128 | 16 | 4,304 | 4,564 |
+
+A corpus of a few MB has the opposite error, because one worker plans adjacent segments together and merges them: 1,483
+blocks took 380 requests on MinIO. The chance of that is the square of the epoch's share in the first read-ahead, divided
+by the workers. Its two constants are fitted to six jobs with steps of 0.5 s. If reads fall behind the consumer, more blocks
+wait together, and the count depends on timing: without pauses, 566 requests served an epoch that otherwise took 1,323.
 
 ## Measuring a store
 

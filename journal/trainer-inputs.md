@@ -43,6 +43,24 @@ Shifting the field in the Megatron adapter alone would have left Hugging Face mo
 because they ignore it. The collator therefore applies it to the labels. The field itself stays aligned
 with the tokens, since a loop that shifts it would otherwise shift it twice.
 
+## The target of a sequence's last position
+
+`GPTDataset` and torchtitan read one token more than a sequence. Ours had no target there.
+
+| Option | Result |
+|---|---|
+| Overlap the sequences by one token | It changes the cursors, and so every stored job's rows. |
+| Take the first token of the queue's next sequence | If a new row starts there, that row is undecided: it can be bad, excluded at a resume, or moved by a rebalance. Each step would wait for one more round's confirmation. |
+| Copy one more token if the last row continues | Chosen. The packer holds that whole row, so it takes one more column and no state. |
+
+The targets are now those of unpacked documents. `GPTDataset` without `--eod-mask-loss` also predicts a document's first
+token from the previous document. We omit that target if the document starts a sequence, which is one document in
+`sequence_length`. In an epoch's tail, a row can continue in the middle of a sequence. Its first token there would have
+been a target twice, so it is masked. Hugging Face's own data path has no last target, and `shift_labels=False` follows it.
+
+A target belongs to its input position. It therefore stays if a skip withholds the next token, which the skipped step
+had only as an input.
+
 ## Megatron's flags
 
 | Question | Decision |
@@ -51,7 +69,6 @@ with the tokens, since a loop that shifts it would otherwise shift it twice.
 | What ends a document? | `GPTDataset` uses the EOD token for the reset flags, and the row for `cu_seqlens`. With rows alone, 10 of 12 flag combinations differ on rows that contain that token. Either now ends one for the reset flags. |
 | The target after a document's end | It was always masked. It now follows `--eod-mask-loss`. At first that applied to running jobs too, whose loss would have changed silently at the upgrade, for no gain. A state of 503a2e6 is now recognized by a missing key, and that job keeps its targets. |
 | `--reset-attention-mask` without a dense mask | Megatron ignores it. Refusing would stop a job that Megatron accepts, so the adapter does as Megatron does, and warns. |
-| The target at a sequence's last position | Still absent. It is a token of the next sequence, which `PackedSequence` does not hold. |
 
 A refusal of `--dynamic-context-parallel` was written and removed: Megatron refuses it with an external
 loader. Megatron-LM 0.21 takes the state directory from its arguments, and later commits from the run
