@@ -22,6 +22,7 @@ from exactstream.formats.row_table import DATA, ByteRowCodec, RowTable
 from exactstream.formats.sized_rows import SampleDecoder, check_columns, decode_offsets
 from exactstream.formats.token_options import MAX_TOKEN_ID, TokenFileOptions
 from exactstream.order.token_rows import (
+    BUFFER_INDEX,
     BYTE_OFFSET,
     ITEM_SIZES,
     TOKEN_COUNT,
@@ -124,15 +125,17 @@ def locate_tokens(
 ) -> TokenRows:
     """Return the stored tokens of the selected rows, without a final `separator`.
 
-    The caller fills in the other rows, and those that must be decoded, with `set_arrays`.
+    The caller fills in the other rows, and those that must be decoded, with `set_arrays`. That
+    overwrites their bytes in `rows`.
     """
     spans = np.empty((rows.row_count, TOKEN_COUNT + 1), np.int64)
     (types, last_tokens), (starts, stops) = rows[_TOKEN_INFO].T, rows.get_ranges().T
     spans[:, TYPE_CODE], spans[:, BYTE_OFFSET] = (types := types * is_selected), starts
+    spans[:, BUFFER_INDEX] = np.arange(len(spans))
     spans[:, TOKEN_COUNT] = (stops - starts) // ITEM_SIZES[types]
     if separator is not None:
         spans[:, TOKEN_COUNT] -= (last_tokens == separator) & (stops > starts)
-    return TokenRows(rows[DATA].copy(), spans)
+    return TokenRows(rows[DATA], spans)
 
 
 def remove_separator(row: Any, separator: int | None) -> TokenArray:

@@ -25,7 +25,7 @@ from exactstream.order.withheld import WithheldRowTable
 
 # A record describes one position. Its length counts the *units* that the row gives its queue:
 # tokens when packing, and otherwise 1. A row that is not delivered has length 0.
-ROW_ID, LENGTH, STATUS = range(3)
+ROW_ID, LENGTH, STATUS, VALUE_INDEX = range(4)
 # A good row has status 0. Bad rows are numbered upward from there, and dropped ones below these.
 EXCLUDED, FILTERED = -1, -2
 
@@ -70,7 +70,7 @@ class ResultBuffer:
 
     item_length = 1
     _is_packed = False
-    _field_count = STATUS + 1
+    _field_count = VALUE_INDEX + 1
 
     def __init__(
         self, queues: QueueTable, source_count: int, withheld_rows: WithheldRowTable
@@ -81,8 +81,7 @@ class ResultBuffer:
         self._queues = queues
         self._estimator = RowCountEstimator(queues, source_count, self._is_packed)
         self._table = RaggedQueues(self._field_count)
-        self._values: NDArray[Any] = np.empty(0, object)  # One for each of `_table.records`.
-        self._appended_values: list[NDArray[Any]] = []
+        self._values: NDArray[Any] = np.empty(0, object)
         self._bad_rows: dict[int, BadRow] = {}
         self._last_bad_row_number = 0
 
@@ -145,7 +144,7 @@ class ResultBuffer:
                 item_indices = item_indices[_is_listed(records[passed, STATUS])]
                 bad_rows = list(zip(item_indices.tolist(), self._pop_bad_rows(passed), strict=True))
                 bad_rows.sort(key=lambda entry: entry[0])
-        self._queues.cursors.view("V32").put(queue_ids, cursors.view("V32"))
+        self._queues.cursors.view("V24").put(queue_ids, cursors.view("V24"))
         self._unit_counts -= unit_offsets[new_starts] - unit_offsets[old_starts]
         self._table.remove_first_records(slice(None), new_starts - old_starts)
         self._compact_rows()
@@ -174,7 +173,7 @@ class ResultBuffer:
         cannot, and an incomplete sequence requests as many rows again.
         """
         lengths, table = self._merge_rows()[:, LENGTH], self._table
-        cursors, token_offsets, _, bad_counts = self._queues.cursors[queue_ids].T
+        cursors, token_offsets, bad_counts = self._queues.cursors[queue_ids].T
         starts, counts = table.starts[queue_ids], table.counts[queue_ids]
         unit_offsets, bad_offsets = compute_offsets(lengths), self._count_bad_records()
         unit_counts = self.count_units()[queue_ids]
@@ -226,8 +225,10 @@ class ResultBuffer:
         unit_counts = sum_groups(records[:, LENGTH], results.counts)
         self._unit_counts[results.queue_ids] += unit_counts
         self._estimator.record_rows(results.queue_ids, results.counts, unit_counts)
+        records[:, VALUE_INDEX] = np.arange(len(self._values), len(self._values) + len(values))
         self._table.append_records(results.queue_ids, results.counts, records)
-        self._appended_values.append(values)
+        # The values keep this order, because each move costs a cache miss for a reference count.
+        self._values = np.concatenate([self._values, values]) if len(self._values) else values
 
     def _create_items(
         self, queue_ids: IntArray, starts: IntArray, unit_offsets: IntArray, cursors: IntArray
@@ -237,18 +238,21 @@ class ResultBuffer:
         Also return the first record that each item does not consume completely.
         """
         rows = self._table.records[:, LENGTH].nonzero()[0][starts]
-        return self._values.take(rows).tolist(), self._table.records[:, ROW_ID][rows], rows + 1
+        records = self._table.records.take(rows, axis=0)
+        return self._values.take(records[:, VALUE_INDEX]).tolist(), records[:, ROW_ID], rows + 1
 
     def _merge_rows(self) -> IntArray:
         if not self._table.is_merged:
-            self._compact_rows()
+            self._table.merge_records()
         return self._table.records
 
-    def _compact_rows(self) -> None:
-        """Order the values like the records, and release those of removed records."""
-        if self._appended_values:
-            self._values = np.concatenate([self._values, *self._appended_values])
-        self._values, self._appended_values = self._values.take(self._table.merge_records()), []
+    def _compact_rows(self) -> IntArray:
+        """Release removed records and their values. Return the other values' previous indices."""
+        self._table.merge_records()
+        indices = self._table.records[:, VALUE_INDEX].copy()
+        self._table.records[:, VALUE_INDEX] = np.arange(len(indices))
+        self._values = self._values.take(indices)
+        return indices
 
     def _count_bad_records(self) -> IntArray:
         return compute_offsets(self._table.records[:, STATUS].clip(0, 1))

@@ -1,16 +1,19 @@
 """Fixed-length token sequences, and how they are built from parts of rows."""
 
-from collections.abc import Sequence
+import weakref
+from collections import deque
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from itertools import pairwise
+from itertools import pairwise, repeat
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.order.state import PackingSettings
 from exactstream.order.token_fields import IGNORED_LABEL, SequenceFields, build_fields
-from exactstream.order.token_rows import TokenArray, TokenRows
+from exactstream.order.token_rows import NO_TOKENS, TokenArray, TokenRows
 
 _NO_TOKEN_ID = IGNORED_LABEL  # A token with this ID would be no target either.
 
@@ -53,20 +56,25 @@ class PackedSequence:
 
 @dataclass(slots=True, eq=False)
 class PackedSequences:
-    """Several sequences as three arrays. A *fragment* is the part of a row in one sequence.
+    """Several sequences as arrays. A *fragment* is the part of a row in one sequence.
 
     Attributes:
         token_ids: A row per sequence, with an extra column for `PackedSequence.next_token_id`.
         fragment_offsets: Each sequence's first row of `fragments`, followed by their number.
-        fragments: The row ID, the offset in that row, the end in the sequence, the row's length,
-            and its token checksum. That can be 0 if the fragment is the whole row.
+        fragments: The row ID, the offset in that row, the end in the sequence, the row's length.
+        checksums: Each fragment's row checksum or `DeferredChecksum`. A whole row can have 0.
         fields: Each sequence's other fields, with that column. It is empty if no row has any.
     """
 
     token_ids: TokenArray
     fragment_offsets: IntArray
     fragments: IntArray
+    checksums: NDArray[Any]
     fields: Sequence[SequenceFields] = ()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        tables = (self.fragment_offsets, self.fragments, self.checksums.astype(np.int64))
+        return PackedSequences, (self.token_ids, *tables, self.fields)
 
     def __len__(self) -> int:
         return len(self.token_ids)
@@ -74,36 +82,90 @@ class PackedSequences:
     def __getitem__(self, selection: slice) -> "PackedSequences":
         start, stop, _ = selection.indices(len(self))
         offsets = self.fragment_offsets[start : stop + 1]
-        fragments = self.fragments[offsets[0] : offsets[-1]]
-        fields = self.fields[start:stop]
-        return PackedSequences(self.token_ids[start:stop], offsets - offsets[0], fragments, fields)
+        part = slice(offsets[0], offsets[-1])
+        tables = (offsets - offsets[0], self.fragments[part], self.checksums[part])
+        return PackedSequences(self.token_ids[start:stop], *tables, self.fields[start:stop])
+
+    @property
+    def last_checksums(self) -> NDArray[Any]:
+        return self.checksums.take(self.fragment_offsets[1:] - 1)
 
     def list_fields(self) -> Sequence[SequenceFields]:
         return self.fields or [{} for _ in range(len(self))]
 
     def list_sequences(self) -> list[PackedSequence]:
         """Return an object per sequence, whose `token_ids` is a view of the matrix."""
-        row_ids, token_offsets, ends = self.fragments[:, :3].T.tolist()
-        offsets, length = self.fragment_offsets.tolist(), self.token_ids.shape[1] - 1
-        next_token_ids = self.token_ids[:, -1].tolist()
-        sequences = [
-            PackedSequence(
-                token_ids,
-                [0, *ends[start:stop]],
-                row_ids[start:stop],
-                token_offsets[start:stop],
-                length - ends[stop - 1],
-                next_token_id=None if next_token_id == _NO_TOKEN_ID else next_token_id,
-            )
-            for token_ids, next_token_id, start, stop in zip(
-                self.token_ids[:, :-1], next_token_ids, offsets, offsets[1:], strict=False
-            )
-        ]
-        for sequence, fields in zip(sequences, self.fields, strict=False):
-            sequence.fields = {name: values[:-1] for name, values in fields.items()}
-            if sequence.next_token_id is not None:
-                sequence.next_fields = {name: values[-1] for name, values in fields.items()}
+        offsets = self.fragment_offsets.tolist()
+        sequences: list[Any] = list(map(object.__new__, repeat(_SequenceView, len(self))))
+        for index, sequence in enumerate(sequences):
+            sequence.parent, sequence.index = self, index
+            sequence.start, sequence.stop = offsets[index], offsets[index + 1]
         return sequences
+
+
+class _LazyAttribute:
+    """Like `functools.cached_property`, whose lock triples its cost in Python 3.11."""
+
+    def __init__(self, compute_value: Callable[[Any], Any]) -> None:
+        self._compute_value = compute_value
+
+    def __get__(self, instance: Any, _owner: type) -> Any:
+        if instance is None:
+            return self
+        setattr(instance, self._compute_value.__name__, value := self._compute_value(instance))
+        return value
+
+
+_lazy_attribute: Callable[[Any], Any] = _LazyAttribute
+
+
+class _SequenceView(PackedSequence):
+    """Creates each attribute at its first use. Unused lists would trigger garbage collections."""
+
+    parent: PackedSequences
+    index: int
+    start: int  # Its range of `parent.fragments`.
+    stop: int
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return PackedSequence, tuple(getattr(self, name) for name in self.__match_args__)
+
+    @_lazy_attribute
+    def token_ids(self) -> Any:
+        return self.parent.token_ids[self.index, :-1]
+
+    @_lazy_attribute
+    def document_boundaries(self) -> Any:
+        return [0, *self.parent.fragments[self.start : self.stop, 2].tolist()]
+
+    @_lazy_attribute
+    def row_ids(self) -> Any:
+        return self.parent.fragments[self.start : self.stop, 0].tolist()
+
+    @_lazy_attribute
+    def token_offsets(self) -> Any:
+        return self.parent.fragments[self.start : self.stop, 1].tolist()
+
+    @_lazy_attribute
+    def padding_token_count(self) -> Any:
+        return self.parent.token_ids.shape[1] - 1 - self.parent.fragments.item(self.stop - 1, 2)
+
+    @_lazy_attribute
+    def next_token_id(self) -> Any:
+        token_id = self.parent.token_ids.item(self.index, -1)
+        return None if token_id == _NO_TOKEN_ID else token_id
+
+    @_lazy_attribute
+    def fields(self) -> Any:
+        return self._select_fields(slice(-1))
+
+    @_lazy_attribute
+    def next_fields(self) -> Any:
+        return {} if self.next_token_id is None else self._select_fields(-1)
+
+    def _select_fields(self, selection: slice | int) -> dict[str, Any]:
+        fields = self.parent.fields[self.index] if self.parent.fields else {}
+        return {name: values[selection] for name, values in fields.items()}
 
 
 def concatenate_sequences(parts: Sequence[PackedSequences]) -> PackedSequences:
@@ -112,6 +174,7 @@ def concatenate_sequences(parts: Sequence[PackedSequences]) -> PackedSequences:
         np.concatenate([part.token_ids for part in parts]),
         compute_offsets(np.concatenate([np.diff(part.fragment_offsets) for part in parts])),
         np.concatenate([part.fragments for part in parts]),
+        np.concatenate([part.checksums for part in parts]),
         [fields for part in parts for fields in part.list_fields()] if has_fields else (),
     )
 
@@ -121,22 +184,39 @@ class Fragments(NamedTuple):
 
     sequence_indices: IntArray
     sequence_offsets: IntArray
-    row_indices: IntArray  # In the `TokenBuffer`.
     row_ids: IntArray
     token_offsets: IntArray
     lengths: IntArray  # The separator counts as a row's last token.
-    checksums: IntArray
+    checksums: NDArray[Any]
+    spans: IntArray  # The `TokenRows.spans` of the whole rows.
+
+
+class MatrixPool:
+    """Reuses the memory of a token matrix once no array refers to it.
+
+    glibc returns large blocks to the kernel, which clears them again for the next matrix.
+    """
+
+    def __init__(self) -> None:
+        self._free_arrays: deque[TokenArray] = deque(maxlen=2)
+
+    def create_matrix(self, row_count: int, column_count: int) -> TokenArray:
+        size = row_count * column_count
+        memory = self._free_arrays.pop() if self._free_arrays else NO_TOKENS
+        if not size <= len(memory) <= 1.5 * size:
+            memory = np.empty(size, np.int32)
+        tokens = np.frombuffer(memory.data, np.int32, size)  # All views have this as their base.
+        weakref.finalize(tokens, self._free_arrays.append, memory).atexit = False
+        return tokens.reshape(row_count, column_count)
 
 
 def build_sequences(
-    rows: TokenRows, fragments: Fragments, packing: PackingSettings
+    buffers: NDArray[Any], fragments: Fragments, packing: PackingSettings, pool: MatrixPool
 ) -> PackedSequences:
-    """Copy at least one fragment into a new matrix, and add the separators and the padding.
-
-    `rows` has the whole row of each fragment.
-    """
+    """Copy at least one fragment into a new matrix, and add the separators and the padding."""
+    rows = TokenRows(buffers, fragments.spans)
     offsets = compute_offsets(np.bincount(fragments.sequence_indices))
-    token_ids = np.empty((len(offsets) - 1, packing.sequence_length + 1), np.int32)
+    token_ids = pool.create_matrix(len(offsets) - 1, packing.sequence_length + 1)
     output, starts = token_ids.ravel(), fragments.token_offsets
     targets = fragments.sequence_indices * token_ids.shape[1] + fragments.sequence_offsets
     ends = fragments.sequence_offsets + fragments.lengths
@@ -151,7 +231,7 @@ def build_sequences(
     for index in (sequence_ends < packing.sequence_length).nonzero()[0].tolist():
         token_ids[index, sequence_ends[index] :] = packing.padding_token_id
     token_ids[~has_next_token[offsets[1:] - 1], -1] = _NO_TOKEN_ID
-    table = np.stack([fragments.row_ids, starts, ends, row_lengths, fragments.checksums], axis=1)
+    table = np.stack([fragments.row_ids, starts, ends, row_lengths], axis=1)
     fields = []
     if rows.has_fields:
         parts = np.stack([fragments.row_ids, starts, ends + has_next_token], axis=1).tolist()
@@ -159,4 +239,4 @@ def build_sequences(
             build_fields(list(map(rows.get_row, range(start, stop))), parts[start:stop], tokens)
             for tokens, (start, stop) in zip(token_ids, pairwise(offsets.tolist()), strict=True)
         ]
-    return PackedSequences(token_ids, offsets, table, fields)
+    return PackedSequences(token_ids, offsets, table, fragments.checksums, fields)

@@ -294,11 +294,12 @@ class StepBuilder:
             self._cursors = changes.start
         if stop > start:
             parts.append((rounds.rows[: stop - start], rounds.ids[:, start:stop]))
+            checksums = None
             if isinstance(rounds.rows, list):
                 del rounds.rows[: stop - start]
             else:
-                rounds.rows = rounds.rows[stop - start :]
+                rounds.rows, checksums = rounds.rows[stop - start :], parts[-1][0].last_checksums
             self._cursors = self._cursors.advance_cursors(
-                changes.queue_ids[start:stop], changes.values[start:stop]
+                changes.queue_ids[start:stop], changes.values[start:stop], checksums
             )
         return slots

@@ -1,10 +1,10 @@
 """The `ResultBuffer` of a job that packs tokens into sequences."""
 
-from collections.abc import Container
 from itertools import starmap
 from typing import Any, cast
 
 import numpy as np
+from numpy.typing import NDArray
 
 from exactstream.order.buffers import (
     EXCLUDED,
@@ -12,12 +12,13 @@ from exactstream.order.buffers import (
     LENGTH,
     ROW_ID,
     STATUS,
+    VALUE_INDEX,
     ResultBuffer,
     RowResults,
     TakenItems,
 )
-from exactstream.order.packing import Fragments, PackedSequences, build_sequences
-from exactstream.order.queues import TOKEN_CHECKSUM, TOKEN_OFFSET, QueueTable
+from exactstream.order.packing import Fragments, MatrixPool, PackedSequences, build_sequences
+from exactstream.order.queues import TOKEN_OFFSET, QueueTable
 from exactstream.order.ragged import expand_ranges
 from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.order.state import PackingSettings
@@ -26,17 +27,17 @@ from exactstream.order.token_rows import TOKEN_COUNT, TokenRows, compute_token_c
 from exactstream.order.whole_rows import compute_padding
 from exactstream.order.withheld import WithheldRowTable
 
-# The further fields of a record, which ends with the row's `TokenRows.spans`. The checksum is 0
-# until it is needed. `LENGTH` includes the padding, which ends the previous sequence if the row
-# must start a new one, and excludes withheld tokens.
-_FIRST_TOKEN, _CHECKSUM, _PADDING, _WITHHELD_COUNT, _SPAN = range(STATUS + 1, STATUS + 6)
+# The further fields of a record, after the row's `TokenRows.spans`. `LENGTH` excludes withheld
+# tokens. It includes the padding that ends the previous sequence if the row must start one.
+_SPAN = slice(VALUE_INDEX, VALUE_INDEX + TOKEN_COUNT + 1)
+_TOKEN_COUNT, _FIRST_TOKEN, _PADDING, _WITHHELD_COUNT = range(_SPAN.stop - 1, _SPAN.stop + 3)
 
 
 class TokenBuffer(ResultBuffer):
     """Each item is a sequence of the concatenated tokens of a queue's rows."""
 
     _is_packed = True
-    _field_count = _SPAN + TOKEN_COUNT + 1
+    _field_count = _WITHHELD_COUNT + 1
 
     def __init__(
         self,
@@ -48,7 +49,9 @@ class TokenBuffer(ResultBuffer):
         super().__init__(queues, source_count, withheld_rows)
         self.item_length = packing.sequence_length
         self._packing = packing
+        self._pool = MatrixPool()
         self._separator_length = int(packing.separator_token_id is not None)
+        self._checksums: NDArray[Any] = np.zeros(0, object)  # By value; 0 until it is needed.
 
     def count_units(self) -> IntArray:
         return self._unit_counts - self._queues.cursors[:, TOKEN_OFFSET]
@@ -61,12 +64,14 @@ class TokenBuffer(ResultBuffer):
         """
         tokens = cast(TokenRows, results.values)
         records = self._create_records(results, tokens.lengths + self._separator_length)
-        records[:, _SPAN:] = tokens.spans
+        records[:, _SPAN] = tokens.spans
         if self.withheld_rows:
             self._withhold_tokens(results, tokens, records)
-        part_offsets = self._apply_token_offsets(results, tokens, records)
+        checksums = self._apply_token_offsets(results, tokens, records)
+        self._checksums = np.concatenate([self._checksums, checksums])
         if not self._packing.split_documents:
             held_counts = self.count_units()[results.queue_ids]
+            part_offsets = set(checksums.nonzero()[0].tolist())
             records[:, _PADDING] = compute_padding(
                 records[:, LENGTH], results.counts, held_counts, part_offsets, self.item_length
             )
@@ -85,19 +90,20 @@ class TokenBuffer(ResultBuffer):
 
     def _describe_rows(self, queue_ids: IntArray) -> list[list[list[int]]]:
         table, records = self._table, self._table.records
-        self._compute_checksums(expand_ranges(table.starts[queue_ids], table.counts[queue_ids]))
+        self._add_checksums(expand_ranges(table.starts[queue_ids], table.counts[queue_ids]))
         is_dropped = (records[:, STATUS] < FILTERED) & (records[:, _WITHHELD_COUNT] == 0)
         is_good = (records[:, STATUS] == 0) | is_dropped
-        token_counts = records[:, _SPAN + TOKEN_COUNT] - records[:, _WITHHELD_COUNT]
+        token_counts = records[:, _TOKEN_COUNT] - records[:, _WITHHELD_COUNT]
         lengths = self._group_by_queue((token_counts + self._separator_length) * is_good, queue_ids)
-        checksums = self._group_by_queue(records[:, _CHECKSUM] * is_good, queue_ids)
-        first_checksums = self._queues.cursors[queue_ids, TOKEN_CHECKSUM].tolist()
+        row_checksums = self._checksums[records[:, VALUE_INDEX]].astype(np.int64)
+        checksums = self._group_by_queue(row_checksums * is_good, queue_ids)
+        first_checksums = self._queues.create_snapshot().compute_checksums()[queue_ids].tolist()
         return [lengths, [[c, *rest] for c, rest in zip(first_checksums, checksums, strict=True)]]
 
     def _create_items(
         self, queue_ids: IntArray, starts: IntArray, unit_offsets: IntArray, cursors: IntArray
     ) -> tuple[PackedSequences, IntArray, IntArray]:
-        """This also sets the token fields of `cursors`."""
+        """This also sets the token offsets of `cursors`, and the queues' token checksums."""
         records, packing = self._table.records, self._packing
         starts = starts + cursors[:, TOKEN_OFFSET]
         queue_stops = (self._table.starts + self._table.counts)[queue_ids]
@@ -106,47 +112,50 @@ class TokenBuffer(ResultBuffer):
         stops = unit_offsets.searchsorted(ends)
         rows = expand_ranges(firsts, stops - firsts)
         sequences = np.arange(len(starts)).repeat(stops - firsts)
-        row_starts = unit_offsets[rows] + records[rows, _PADDING]
+        row_starts = (unit_offsets[:-1] + records[:, _PADDING]).take(rows)
         part_stops = np.minimum(unit_offsets[rows + 1], ends[sequences])
         if not (has_tokens := row_starts < part_stops).all():
             rows, sequences = rows[has_tokens], sequences[has_tokens]
             row_starts, part_stops = row_starts[has_tokens], part_stops[has_tokens]
         is_partial = unit_offsets[stops] > ends
         stops -= is_partial
-        cursors[:, TOKEN_OFFSET], cursors[:, TOKEN_CHECKSUM] = ends - unit_offsets[stops], 0
+        cursors[:, TOKEN_OFFSET] = ends - unit_offsets[stops]
         if not packing.split_documents:
             cursors[is_partial, TOKEN_OFFSET] -= records[stops[is_partial], _PADDING]
-            is_partial = cursors[:, TOKEN_OFFSET] > 0
-        cursors[is_partial, TOKEN_CHECKSUM] = self._compute_checksums(stops[is_partial])
         if (is_padded := ends - starts < self.item_length).any():  # It consumes empty rows too.
             good_rows = (records[:, STATUS] == 0).nonzero()[0]
             stops[is_padded] = good_rows[good_rows.searchsorted(queue_stops[is_padded]) - 1] + 1
         sequence_starts = starts[sequences]
         part_starts = np.maximum(row_starts, sequence_starts)
+        selected, lengths = records.take(rows, axis=0), part_stops - part_starts
+        token_counts = selected[:, _TOKEN_COUNT]
+        self._add_checksums(rows[lengths < token_counts + self._separator_length])
+        token_offsets = selected[:, _FIRST_TOKEN] + part_starts - row_starts
         fragments = Fragments(
             sequences,
             part_starts - sequence_starts,
-            rows,
-            records[rows, ROW_ID],
-            records[rows, _FIRST_TOKEN] + part_starts - row_starts,
-            part_stops - part_starts,
-            records[rows, _CHECKSUM],
+            selected[:, ROW_ID],
+            token_offsets,
+            lengths,
+            self._checksums.take(selected[:, VALUE_INDEX]),
+            selected[:, _SPAN],
         )
-        if self.withheld_rows and records[rows, _WITHHELD_COUNT].any():
+        if self.withheld_rows and selected[:, _WITHHELD_COUNT].any():
             sources = self._queues.source_indices[queue_ids[sequences]]
             fragments = self.withheld_rows.expand_fragments(sources, fragments)
-        rows = fragments.row_indices
-        tokens = TokenRows(self._values.take(rows), records[rows, _SPAN:])
-        packed = build_sequences(tokens, fragments, packing)
+        packed = build_sequences(self._values, fragments, packing, self._pool)
+        self._queues.token_checksums.put(queue_ids, packed.last_checksums)
         return packed, packed.fragments[packed.fragment_offsets[:-1], 0], stops
 
-    def _compute_checksums(self, rows: IntArray) -> IntArray:
-        records = self._table.records
-        missing = np.bincount(rows[records[rows, _CHECKSUM] == 0]).nonzero()[0]
-        tokens = map(TokenRows(self._values, records[:, _SPAN:]).get_row, missing.tolist())
-        row_ids = records[missing, ROW_ID].tolist()
-        records[missing, _CHECKSUM] = list(map(compute_token_checksum, row_ids, tokens))
-        return records[:, _CHECKSUM].take(rows)
+    def _add_checksums(self, rows: IntArray) -> None:
+        records = self._table.records.take(np.bincount(rows).nonzero()[0], axis=0)
+        records = records[~self._checksums[records[:, VALUE_INDEX]].astype(bool)]
+        tokens = TokenRows(self._values, records[:, _SPAN])
+        self._checksums[records[:, VALUE_INDEX]] = tokens.create_checksums(records[:, ROW_ID])
+
+    def _compact_rows(self) -> IntArray:
+        self._checksums = self._checksums.take(indices := super()._compact_rows())
+        return indices
 
     def _withhold_tokens(self, results: RowResults, tokens: TokenRows, records: IntArray) -> None:
         """Shorten the partly skipped rows. One that had other tokens in any skip is dropped."""
@@ -156,7 +165,6 @@ class TokenBuffer(ResultBuffer):
                 continue
             checksum = compute_token_checksum(record.item(ROW_ID), tokens.get_row(offset))
             has_changed = (checksums != checksum).any()
-            record[_CHECKSUM] = checksum
             record[_WITHHELD_COUNT] = record[LENGTH] if has_changed else ranges.row_count
             record[LENGTH] -= record[_WITHHELD_COUNT]
             if has_changed and (create_row := results.skipped.create_dropped_row):
@@ -164,10 +172,10 @@ class TokenBuffer(ResultBuffer):
 
     def _apply_token_offsets(
         self, results: RowResults, tokens: TokenRows, records: IntArray
-    ) -> Container[int]:
+    ) -> IntArray:
         """Limit divided rows to their ranges, and drop the rest of a row that has changed.
 
-        Return the offsets of the records that have a range or a token offset.
+        Return the checksum of each row that has a range or a token offset, and 0 for the others.
         """
         queue_ids, counts = results.queue_ids, results.counts
         parts: dict[int, RowPart] = {}  # By offset in `records`.
@@ -175,25 +183,28 @@ class TokenBuffer(ResultBuffer):
             indices = expand_ranges(self.get_stop_indices()[queue_ids], counts)
             offsets, bounds = self.token_ranges.find_ranges(queue_ids.repeat(counts), indices)
             parts = dict(zip(offsets.tolist(), starmap(RowPart, bounds.tolist()), strict=True))
-        cursors = self._queues.cursors[queue_ids]
-        is_resumed = (cursors[:, TOKEN_OFFSET] > 0) & (self._table.counts[queue_ids] == 0)
+        token_offsets = self._queues.cursors[queue_ids, TOKEN_OFFSET]
+        is_resumed = (token_offsets > 0) & (self._table.counts[queue_ids] == 0)
         if is_resumed.any():
-            offsets = compute_offsets(counts)[:-1][is_resumed]
-            for offset, fields in zip(offsets.tolist(), cursors[is_resumed].tolist(), strict=True):
+            resumed = np.stack([compute_offsets(counts)[:-1], queue_ids, token_offsets], axis=1)
+            for offset, queue_id, token_offset in resumed[is_resumed].tolist():
                 parts[offset] = parts.get(offset, RowPart())._replace(
-                    checksum=fields[TOKEN_CHECKSUM], token_offset=fields[TOKEN_OFFSET]
+                    checksum=int(self._queues.token_checksums[queue_id]), token_offset=token_offset
                 )
         sources = self._list_sources(results).tolist() if parts else []
-        checksums: dict[tuple[int, int], int] = {}  # A long row can have many parts.
+        known: dict[tuple[int, int], int] = {}  # A long row can have many parts.
+        checksums = np.zeros(len(records), np.int64)
         for offset, part in parts.items():
-            if (key := (sources[offset], results.row_ids.item(offset))) not in checksums:
-                checksums[key] = compute_token_checksum(key[1], tokens.get_row(offset))
-            records[offset, _CHECKSUM] = checksums[key]
-            self._apply_part(results, offset, records[offset], part)
-        return parts
+            if (key := (sources[offset], results.row_ids.item(offset))) not in known:
+                known[key] = compute_token_checksum(key[1], tokens.get_row(offset))
+            checksums[offset] = known[key]
+            self._apply_part(results, offset, records[offset], part, known[key])
+        return checksums
 
-    def _apply_part(self, results: RowResults, offset: int, record: Any, part: RowPart) -> None:
-        row_id, length, status, _, checksum, _, withheld_count = record[:_SPAN].tolist()
+    def _apply_part(
+        self, results: RowResults, offset: int, record: Any, part: RowPart, checksum: int
+    ) -> None:
+        row_id, length, status, *_, withheld_count = record.tolist()
         is_withheld = withheld_count and length <= part.start + part.token_offset
         if is_withheld and not status:
             record[STATUS] = status = EXCLUDED

@@ -3,12 +3,13 @@
 from array import array
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from itertools import islice, pairwise
+from itertools import pairwise
 from operator import attrgetter, getitem
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 import xxhash
+from msgspec import Struct
 from numpy.typing import NDArray
 
 from exactstream.order.ragged import encode_runs
@@ -20,7 +21,7 @@ NO_TOKENS: TokenArray = np.empty(0, np.int32)
 _TOKEN_DTYPE = np.dtype(np.int32)
 _JOINED_TOKEN_COUNT = 1 << 15  # These stay in the CPU cache between the join and the cast.
 
-TYPE_CODE, BYTE_OFFSET, TOKEN_COUNT = range(3)  # The columns of `TokenRows.spans`.
+BUFFER_INDEX, TYPE_CODE, BYTE_OFFSET, TOKEN_COUNT = range(4)  # The columns of `TokenRows.spans`.
 ARRAY_TYPE, RECORDS_TYPE = 0, -1  # Any other type code is `ord(dtype.char)`.
 _DTYPES: dict[int, np.dtype[Any]] = dict.fromkeys((ARRAY_TYPE, RECORDS_TYPE), _TOKEN_DTYPE)
 _DTYPES |= {ord(char): np.dtype(char) for char in np.typecodes["AllInteger"]}
@@ -67,11 +68,35 @@ def compute_token_checksum(row_id: int, tokens: TokenArray) -> int:
     return xxhash.xxh3_64_intdigest(tokens.data, row_id) & 0xFFFFFFFF or 1
 
 
+class DeferredChecksum(Struct, gc=False):
+    """The token checksum of a stored row, which `int` computes. Only checkpoints and skips do."""
+
+    row_id: int
+    buffer: Any
+    type_code: int
+    byte_offset: int
+    token_count: int
+    value: int = 0
+
+    def __int__(self) -> int:
+        if not self.value:
+            tokens = _load_tokens(self.buffer, self.type_code, self.byte_offset, self.token_count)
+            self.value = compute_token_checksum(self.row_id, tokens)
+        return self.value
+
+
+def _load_tokens(buffer: Any, type_code: int, byte_offset: int, token_count: int) -> TokenArray:
+    if type_code <= ARRAY_TYPE:
+        return cast(TokenArray, buffer)
+    tokens = np.frombuffer(buffer, _DTYPES[type_code], token_count, byte_offset)
+    return tokens.astype(np.int32, copy=False)
+
+
 class TokenRows(NamedTuple):
-    """Each row has an element of `buffers`, which nothing may modify, and a row of `spans`.
+    """Each row of `spans` refers to one of `buffers`, which nothing may modify.
 
     With `ARRAY_TYPE` or `RECORDS_TYPE`, the buffer is a result of `convert_token_ids`. Otherwise it
-    has the bytes of a block, whose integers fit in 32 bits.
+    has the bytes of a block, whose integers fit in 32 bits. In a task, row `i` has buffer `i`.
     """
 
     buffers: NDArray[Any]
@@ -80,7 +105,7 @@ class TokenRows(NamedTuple):
     @classmethod
     def from_arrays(cls, rows: Sequence[TokenArray]) -> "TokenRows":
         spans = np.zeros((len(rows), TOKEN_COUNT + 1), np.int64)
-        spans[:, TOKEN_COUNT] = list(map(len, rows))
+        spans[:, BUFFER_INDEX], spans[:, TOKEN_COUNT] = np.arange(len(rows)), list(map(len, rows))
         item_sizes = np.fromiter(map(attrgetter("itemsize"), rows), np.int64, len(rows))
         spans[item_sizes > _TOKEN_DTYPE.itemsize, TYPE_CODE] = RECORDS_TYPE
         return cls(np.fromiter(rows, object, len(rows)), spans)
@@ -101,14 +126,20 @@ class TokenRows(NamedTuple):
         """Set the rows of `is_array` to their elements of `values`."""
         if len(indices := self.is_array.nonzero()[0]):
             self.buffers[indices], self.spans[indices] = self.from_arrays(values[indices].tolist())
+            self.spans[indices, BUFFER_INDEX] = indices
 
     def get_row(self, index: int) -> TokenArray:
         """Return a row as a 32-bit or structured array, which may be a view."""
-        tokens: TokenArray = self.buffers[index]
-        type_code, offset, count = self.spans[index].tolist()
-        if type_code <= ARRAY_TYPE:
-            return tokens
-        return np.frombuffer(tokens, _DTYPES[type_code], count, offset).astype(np.int32, copy=False)
+        buffer_index, *span = self.spans[index].tolist()
+        return _load_tokens(self.buffers[buffer_index], *span)
+
+    def create_checksums(self, row_ids: IntArray) -> NDArray[Any]:
+        """Return each row's `DeferredChecksum`. An array is hashed now, so that it can be freed."""
+        buffers, spans = self.buffers.take(self.spans[:, BUFFER_INDEX]), self.spans.T[TYPE_CODE:]
+        objects = map(DeferredChecksum, row_ids.tolist(), buffers.flat, *spans.tolist())
+        checksums, is_array = np.fromiter(objects, object, len(row_ids)), self.is_array
+        checksums[is_array] = checksums[is_array].astype(np.int64)
+        return checksums
 
     def copy_tokens(
         self, starts: IntArray, counts: IntArray, output: TokenArray, output_offsets: IntArray
@@ -117,12 +148,11 @@ class TokenRows(NamedTuple):
 
         `output_offsets` must ascend. The elements between the copied ranges get arbitrary values.
         """
-        types, offsets, _ = self.spans.T
+        buffer_indices, types, offsets, _ = self.spans.T
         item_sizes = ITEM_SIZES.take(types)
         units = np.where(types > ARRAY_TYPE, item_sizes, 1)
         starts = offsets + starts * units
         slices = map(slice, starts.data, (starts + counts * units).data)
-        parts = map(getitem, self.buffers.flat, slices)
         gaps = (np.diff(output_offsets, append=len(output)) - counts) * item_sizes
         zeros, sizes = np.empty(gaps.max() + 1, object), np.bincount(gaps).nonzero()[0]
         zeros[sizes] = np.fromiter(map(bytes, sizes.tolist()), object)
@@ -131,7 +161,8 @@ class TokenRows(NamedTuple):
         keys = output_offsets // _JOINED_TOKEN_COUNT * len(ITEM_SIZES) + types
         for start, stop in pairwise(compute_offsets(encode_runs(keys)[1]).tolist()):
             items: list[Any] = [b""] * (2 * (stop - start))
-            items[::2], items[1::2] = islice(parts, stop - start), fillers[start:stop]
+            buffers = self.buffers[buffer_indices[start:stop]].tolist()
+            items[::2], items[1::2] = map(getitem, buffers, slices), fillers[start:stop]
             if (type_code := types.item(start)) == RECORDS_TYPE:
                 items[::2] = [records[TOKEN_FIELD].copy() for records in items[::2]]
             tokens = np.frombuffer(b"".join(items), _DTYPES[type_code])

@@ -68,7 +68,7 @@ class WithheldRowTable:
             offsets = _ALL_TOKENS.subtract_rows(ranges).find_row_ids(numbers)
             bounds[index] = RowRanges(offsets, offsets + 1).bounds
             counts[index] = len(bounds[index]) // 2
-        expanded = Fragments(*(values.repeat(counts) for values in fragments))
+        expanded = Fragments(*(values.repeat(counts, axis=0) for values in fragments))
         for index, parts in bounds.items():
             selection = counts[:index].sum() + np.arange(counts[index])
             expanded.token_offsets[selection] = parts[::2]
