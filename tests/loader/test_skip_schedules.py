@@ -91,6 +91,24 @@ def test_a_new_entry_changes_no_earlier_step_while_skips_are_pending(arguments, 
     assert count_tokens(steps) == count_tokens(original, skipped_steps)
 
 
+@pytest.mark.parametrize("order_version", [2, 3])
+@pytest.mark.parametrize(("split_count", "entry_step"), [(16, 8), (32, 8), (48, 9), (80, 10)])
+def test_a_weight_after_the_round_of_the_skips_changes_no_earlier_step(
+    tmp_path, arguments, monkeypatch, order_version, split_count, entry_step
+):
+    def create_mixture(weight):
+        return {"web": Source(web_index), "code": Source(code_index, weight)}
+
+    monkeypatch.setattr("exactstream.order.resume.ORDER_VERSION", order_version)
+    web_index, code_index = arguments["index_location"], create_corpus(tmp_path / "code", 70)
+    arguments |= {"index_location": create_mixture(1), "split_count": split_count}
+    original = roll_back_finished_job(arguments, range(4, 8))
+    steps, _ = run_steps(arguments, index_location=create_mixture({0: 1, entry_step: 3}))
+    kept_steps = [2, 3, *range(8, entry_step)]
+    assert [steps[step] for step in kept_steps] == [original[step] for step in kept_steps]
+    assert list_row_ids(steps) == list_row_ids(original, range(4, 8))
+
+
 @pytest.mark.parametrize("entry_step", [7, 20])
 def test_a_new_weight_that_applies_early_delivers_no_skipped_row(arguments, indexes, entry_step):
     """The source "chat" ends in step 3, and the next weights apply there."""

@@ -12,6 +12,7 @@ from exactstream.checkpoint.history import CheckpointHistory, read_retained
 from exactstream.checkpoint.log import read_record, read_records
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.records import CommitRecord, RollbackRecord, StartRecord
+from exactstream.checkpoint.skip_selection import select_skips
 from exactstream.checkpoint.skips import SkipStore
 from exactstream.errors import CheckpointOutcomeUnknownError
 from exactstream.order.splits import count_positions, slice_ranges
@@ -245,7 +246,7 @@ class Monitor:
             run = run.resumed.run
             self.replayed_jobs[step].append(run.job)
         if origin.expected is None:  # No worker has shown which steps it omits.
-            skips = SkipStore(self).select_skips(origin.record.latest, origin.record.settings)
+            skips = select_skips(SkipStore(self), origin.record.latest, origin.record.settings)
             withheld = (skip for skip in skips if skip.is_withheld)
             steps = {k: s.withheld_step for s in withheld for k in range(s.start, s.stop)}
             self._apply_skips(origin, steps)

@@ -1,13 +1,13 @@
 """The append-only commit log: one conditionally created object per record, numbered from 1."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import partial
 from typing import cast
 
 from exactstream.checkpoint import names
 from exactstream.checkpoint.encoding import encode_object, read_object
 from exactstream.checkpoint.names import get_record_name
-from exactstream.checkpoint.records import LogRecord
+from exactstream.checkpoint.records import CommitRecord, LogRecord
 from exactstream.errors import DamagedCheckpointError
 from exactstream.storage import Store
 from exactstream.threads import map_requests
@@ -73,6 +73,21 @@ def read_records(store: Store, numbers: Sequence[int] | None = None) -> list[Log
         last = read_last_record(store)
         numbers = range(1, last.number + 1 if last else 1)
     return map_requests(partial(read_record, store), numbers, is_concurrent=store.has_high_latency)
+
+
+def iterate_takeovers(
+    store: Store, last: LogRecord | None, stop_number: int
+) -> Iterator[LogRecord]:
+    """Yield the records after `stop_number`, newest first, with a few reads for each run.
+
+    The records between a run's start and its last commit are omitted. None of them is a start or a
+    rollback, which would have fenced that run.
+    """
+    record = last
+    while record and record.number > stop_number:
+        yield record
+        entry = record.latest if isinstance(record, CommitRecord) else None
+        record = read_record(store, entry.run_number if entry else record.number - 1)
 
 
 def _read_hint(store: Store) -> int | None:

@@ -26,6 +26,11 @@ class Manifest(Struct, frozen=True):
     settings_changes: list[SettingsChange]
     state: JobState
 
+    @property
+    def settings(self) -> JobSettings:
+        """The settings of the run that saved the manifest."""
+        return self.settings_changes[-1].settings
+
 
 def read_manifest(store: Store, entry: CheckpointEntry) -> Manifest:
     manifest = read_referenced_object(store, entry.manifest, Manifest)

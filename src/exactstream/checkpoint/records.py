@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from exactstream.checkpoint.encoding import ObjectReference
 from exactstream.errors import ConfigurationError
-from exactstream.order.state import JobSettings, JobState
+from exactstream.order.state import DeferredSkip, JobSettings, JobState
 
 MAX_METADATA_BYTES = 1 << 20
 # The metadata of a checkpoint that `Loader.state_dict` committed.
@@ -70,6 +70,9 @@ class Skip(Struct, frozen=True):
     def is_withheld(self) -> bool:
         return self.withheld_step is not None
 
+    def to_deferred(self, min_step: int = 0) -> DeferredSkip:
+        return DeferredSkip(max(min_step, self.withheld_step or 0), self.start, self.stop, self.key)
+
     def is_omitted(self, state: JobState) -> bool:
         return any((s.start, s.stop) == (self.start, self.stop) for s in state.withheld_steps)
 
@@ -94,7 +97,7 @@ class CheckpointEntry(Struct, frozen=True):
     root_run_number: int = 0
     # In format 2, the settings that `skipped_steps` refer to. None means the manifest's.
     skip_settings: StepSettings | None = None
-    skips: tuple[Skip, ...] = ()  # The pending and the withheld ones. Their steps are disjoint.
+    skips: tuple[Skip, ...] = ()  # Pending or withheld. Their step ranges are equal or disjoint.
 
     def list_pending_skips(self) -> list[Skip]:
         return [skip for skip in self.skips if skip.stop > self.step]

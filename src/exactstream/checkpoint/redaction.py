@@ -43,17 +43,14 @@ def redact_location(store: Store, is_erased: Callable[[BadRow], bool]) -> Redact
     The last two do not record which rows they hold. The caller excludes other redactions.
     """
 
-    def list_names(directory: str) -> list[str]:
-        return [info.name for info in store.list_objects(directory)]
-
     def redact_object(name: str) -> Redaction:
         if name.startswith(names.STATUS_DIRECTORY):
             return _redact_status(store, name)
         return _redact_segment(store, name, is_erased, stored_names)
 
-    store.delete_objects(cache_names := list_names(names.ROW_CACHE_DIRECTORY))
+    cache_names = delete_row_caches(store)
     directories = (names.BAD_ROW_DIRECTORY, names.REDACTED_PREFIX, names.STATUS_DIRECTORY)
-    stored_names = {name for directory in directories for name in list_names(directory)}
+    stored_names = {info.name for prefix in directories for info in store.list_objects(prefix)}
     original_names = {name.removeprefix(names.REDACTED_PREFIX) for name in stored_names}
     own_names = sorted(filter(names.is_own_name, original_names))
     results = map_requests(redact_object, own_names, is_concurrent=store.has_high_latency)
@@ -61,6 +58,13 @@ def redact_location(store: Store, is_erased: Callable[[BadRow], bool]) -> Redact
         [*cache_names, *(name for result in results for name in result.changed_names)],
         [f"{names.ROW_CACHE_DIRECTORY}/", *(name for r in results for name in r.prefixes)],
     )
+
+
+def delete_row_caches(store: Store) -> list[str]:
+    """Delete the corpus text that runs of checkpoint format 2 left, and return the object names."""
+    cache_names = [info.name for info in store.list_objects(names.ROW_CACHE_DIRECTORY)]
+    store.delete_objects(cache_names)
+    return cache_names
 
 
 def _redact_status(store: Store, name: str) -> Redaction:

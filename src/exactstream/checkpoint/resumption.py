@@ -8,6 +8,7 @@ from exactstream.checkpoint.corpora import JobExclusions
 from exactstream.checkpoint.manifest import Manifest
 from exactstream.checkpoint.records import CheckpointEntry, Skip
 from exactstream.checkpoint.skip_replay import ReplayResult, ReplayTask, SkipResolver
+from exactstream.checkpoint.skip_selection import select_skips
 from exactstream.checkpoint.skips import RunOrder, SkipStore, list_withheld_skips
 from exactstream.order.resume_checks import check_resumable
 from exactstream.order.state import JobSettings, JobState
@@ -33,7 +34,7 @@ class Resumption:
         self.skip_store = skip_store
         self._skips: tuple[Skip, ...] = ()
         self._entry = entry
-        self._state, self._saved_settings = manifest.state, manifest.settings_changes[-1].settings
+        self._state, self._saved_settings = manifest.state, manifest.settings
         self._settings = settings
         self._exclusions = exclusions
         check_resumable(settings, self._saved_settings, self._state)  # Before any start record.
@@ -49,7 +50,7 @@ class Resumption:
         if self._resolvers:
             return ResumePoint(entry, *self._resolvers[0].create_task(settings))
         self._skips = skip_store.mark_passed_skips(
-            skip_store.select_skips(entry, settings), self._state
+            select_skips(skip_store, entry, settings), self._state
         )
         run = RunOrder(entry.step, settings, self._exclusions, list_withheld_skips(self._skips))
         return ResumePoint(entry, skip_store.resume_state(run, self._saved_settings, self._state))

@@ -3,7 +3,7 @@
 A trainer restarts from its newest model checkpoint, which after a rollback is a discarded one.
 """
 
-from exactstream.checkpoint.log import read_record
+from exactstream.checkpoint.log import iterate_takeovers
 from exactstream.checkpoint.records import CheckpointEntry, CommitRecord, LogRecord, RollbackRecord
 from exactstream.errors import RolledBackError
 from exactstream.storage import Store
@@ -18,18 +18,13 @@ def check_rollback_holds(
     The rollback's target and every checkpoint saved after the rollback are accepted. Step 0
     (`requested` is None) is accepted once a checkpoint was saved after the rollback.
     """
-    record, first_number = last_record, requested.run_number if requested else 1
-    while record and record.number > first_number:
+    for record in iterate_takeovers(store, last_record, requested.run_number if requested else 1):
         if isinstance(record, RollbackRecord) and record.latest:
             if requested and requested.checkpoint_id == record.latest.checkpoint_id:
                 return
             raise RolledBackError(_describe_conflict(store.location, record.latest, requested))
-        number = record.number - 1
-        if isinstance(record, CommitRecord) and record.latest:
-            if requested is None:
-                return
-            number = record.latest.run_number  # A rollback within that run would have fenced it.
-        record = read_record(store, number)
+        if isinstance(record, CommitRecord) and requested is None:
+            return
 
 
 def _describe_conflict(

@@ -17,11 +17,7 @@ from exactstream.checkpoint.corpora import (
     write_file_tables,
 )
 from exactstream.checkpoint.encoding import ObjectReference, PendingObjects, encode_object
-from exactstream.checkpoint.exclusions import (
-    extend_exclusions,
-    read_exclusions,
-    write_exclusions,
-)
+from exactstream.checkpoint.exclusions import extend_exclusions, read_exclusions, write_exclusions
 from exactstream.checkpoint.history import RetainedCheckpoints, read_entry, read_retained
 from exactstream.checkpoint.log import (
     append_record,
@@ -37,12 +33,7 @@ from exactstream.checkpoint.manifest import (
     read_manifest,
     read_settings_changes,
 )
-from exactstream.checkpoint.names import (
-    BAD_ROW_DIRECTORY,
-    ROW_CACHE_DIRECTORY,
-    create_checkpoint_id,
-    get_record_name,
-)
+from exactstream.checkpoint.names import BAD_ROW_DIRECTORY, create_checkpoint_id, get_record_name
 from exactstream.checkpoint.records import (
     CheckpointEntry,
     CommitRecord,
@@ -51,6 +42,7 @@ from exactstream.checkpoint.records import (
     RollbackRecord,
     StartRecord,
 )
+from exactstream.checkpoint.redaction import delete_row_caches
 from exactstream.checkpoint.resumption import ResumePoint, Resumption
 from exactstream.checkpoint.retention import list_unused_manifests, select_expired
 from exactstream.checkpoint.rollback_guard import check_rollback_holds
@@ -157,8 +149,7 @@ class RunLog:
             self._has_written_file_tables = True
 
     def delete_row_caches(self) -> None:
-        """Delete the corpus text that runs of checkpoint format 2 left in the location."""
-        self.store.delete_objects([i.name for i in self.store.list_objects(ROW_CACHE_DIRECTORY)])
+        delete_row_caches(self.store)
 
     def commit_checkpoint(
         self, state: JobState, metadata_json: str, chunks: list[BadRowChunk]
@@ -167,7 +158,7 @@ class RunLog:
         self._uncommitted_chunks += chunks
         self._resolve_append()
         check_state(state)
-        if not self._has_written_hint:  # Readers take a manifest without a hint for a partial copy.
+        if not self._has_written_hint:  # Without it, a manifest indicates a partly copied location.
             self._write_hint()
         self.write_file_tables()
         entry = self._write_checkpoint_objects(state, metadata_json)
@@ -332,7 +323,7 @@ class RunLog:
         return read_entry(self.store, self._last, requested_id)
 
     def _resume_manifest(self, entry: CheckpointEntry, manifest: Manifest) -> ResumePoint:
-        settings, saved = self._run.settings, manifest.settings_changes[-1].settings
+        settings, saved = self._run.settings, manifest.settings
         skip_store = SkipStore(self.store)
         phase = skip_store.add_defined_sources(entry.skips, manifest.state.phase)
         settings = pin_sources(settings, replace(manifest.state, phase=phase), self._run.corpora)

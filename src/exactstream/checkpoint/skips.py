@@ -1,12 +1,8 @@
 """The stored rows of skipped steps, and how each run withholds them.
 
-A rollback stores a `SkipDefinition`. The next run replays it and stores a `SkipResolution`. A run
-that has the same order as the definition consumes the steps without delivering them, so all other
-steps keep their rows. Any other run withholds the stored rows and omits the steps' numbers. If its
-order differs only from a later step on, it withholds them from there, and earlier steps stay equal.
+A rollback stores a `SkipDefinition`. The next run replays it and stores a `SkipResolution`.
 """
 
-import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
@@ -21,7 +17,6 @@ from exactstream.checkpoint.names import SKIP_DIRECTORY, SKIPPED_ROW_DIRECTORY
 from exactstream.checkpoint.records import CheckpointEntry, Skip
 from exactstream.errors import ConfigurationError, DamagedCheckpointError
 from exactstream.order import step_rows
-from exactstream.order.comparison import find_differing_step, find_step_after_round
 from exactstream.order.resume import create_resumed_state
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray
@@ -93,7 +88,7 @@ class SkipStore:
     """Reads, caches and writes the skip objects of a checkpoint location."""
 
     def __init__(self, store: Store) -> None:
-        self._store = store
+        self.store = store
         self._definitions: dict[str, SkipDefinition] = {}
         self._resolutions: dict[str, SkipResolution] = {}
         self._unwritten: dict[str, bytes] = {}
@@ -110,12 +105,12 @@ class SkipStore:
     def write_objects(self) -> None:
         """Store what was added. All writers of a name have the same rows, so the first one wins."""
         while self._unwritten:
-            self._store.create_object(*self._unwritten.popitem())
+            self.store.create_object(*self._unwritten.popitem())
 
     def read_definition(self, skip: Skip) -> SkipDefinition:
         if (key := skip.key) not in self._definitions:
             reference = encoding.ObjectReference(f"{SKIP_DIRECTORY}/{key}", key)
-            definition = encoding.read_referenced_object(self._store, reference, SkipDefinition)
+            definition = encoding.read_referenced_object(self.store, reference, SkipDefinition)
             self._definitions[key] = definition
         return self._definitions[key]
 
@@ -124,8 +119,11 @@ class SkipStore:
         if (key := skip.key) not in self._resolutions:
             with suppress(FileNotFoundError):
                 name = f"{SKIPPED_ROW_DIRECTORY}/{key}"
-                self._resolutions[key] = encoding.read_object(self._store, name, SkipResolution)
+                self._resolutions[key] = encoding.read_object(self.store, name, SkipResolution)
         return self._resolutions.get(key)
+
+    def has_resolutions(self, entry: CheckpointEntry) -> bool:
+        return all(map(self.find_resolution, entry.list_pending_skips()))
 
     def iterate_object_names(self, skips: Iterable[Skip]) -> Iterator[str]:
         """Yield the objects that a fork with `skips` needs. A resolution may not exist yet."""
@@ -140,26 +138,6 @@ class SkipStore:
         sources = {s.name: SourcePhase(s) for run in runs for s in run.settings.sources}
         sources.update((source.settings.name, source) for source in phase.sources)
         return replace(phase, sources=tuple(sources.values()))
-
-    def select_skips(self, entry: CheckpointEntry, settings: JobSettings) -> tuple[Skip, ...]:
-        """Return the skips of a run that resumes `entry` with `settings`.
-
-        A skip gets a `withheld_step` if that run's order would have other rows in its steps.
-        """
-        skips = [s for s in entry.skips if s.is_withheld or s.stop > entry.step]
-        pending_indices = [index for index, skip in enumerate(skips) if not skip.is_withheld]
-        while True:  # Withholding the rows of one skip changes the order for all others.
-            for index in pending_indices:
-                skip = skips[index]
-                step = self._find_withheld_step(skip, list_withheld_skips(skips), settings)
-                if step is None:
-                    continue
-                step = max(step, entry.step)
-                if skip.withheld_step is None or step < skip.withheld_step:
-                    skips[index] = replace(skip, withheld_step=step)
-                    break
-            else:
-                return tuple(skips)
 
     def mark_passed_skips(self, skips: Iterable[Skip], state: JobState) -> tuple[Skip, ...]:
         return tuple(
@@ -183,7 +161,7 @@ class SkipStore:
                 _check_fingerprint(run.settings, self._read_sources(skip)[name].phase.settings)
             if not skip.is_omitted(state):
                 row_counts[skip.start, skip.stop] += sum(map(len, fragments[skip].values()))
-                deferred_skips.append(_defer_skip(skip))
+                deferred_skips.append(skip.to_deferred())
         added = (OmittedSteps(*bounds, count) for bounds, count in row_counts.items())
         state = replace(
             state,
@@ -208,7 +186,7 @@ class SkipStore:
         if resolution := self.find_resolution(skip):
             return resolution.sources
         raise DamagedCheckpointError(
-            f"{self._store.location}/{SKIPPED_ROW_DIRECTORY}/{skip.key} holds the rows of "
+            f"{self.store.location}/{SKIPPED_ROW_DIRECTORY}/{skip.key} holds the rows of "
             f"skip_steps {skip.start}:{skip.stop} but is missing"
         )
 
@@ -221,46 +199,6 @@ class SkipStore:
             if name not in indices or not source.is_passed(state, indices[name])
         ]
 
-    def _find_withheld_step(
-        self, skip: Skip, withheld_skips: Sequence[Skip], settings: JobSettings
-    ) -> int | None:
-        """Return the step from which a run with `withheld_skips` and `settings` withholds `skip`.
-
-        The result is None if that run has the skip's rows in its steps, and so can consume them.
-        """
-        definition = self.read_definition(skip)
-        steps, differing_steps = self._select_defining_steps(skip, withheld_skips), []
-        for run in definition.runs:
-            own_skips, defining_skips = (
-                {_defer_skip(other, steps.start) for other in skips}
-                for skips in (withheld_skips, run.withheld_skips)
-            )
-            differing_steps += [other.withheld_step for other in own_skips ^ defining_skips]
-            step = find_differing_step(run.settings, settings, definition.state, steps)
-            differing_steps.append(steps.stop if step is None else step)
-        if min(differing_steps) not in steps:
-            return None
-        return min(skip.start, *differing_steps) if definition.state.phase.order_version >= 3 else 0
-
-    def _select_defining_steps(self, skip: Skip, withheld_skips: Iterable[Skip]) -> range:
-        """Return the steps whose scheduled values determine the rows of `skip`."""
-        definition, resolution = self.read_definition(skip), self.find_resolution(skip)
-        first_run, state = definition.runs[0], definition.state
-        if resolution is None or resolution.is_exhausted:
-            return range(first_run.step, sys.maxsize)
-        stop_step = definition.stop
-        if state.phase.order_version < 3 and first_run.settings.is_mixture:
-            # A change of the mix inside a round postpones a rebalance at the start of that round.
-            added = (OmittedSteps(other.start, other.stop, 0) for other in withheld_skips)
-            omitted = {steps.start: steps for steps in (*added, *state.withheld_steps)}
-            state = replace(state, omitted_steps=tuple(omitted.values()))
-            stop_step = find_step_after_round(first_run.settings, state, stop_step)
-        return range(first_run.step, max(stop_step, resolution.weight_step + 1))
-
-
-def _defer_skip(skip: Skip, min_step: int = 0) -> DeferredSkip:
-    return DeferredSkip(max(min_step, skip.withheld_step or 0), skip.start, skip.stop, skip.key)
-
 
 def _merge_withheld_rows(
     fragments: dict[Skip, dict[str, IntArray]], deferred_skips: Sequence[DeferredSkip]
@@ -270,7 +208,7 @@ def _merge_withheld_rows(
         later_skips = [skip for skip in deferred_skips if skip.withheld_step > step]
         parts: defaultdict[str, list[IntArray]] = defaultdict(list)
         for skip, matrices in fragments.items():
-            if _defer_skip(skip) in later_skips:
+            if skip.to_deferred() in later_skips:
                 continue
             for name, matrix in matrices.items():
                 parts[name].append(matrix[matrix[:, step_rows.STEP] >= (skip.withheld_step or 0)])

@@ -4,7 +4,7 @@ from bisect import bisect_left
 
 from exactstream.order.changes import compute_step_period, count_built_items
 from exactstream.order.defaults import choose_lane_counts
-from exactstream.order.schedule import create_schedule
+from exactstream.order.schedule import create_next_phase
 from exactstream.order.state import Changes, JobSettings, JobState, T, get_scheduled_value
 
 
@@ -32,15 +32,13 @@ def _have_other_lane_counts(first: JobSettings, second: JobSettings, state: JobS
     first_counts, second_counts = (
         choose_lane_counts(s, state.split_count) for s in (first, second)
     )
-    names = first_counts.keys() & second_counts.keys()
-    names -= {source.settings.name for source in state.phase.sources}
+    names = (first_counts.keys() & second_counts.keys()) - state.phase.settings_by_name.keys()
     return any(first_counts[name] != second_counts[name] for name in names)
 
 
 def find_step_after_round(settings: JobSettings, state: JobState, step: int) -> int:
     """Return the first step of a mixture that shares no round with the steps before `step`."""
-    schedule = create_schedule(state.phase, state.split_count)
-    first_item = schedule.create_next_phase(state.slot).first_item
+    first_item = create_next_phase(state).first_item
     item_count = count_built_items(settings, state, step)
     item_count += -(first_item + item_count) % state.split_count
     while count_built_items(settings, state, step) < item_count:
@@ -51,7 +49,7 @@ def find_step_after_round(settings: JobSettings, state: JobState, step: int) -> 
 def _describe_order(settings: JobSettings, state: JobState, steps: range) -> object:
     """Return the values that may change at a resume and that affect the rows of `steps`."""
     requested = {source.name: source for source in settings.sources}
-    saved = {source.settings.name: source.settings for source in state.phase.sources}
+    saved = state.phase.settings_by_name
     lane_counts, sources = choose_lane_counts(settings, state.split_count), {}
     for name, source in (saved | requested).items():
         weights = _select_steps(source.weight, source.weight_changes, steps)

@@ -17,7 +17,7 @@ from exactstream.order.events import (
     SummaryRequest,
 )
 from exactstream.order.ownership import get_owner, select_owned
-from exactstream.order.schedule import create_schedule
+from exactstream.order.schedule import create_next_phase, create_schedule
 from exactstream.order.state import (
     NONDETERMINISM_MESSAGE,
     JobSettings,
@@ -25,12 +25,7 @@ from exactstream.order.state import (
     SourceSettings,
     select_owned_entries,
 )
-from exactstream.order.transitions import (
-    PhaseTables,
-    SourceSummaries,
-    Transition,
-    TransitionRules,
-)
+from exactstream.order.transitions import PhaseTables, SourceSummaries, Transition, TransitionRules
 from exactstream.order.transitions_v1 import RulesV1
 from exactstream.order.transitions_v2 import RulesV2
 
@@ -38,8 +33,7 @@ from exactstream.order.transitions_v2 import RulesV2
 def _create_rules(settings: JobSettings, state: JobState) -> TransitionRules:
     if state.phase.order_version == 1:
         return RulesV1(settings, state.split_count)
-    following = create_schedule(state.phase, state.split_count).create_next_phase(state.slot)
-    return RulesV2(settings, state, following.first_item)
+    return RulesV2(settings, state, create_next_phase(state).first_item)
 
 
 def check_bad_row_count(
@@ -177,10 +171,8 @@ class Planner:
     def _rebalance_splits(self, request: SummaryRequest) -> None:
         """Move positions between splits or start tails. A tail can need a second request."""
         phase = self._schedule.create_next_phase(request.round_index * self.start.split_count)
-        tables, summaries = (
-            self._phases[self.phase_index]._replace(phase=phase),
-            self._source_summaries,
-        )
+        tables = self._phases[self.phase_index]._replace(phase=phase)
+        summaries = self._source_summaries
         for index in request.source_indices:
             summaries[index] = self._merge_summaries(index)
             self._check_bad_row_count(

@@ -12,7 +12,7 @@ from exactstream.order.changes import (
 from exactstream.order.defaults import choose_lane_counts
 from exactstream.order.resume_checks import check_resumable
 from exactstream.order.row_changes import apply_row_changes, start_withholding
-from exactstream.order.schedule import create_schedule
+from exactstream.order.schedule import create_next_phase, create_schedule
 from exactstream.order.schedule_base import compute_shares
 from exactstream.order.splits import create_split_table
 from exactstream.order.state import (
@@ -61,12 +61,10 @@ def _resume_version_1(settings: JobSettings, state: JobState, has_other_items: b
     has_other_mix = settings.is_mixture and _describe_mix(phase) != _describe_mix(state.phase)
     if not (has_other_mix or has_other_items):
         return replace(state, phase=phase)
-    # A new schedule starts with a new round. The slots that this leaves unused consume nothing.
-    phase = create_schedule(state.phase, state.split_count).create_next_phase(state.slot)
+    phase = create_next_phase(state)
     if has_other_items:
         phase = replace(phase, sources=tuple(replace(s, tail_counts=None) for s in phase.sources))
-    phase = apply_weights(settings, phase, state.step)
-    return replace(state, phase=phase, slot=phase.first_round * state.split_count)
+    return state.start_phase(apply_weights(settings, phase, state.step))
 
 
 def _describe_mix(phase: Phase) -> dict[int, tuple[int, bool]]:
@@ -93,14 +91,12 @@ def _resume_version_2(settings: JobSettings, state: JobState, has_other_items: b
         # The planner applies this step's mix, as it would have without the resume.
         phase = apply_mix(following, state.step - 1)
         if keeps_placement(phase):
-            return replace(state, phase=phase, slot=phase.first_round * state.split_count)
+            return state.start_phase(phase)
     stop_item = next((stop for stop in change_items if stop > item), None)
     step = get_next_step(state.omitted_steps, state.step)
-    has_ended = not (
-        schedule.shares or compute_shares(apply_mix(following, state.step - 1).sources)
-    )
-    if has_ended and state.step and state.phase.order_version >= 3:
-        step = state.step - 1  # The job never reaches the next step's weights.
+    has_ended = state.phase.order_version >= 3 and state.step > 0 and not schedule.shares
+    if has_ended and not compute_shares(apply_mix(following, state.step - 1).sources):
+        step = state.step - 1  # The last step's weights still end the job, so no later ones apply.
     phase = apply_mix(state.phase, step)
     if not keeps_placement(phase):
         following = reset_placement(following)
@@ -108,18 +104,14 @@ def _resume_version_2(settings: JobSettings, state: JobState, has_other_items: b
         return replace(state, phase=phase)
     following = apply_mix(replace(following, stop_item=stop_item), step)
     phase, tables, _ = start_passes(following, state.split_count)
-    return replace(
-        state,
-        phase=phase,
-        slot=phase.first_round * state.split_count,
-        split_tables=[tables.get(index, table) for index, table in enumerate(state.split_tables)],
-    )
+    split_tables = [tables.get(index, table) for index, table in enumerate(state.split_tables)]
+    return replace(state.start_phase(phase), split_tables=split_tables)
 
 
 def _add_sources(settings: JobSettings, state: JobState) -> JobState:
     """Add the sources that `state` lacks, still paused, and sort all by name."""
     phase, split_count = state.phase, state.split_count
-    names = [source.settings.name for source in phase.sources]
+    names = list(phase.settings_by_name)
     rows = zip(phase.sources, state.split_tables, state.cursors, state.bad_row_counts, strict=True)
     entries = dict(zip(names, rows, strict=True))
     lane_counts = choose_lane_counts(settings, split_count)

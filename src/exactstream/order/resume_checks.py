@@ -37,7 +37,7 @@ def _check_settings(settings: JobSettings, saved: JobSettings, state: JobState) 
         remedy = f"; to change it on purpose, pass accepted_transform_versions=[{version!r}]"
         _check_equal("transform_version", version, settings.transform_version, remedy)
     if saved.is_mixture and not settings.is_mixture:
-        names = [source.settings.name for source in state.phase.sources]
+        names = list(state.phase.settings_by_name)
         raise ConfigurationError(
             f"the checkpoint mixes the sources {names}, but the loader has a single index "
             "location; pass a mapping of names to Source objects"
@@ -45,7 +45,7 @@ def _check_settings(settings: JobSettings, saved: JobSettings, state: JobState) 
 
 
 def _check_sources(settings: JobSettings, phase: Phase) -> None:
-    saved_sources = {source.settings.name: source.settings for source in phase.sources}
+    saved_sources = phase.settings_by_name
     for source in settings.sources:
         if saved := saved_sources.get(source.name):
             prefix = f"source {source.name!r}: " if settings.is_mixture else ""

@@ -1,10 +1,10 @@
 """Prepares a checkpoint's state for a run in which the undelivered rows give other results."""
 
-from collections.abc import Container
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from exactstream.order.schedule import create_schedule
+from exactstream.order.schedule import create_next_phase
 from exactstream.order.state import (
     JobSettings,
     JobState,
@@ -19,10 +19,10 @@ from exactstream.order.token_ranges import CHANGED_TOKENS_CHECKSUM, SAME_TOKENS_
 def apply_row_changes(settings: JobSettings, saved: JobSettings, state: JobState) -> JobState:
     """Cancel what `state` assumes about rows whose exclusions, columns or functions have changed.
 
-    The run then starts with a new round. The slots that this leaves unused consume nothing.
+    The run then starts with a new round.
     """
     requested = {source.name: source for source in settings.sources}
-    changed_names = []
+    changed_indices = []
     for index, source in enumerate(state.phase.sources):
         old = source.settings
         new = requested.get(old.name, old)
@@ -33,8 +33,10 @@ def apply_row_changes(settings: JobSettings, saved: JobSettings, state: JobState
         if is_redefined := not keeps_tokens or new.has_filter != old.has_filter:
             state = _accept_other_results(state, index, keeps_tokens)
         if is_redefined or new.exclusion_key != old.exclusion_key:
-            changed_names.append(old.name)
-    return _restart_round(state, changed_names) if changed_names else state
+            changed_indices.append(index)
+    if not changed_indices:
+        return state
+    return state.start_phase(_cancel_tails(create_next_phase(state), changed_indices))
 
 
 def withhold_deferred_rows(phase: Phase, step: int) -> Phase:
@@ -45,34 +47,23 @@ def withhold_deferred_rows(phase: Phase, step: int) -> Phase:
     deferred_skips = tuple(skip for skip in phase.deferred_skips if skip.withheld_step > step)
     if deferred_skips == phase.deferred_skips:
         return phase
-    sources = tuple(_cancel_tail(source, phase.order_version) for source in phase.sources)
-    return replace(phase, sources=sources, deferred_skips=deferred_skips)
+    return _cancel_tails(replace(phase, deferred_skips=deferred_skips), range(len(phase.sources)))
 
 
 def start_withholding(state: JobState, step: int) -> JobState:
     """Apply `withhold_deferred_rows` at a resume. If a skip is due, a new round starts."""
     if all(skip.withheld_step > step for skip in state.phase.deferred_skips):
         return state
-    state = _restart_round(state, ())
-    return replace(state, phase=withhold_deferred_rows(state.phase, step))
+    return state.start_phase(withhold_deferred_rows(create_next_phase(state), step))
 
 
-def _restart_round(state: JobState, source_names: Container[str]) -> JobState:
-    """Start a new round, and cancel the tails of the sources whose undelivered rows change."""
-    phase = create_schedule(state.phase, state.split_count).create_next_phase(state.slot)
-    sources = {
-        index: _cancel_tail(source, phase.order_version)
-        for index, source in enumerate(phase.sources)
-        if source.settings.name in source_names
-    }
-    slot = phase.first_round * state.split_count
-    return replace(state, phase=phase.replace_sources(sources), slot=slot)
+def _cancel_tails(phase: Phase, source_indices: Iterable[int]) -> Phase:
+    def cancel_tail(source: SourcePhase) -> SourcePhase:
+        if phase.order_version == 1:
+            return replace(source, tail_counts=None, is_remixed=True)
+        return replace(source, tail_item_count=None)
 
-
-def _cancel_tail(source: SourcePhase, order_version: int) -> SourcePhase:
-    if order_version == 1:
-        return replace(source, tail_counts=None, is_remixed=True)
-    return replace(source, tail_item_count=None)
+    return phase.replace_sources({i: cancel_tail(phase.sources[i]) for i in source_indices})
 
 
 def _accept_other_results(state: JobState, index: int, keeps_tokens: bool) -> JobState:

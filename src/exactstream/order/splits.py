@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Iterable, Sequence
-from itertools import chain
+from itertools import accumulate, chain, pairwise
 
 import numpy as np
 
@@ -33,15 +33,9 @@ def create_ranges(positions: Iterable[int]) -> Ranges:
     return tuple(ranges)
 
 
-def get_initial_ranges(position_count: int, split_count: int, split_id: int) -> Ranges:
-    quotient, remainder = divmod(position_count, split_count)
-    start = split_id * quotient + min(split_id, remainder)
-    stop = start + quotient + (split_id < remainder)
-    return ((start, stop),) if start < stop else ()
-
-
 def create_split_table(position_count: int, split_count: int) -> list[Ranges]:
-    return [get_initial_ranges(position_count, split_count, i) for i in range(split_count)]
+    bounds = accumulate(divide_evenly(position_count, split_count), initial=0)
+    return [((start, stop),) if start < stop else () for start, stop in pairwise(bounds)]
 
 
 def count_positions(ranges: Ranges) -> int:

@@ -154,7 +154,7 @@ class SourcePhase(Struct, frozen=True, omit_defaults=True):
 
     @property
     def position_limit(self) -> int:
-        """Where `epoch_count` ends the current epoch. Not above 0 after the last."""
+        """The position at which `epoch_count` ends this epoch; at most 0 after the last epoch."""
         row_count, epoch_count = self.settings.row_count, self.settings.epoch_count
         if epoch_count is None:
             return row_count
@@ -202,13 +202,17 @@ class Phase(Struct, frozen=True):
     period: int = 1
     deferred_skips: tuple[DeferredSkip, ...] = ()
 
+    @property
+    def settings_by_name(self) -> dict[str, SourceSettings]:
+        return {source.settings.name: source.settings for source in self.sources}
+
     def replace_sources(self, changed: dict[int, SourcePhase]) -> "Phase":
         """Return this phase with other sources at the indices of `changed`."""
         return replace(self, sources=tuple(changed.get(i, s) for i, s in enumerate(self.sources)))
 
 
 class TokenRange(Struct, frozen=True, array_like=True, gc=False):
-    """Of the row at `index` of a split, a tail gave that split only tokens `start` to `stop`.
+    """The tokens `start` to `stop` of the row at `index` of a split, if a tail divided that row.
 
     The range is empty if the rest of the row is dropped. `row_length` then equals `start`.
     """
@@ -236,8 +240,8 @@ class SourceCursors(Struct, frozen=True):
 
     cursors: list[int]
     token_offsets: list[int]
-    # Of the ID and tokens of each partly delivered row, or 0 if unknown. Empty if all are 0.
-    # Negated if a resume has accepted that the tokens may differ.
+    # The checksum of each partly delivered row's ID and tokens, or 0 if unknown. The list is empty
+    # if all are 0. A checksum is negated if a resume has accepted that the tokens may differ.
     token_checksums: list[int] = []
 
     def select_rank(self, rank: int, world_size: int) -> "SourceCursors":
@@ -309,7 +313,7 @@ class WithheldRows(Struct, frozen=True):
     row_ids: bytes  # The whole rows, from `encode_ascending`.
     # For parts of rows, in ascending order: the row ID, the start and stop offsets, the checksum.
     token_ranges: tuple[tuple[int, ...], ...]
-    # That of a `DeferredSkip`, or 0. From then on, this replaces the entries with an earlier step.
+    # From this step on, the entry replaces earlier entries of the same source and epoch.
     withheld_step: int = 0
 
 
@@ -346,6 +350,10 @@ class JobState(Struct, frozen=True):
         """The `omitted_steps` that are not deferred. Every later run must omit these too."""
         deferred_starts = {skip.start for skip in self.phase.deferred_skips}
         return tuple(steps for steps in self.omitted_steps if steps.start not in deferred_starts)
+
+    def start_phase(self, phase: Phase) -> "JobState":
+        """Return this state at the first slot of `phase`. The slots before it consume nothing."""
+        return replace(self, phase=phase, slot=phase.first_round * self.split_count)
 
     def select_rank(self, rank: int, world_size: int) -> "JobState":
         """Return this state with only the splits that `rank` owns, and one good sample row."""
@@ -394,6 +402,13 @@ class BadRow(Struct, frozen=True, array_like=True, gc=False):
     error_type: str
     message: str
     source: str = DEFAULT_SOURCE_NAME
+
+
+def list_required_sources(settings: JobSettings, state: JobState) -> list[str]:
+    """Return the names of the sources that a run from `state` can read."""
+    used_names = {source.name for source in settings.sources if source.is_used}
+    names = (source.settings.name for source in state.phase.sources if not source.is_finished)
+    return [name for name in names if name in used_names]
 
 
 def get_job_epoch(settings: JobSettings, phase: Phase) -> int:

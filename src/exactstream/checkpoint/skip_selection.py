@@ -1,0 +1,79 @@
+"""Decides which skips a run consumes, and from which step it withholds the rows of the others.
+
+A run that has the order of a skip's definition consumes its steps without delivering them, so all
+other steps keep their rows. Any other run omits the steps' numbers, and withholds the stored rows
+from the first step at which its order differs.
+"""
+
+import sys
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
+
+from exactstream.checkpoint.records import CheckpointEntry, Skip
+from exactstream.checkpoint.skips import SkipStore, list_withheld_skips
+from exactstream.order.comparison import find_differing_step, find_step_after_round
+from exactstream.order.state import JobSettings, OmittedSteps
+
+
+def select_skips(
+    skip_store: SkipStore, entry: CheckpointEntry, settings: JobSettings
+) -> tuple[Skip, ...]:
+    """Return the skips of a run that resumes `entry` with `settings`.
+
+    A skip gets a `withheld_step` if that run's order would have other rows in its steps.
+    """
+    skips = [s for s in entry.skips if s.is_withheld or s.stop > entry.step]
+    pending_indices = [index for index, skip in enumerate(skips) if not skip.is_withheld]
+    while True:  # Withholding the rows of one skip changes the order for all others.
+        for index in pending_indices:
+            skip = skips[index]
+            step = _find_withheld_step(skip_store, skip, list_withheld_skips(skips), settings)
+            if step is None:
+                continue
+            step = max(step, entry.step)
+            if skip.withheld_step is None or step < skip.withheld_step:
+                skips[index] = replace(skip, withheld_step=step)
+                break
+        else:
+            return tuple(skips)
+
+
+def _find_withheld_step(
+    skip_store: SkipStore, skip: Skip, withheld_skips: Sequence[Skip], settings: JobSettings
+) -> int | None:
+    """Return the step from which a run with `withheld_skips` and `settings` withholds `skip`.
+
+    The result is None if that run has the skip's rows in its steps, and so can consume them.
+    """
+    definition = skip_store.read_definition(skip)
+    steps, differing_steps = _select_defining_steps(skip_store, skip, withheld_skips), []
+    for run in definition.runs:
+        own_skips, defining_skips = (
+            {other.to_deferred(steps.start) for other in skips}
+            for skips in (withheld_skips, run.withheld_skips)
+        )
+        differing_steps += [other.withheld_step for other in own_skips ^ defining_skips]
+        step = find_differing_step(run.settings, settings, definition.state, steps)
+        differing_steps.append(steps.stop if step is None else step)
+    if min(differing_steps) not in steps:
+        return None
+    return min(skip.start, *differing_steps) if definition.state.phase.order_version >= 3 else 0
+
+
+def _select_defining_steps(
+    skip_store: SkipStore, skip: Skip, withheld_skips: Iterable[Skip]
+) -> range:
+    """Return the steps whose scheduled values determine the rows of `skip`."""
+    definition, resolution = skip_store.read_definition(skip), skip_store.find_resolution(skip)
+    first_run, state = definition.runs[0], definition.state
+    if resolution is None or resolution.is_exhausted:
+        return range(first_run.step, sys.maxsize)
+    stop_step = definition.stop
+    if state.phase.order_version < 3 and first_run.settings.is_mixture:
+        # A change of the mix inside a round postpones a rebalance at the start of that round.
+        added = (OmittedSteps(other.start, other.stop, 0) for other in withheld_skips)
+        omitted = {steps.start: steps for steps in (*added, *state.withheld_steps)}
+        state = replace(state, omitted_steps=tuple(omitted.values()))
+        stop_step = find_step_after_round(first_run.settings, state, stop_step)
+    return range(first_run.step, max(stop_step, resolution.weight_step + 1))

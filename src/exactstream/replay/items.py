@@ -1,0 +1,69 @@
+"""The result of a replay, as `show --step` prints it."""
+
+from collections.abc import Iterator, Mapping
+
+import msgspec
+import numpy as np
+
+from exactstream.index import Index
+from exactstream.order import step_rows
+from exactstream.order.packing import PackedSequence
+from exactstream.order.shuffle import IntArray
+from exactstream.order.steps import Step
+
+
+class StepItem(msgspec.Struct, omit_defaults=True):
+    """A row. For a packed sequence, `row_id` is the first of `packed_row_ids`.
+
+    If the item depends on a row that a takedown has erased, its rows are among `candidate_row_ids`,
+    of which `row_id` is the first, and the packed rows and the token offsets are unknown.
+    """
+
+    source: str
+    source_epoch: int
+    split_id: int
+    row_id: int
+    path: str = ""
+    row_index: int | None = None
+    packed_row_ids: list[int] | None = None
+    first_token_offset: int | None = None
+    token_offsets: list[int] | None = None
+    candidate_row_ids: list[int] | None = None
+
+
+class ReplayedStep(msgspec.Struct):
+    """One global step. A skipped step has rows, but they were not delivered."""
+
+    step: int
+    epoch: int
+    is_skipped: bool
+    items: list[StepItem]
+
+
+def group_fragments(source_name: str, matrix: IntArray, is_packed: bool) -> Iterator[StepItem]:
+    columns = [step_rows.EPOCH, step_rows.SPLIT_ID, step_rows.ROW_ID, step_rows.START]
+    for part in np.split(matrix, np.flatnonzero(matrix[:, step_rows.SEQUENCE_OFFSET] == 0))[1:]:
+        epochs, split_ids, row_ids, token_offsets = part[:, columns].T.tolist()
+        item = StepItem(source_name, epochs[0], split_ids[0], row_ids[0])
+        if is_packed:
+            item.packed_row_ids, item.first_token_offset = row_ids, token_offsets[0]
+            item.token_offsets = token_offsets
+        yield item
+
+
+def describe_step(step: Step) -> ReplayedStep:
+    items = list(map(StepItem, step.source_names, step.source_epochs, step.split_ids, step.row_ids))
+    for item, value in zip(items, step.items, strict=True):
+        if isinstance(value, PackedSequence):
+            item.packed_row_ids, item.first_token_offset = value.row_ids, value.first_token_offset
+            item.token_offsets = value.token_offsets
+    return ReplayedStep(step.step, step.epoch, False, items)
+
+
+def locate_items(items: list[StepItem], indexes: Mapping[str, Index]) -> list[StepItem]:
+    for name, index in indexes.items():
+        source_items = [item for item in items if item.source == name]
+        paths, row_indices = index.locate_rows([item.row_id for item in source_items])
+        for item, path, row_index in zip(source_items, paths, row_indices.tolist(), strict=True):
+            item.path, item.row_index = path, row_index
+    return items

@@ -1,0 +1,228 @@
+"""Runs the order between two checkpoints in one process, with or without the rows' data."""
+
+import time
+from abc import ABC, abstractmethod
+from collections import deque
+from collections.abc import Iterator, Mapping
+from itertools import pairwise
+from operator import call
+from typing import NamedTuple
+
+import numpy as np
+
+from exactstream.checkpoint.records import Skip
+from exactstream.errors import ConfigurationError
+from exactstream.index import Index
+from exactstream.options import PrefetchOptions
+from exactstream.order.buffers import RowResults, SkippedRows
+from exactstream.order.events import PlannerEvent, SequencerEvent
+from exactstream.order.layout import LayoutCache
+from exactstream.order.layout_base import Layout
+from exactstream.order.planner import Planner
+from exactstream.order.queues import CURSOR
+from exactstream.order.row_ranges import RowRanges
+from exactstream.order.sequencer import Sequencer
+from exactstream.order.shuffle import IntArray, compute_offsets
+from exactstream.order.state import BadRow, JobSettings, JobState, list_required_sources
+from exactstream.order.steps import Step, StepBoundary
+from exactstream.order.transitions import PhaseTables
+from exactstream.pipeline.row_processor import RowProcessor
+from exactstream.pipeline.scheduler import Scheduler
+from exactstream.pipeline.settings import PipelineSettings
+from exactstream.threads import map_requests
+from exactstream.transform.bad_rows import BadRowRecorder
+from exactstream.transform.executor import TransformPool
+
+_MAX_LISTED_ITEM_COUNT = 1 << 19  # Per call of `Sequencer.get_demands`.
+_LISTED_BAD_ROW = BadRow("", 0, 0, 0, "", "", "")  # A buffer needs a value, and replay no details.
+
+
+class Interval(NamedTuple):
+    """The part of a job between two checkpoints, or after the latest."""
+
+    settings: JobSettings
+    start: JobState
+    stop: JobState | None
+    withheld_skips: tuple[Skip, ...]
+
+    def select_steps(self, steps: range) -> range:
+        return range(steps.start, min(steps.stop, self.stop.step)) if self.stop else steps
+
+
+class InexactQueue(NamedTuple):
+    """A queue's rows from the start of an interval, and the index of the first erased one."""
+
+    row_ids: list[int]
+    erased_index: int
+
+
+class SingleRankJob(ABC):
+    """A planner and one rank that owns all splits."""
+
+    sequencer: Sequencer
+
+    def __init__(self, interval: Interval, indexes: Mapping[str, Index]) -> None:
+        self._settings, self._start = interval.settings, interval.start
+        self._indexes = indexes
+        saved_sources = self._start.phase.settings_by_name
+        for name in list_required_sources(self._settings, self._start):
+            found = indexes[name].fingerprint if name in indexes else "no index"
+            if found != (fingerprint := saved_sources[name].fingerprint):
+                raise ConfigurationError(
+                    f"source {name!r} needs the index with fingerprint {fingerprint}, got {found}"
+                )
+        self._events: deque[PlannerEvent] = deque()
+        self._planner = Planner(self._settings, self._start, 1, lambda _, e: self._events.append(e))
+
+    def iterate_steps(self, stop_step: int) -> Iterator[Step]:
+        sequencer, next_step = self.sequencer, self._start.step
+        while next_step < stop_step:
+            if sequencer.builder.steps:
+                step = sequencer.builder.steps.popleft()
+                next_step = step.boundary.step
+                if step.global_item_count:
+                    yield step
+            elif self._events:
+                self._handle_event(self._events.popleft())
+            elif sequencer.is_finished:
+                return
+            else:
+                self._advance_rounds(stop_step - next_step)
+
+    def is_in_first_phase(self, boundary: StepBoundary) -> bool:
+        phase_index = self._planner.find_phase_index(boundary.slot, boundary.phase_index)
+        return phase_index in (None, 0)
+
+    def matches_state(self, boundary: StepBoundary, state: JobState) -> bool:
+        phase_index = self._planner.find_phase_index(boundary.slot, boundary.phase_index)
+        if phase_index is None or (boundary.step, boundary.slot) != (state.step, state.slot):
+            return False
+        # Checkpoints of format 1 have no token checksums.
+        pairs = zip(boundary.cursors.list_cursors(), state.cursors, strict=True)
+        tables = PhaseTables(state.phase, state.split_tables, state.token_ranges)
+        return self._planner.release_phases(phase_index) == tables and all(
+            (found.cursors, found.token_offsets) == (saved.cursors, saved.token_offsets)
+            for found, saved in pairs
+        )
+
+    def _send_event(self, event: SequencerEvent) -> None:
+        self._planner.handle_event(0, event)
+
+    @abstractmethod
+    def _handle_event(self, event: PlannerEvent) -> None: ...
+
+    @abstractmethod
+    def _advance_rounds(self, step_count: int) -> None:
+        """Do some of the work for the next `step_count` steps."""
+
+
+class DecodingJob(SingleRankJob):
+    """Reads, decodes and transforms the rows, as a worker does."""
+
+    def __init__(
+        self, interval: Interval, indexes: Mapping[str, Index], pool: TransformPool | None
+    ) -> None:
+        super().__init__(interval, indexes)
+        job, start, indexes = self._settings, self._start, self._indexes
+        settings = PipelineSettings(job, 0, 1, indexes, 0, PrefetchOptions(), pool is not None)
+        self._scheduler = Scheduler(settings, start, self._send_event)
+        recorder = BadRowRecorder(job, lambda _: None, False)
+        self._processor = RowProcessor(self._scheduler, pool, job, start, indexes, recorder)
+        self.sequencer = self._scheduler.sequencer
+
+    def _handle_event(self, event: PlannerEvent) -> None:
+        self._processor.handle_event(event)
+
+    def _advance_rounds(self, step_count: int) -> None:
+        scheduler, processor, builder = self._scheduler, self._processor, self.sequencer.builder
+        item_count = builder.assembled_item_count - builder.pending_item_count
+        scheduler.advance_rounds(builder.step_count, item_count, time.monotonic())
+        if builder.steps or self._events:
+            return
+        if task := scheduler.take_task():
+            processor.start_task(task)
+            processor.finish_tasks(should_wait=True)
+        requests = list(scheduler.take_reads(time.monotonic()))
+        reads = [request.read_source for request in requests]
+        is_remote = any(index.has_high_latency for index in self._indexes.values())
+        results = map_requests(call, reads, is_concurrent=is_remote)
+        for request, result in zip(requests, results, strict=True):
+            scheduler.finish_read(request, result)
+
+
+class RowIdJob(SingleRankJob):
+    """Maps positions to row IDs, and takes a row to be good unless it is listed."""
+
+    def __init__(
+        self,
+        interval: Interval,
+        indexes: Mapping[str, Index],
+        bad_row_ids: dict[tuple[str, int], set[int]],
+    ) -> None:
+        super().__init__(interval, indexes)
+        self._bad_row_ids = bad_row_ids
+        self._layouts = LayoutCache(self._settings)
+        self.sequencer = Sequencer(self._settings, self._start, 0, 1, self._send_event)
+
+    def find_inexact_queues(
+        self, boundary: StepBoundary, erased: Mapping[str, RowRanges]
+    ) -> dict[tuple[str, int], InexactQueue]:
+        """Return the queues that reach an `erased` row by `boundary`, by source name and split ID.
+
+        This job must be at its start, and `boundary` in the same phase.
+        """
+        sequencer, queues = self.sequencer, {}
+        snapshot, stop_cursors = sequencer.start.cursors, boundary.cursors.list_cursors()
+        stops = [np.add(c.cursors, np.sign(c.token_offsets)) for c in stop_cursors]
+        demands = np.concatenate(stops)[snapshot.cells] - snapshot.values[:, CURSOR]
+        for name, _, queue_ids, counts, row_ids in self._list_demanded_rows(demands):
+            is_erased = erased.get(name, RowRanges()).contains_rows(row_ids)
+            if excluded := self._indexes[name].selection.excluded:
+                is_erased &= ~excluded.contains_rows(row_ids)
+            for queue_id, (i, j) in zip(queue_ids, pairwise(compute_offsets(counts)), strict=True):
+                if is_erased[i:j].any():
+                    queue = InexactQueue(row_ids[i:j].tolist(), int(is_erased[i:j].argmax()))
+                    queues[name, snapshot.cells.item(queue_id) % sequencer.split_count] = queue
+        return queues
+
+    def _list_demanded_rows(
+        self, demands: IntArray
+    ) -> Iterator[tuple[str, int, IntArray, IntArray, IntArray]]:
+        """Yield each source's name and epoch, its queues' IDs and demands, and the row IDs."""
+        sequencer, queue_sources = self.sequencer, self.sequencer.queues.source_indices
+        for source in np.unique(queue_sources[demands > 0]).tolist():
+            name, epoch = sequencer.source_names[source], sequencer.source_epochs.item(source)
+            source_demands, index = demands * (queue_sources == source), self._indexes[name]
+            queue_ids, counts, positions = sequencer.list_next_positions(source_demands)
+            layout = self._layouts.get_layout(sequencer.schedule.phase, source, index)
+            yield name, epoch, queue_ids, counts, _locate_row_ids(index, layout, positions)
+
+    def _handle_event(self, event: PlannerEvent) -> None:
+        self.sequencer.handle_event(event)
+
+    def _advance_rounds(self, step_count: int) -> None:
+        sequencer = self.sequencer
+        item_count = (step_count - 1) * min(self._settings.batch_sizes)
+        stop_slot = sequencer.get_required_slot() + min(item_count, _MAX_LISTED_ITEM_COUNT)
+        demands = sequencer.get_demands(stop_slot)
+        for name, epoch, queue_ids, counts, row_ids in self._list_demanded_rows(demands):
+            is_bad = np.isin(row_ids, list(self._bad_row_ids.get((name, epoch), ())))
+            bad_rows = dict.fromkeys(is_bad.nonzero()[0].tolist(), _LISTED_BAD_ROW)
+            values = np.empty(len(row_ids), object)
+            results = RowResults(queue_ids, counts, row_ids, values, bad_rows)
+            if excluded := self._indexes[name].selection.excluded:
+                offsets = excluded.contains_rows(row_ids).nonzero()[0]
+                results = results._replace(skipped=SkippedRows(offsets))
+            sequencer.buffer.add_rows(results)
+        sequencer.advance_rounds(stop_slot)
+
+
+def _locate_row_ids(index: Index, layout: Layout, positions: IntArray) -> IntArray:
+    segment_ids, offsets = layout.locate_positions(positions)
+    distinct_ids = np.unique(segment_ids).tolist()
+    tables = map_requests(
+        index.read_block_row_counts, distinct_ids, is_concurrent=index.has_high_latency
+    )
+    row_counts = dict(zip(distinct_ids, tables, strict=True))
+    locations = layout.locate_rows(segment_ids, offsets, row_counts.__getitem__)
+    return index.row_map.find_row_ids(locations.stored_positions)

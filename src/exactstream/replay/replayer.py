@@ -1,0 +1,174 @@
+"""Divides the requested steps into intervals, and chooses how to replay each."""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from functools import lru_cache
+from operator import attrgetter
+
+import msgspec
+
+from exactstream.checkpoint.bad_rows import iterate_segments
+from exactstream.checkpoint.history import CheckpointHistory
+from exactstream.checkpoint.log import read_records
+from exactstream.checkpoint.manifest import read_manifest
+from exactstream.checkpoint.records import CheckpointEntry, Skip
+from exactstream.checkpoint.skip_selection import select_skips
+from exactstream.checkpoint.skips import RunOrder, SkipStore, list_saved_skips, list_withheld_skips
+from exactstream.errors import CheckpointError, ConfigurationError
+from exactstream.index import Index
+from exactstream.order import step_rows
+from exactstream.order.resume import create_initial_state
+from exactstream.order.state import JobSettings, JobState
+from exactstream.order.steps import Step
+from exactstream.replay.interval_replay import IntervalReplay
+from exactstream.replay.items import (
+    ReplayedStep,
+    StepItem,
+    describe_step,
+    group_fragments,
+    locate_items,
+)
+from exactstream.replay.jobs import Interval
+from exactstream.storage import Store
+from exactstream.transform.executor import TransformPool
+
+
+class StepReplayer:
+    """Replays the history that leads to the latest checkpoint in `store`."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._skip_store = SkipStore(store)
+        history = CheckpointHistory(read_records(store))
+        self._lineage = history.list_lineage()
+        self._retained = [e for e in self._lineage if e.checkpoint_id not in history.expired_ids]
+        if not self._retained:
+            raise CheckpointError(f"{store.location} has no saved checkpoint")
+        self._get_interval = lru_cache(maxsize=1)(self._find_interval)
+
+    def divide_steps(self, steps: range) -> Iterator[tuple[range, JobSettings]]:
+        """Yield consecutive parts of `steps`, each with the settings that it ran with.
+
+        `replay_steps` needs indexes with the columns and subsets of those settings.
+        """
+        while steps:
+            interval = self._get_interval(steps.start)
+            yield (part := interval.select_steps(steps)), interval.settings
+            steps = steps[len(part) :]
+
+    def replay_steps(
+        self,
+        steps: range,
+        indexes: Mapping[str, Index],
+        *,
+        reads_data: bool = False,
+        transform_pool: TransformPool | None = None,
+    ) -> Iterator[ReplayedStep]:
+        """Yield `steps`. Packing, and steps after the latest checkpoint, need `reads_data`."""
+        skipped = [range(*bounds) for bounds in self._lineage[-1].skipped_steps]
+        while steps:
+            interval = self._get_interval(steps.start)
+            builds = _select_builds(indexes, interval.start)
+            skips = sorted(
+                (s for s in interval.withheld_skips if s.stop > steps.start),
+                key=attrgetter("start"),
+            )
+            if skips and skips[0].start <= steps.start:
+                omitted_steps = range(steps.start, min(steps.stop, skips[0].stop))
+                skips = [skip for skip in skips if skip.start <= steps.start]
+                yield from self._read_omitted_steps(skips, omitted_steps, interval, builds)
+                steps = steps[len(omitted_steps) :]
+                continue
+            stop_step = min([steps.stop, *(skip.start for skip in skips)])
+            replay = IntervalReplay(interval, builds, range(steps.start, stop_step))
+            if reads_data:
+                found = replay.replay_from_data(transform_pool)
+            else:
+                found = list(map(describe_step, self._replay_from_list(replay)))
+            if not found:
+                raise ConfigurationError(f"the job ends before step {steps.start}")
+            for step in found:
+                step.is_skipped = any(step.step in skipped_steps for skipped_steps in skipped)
+                locate_items(step.items, builds)
+                yield step
+            steps = steps[len(found) :]
+
+    def _read_omitted_steps(
+        self, skips: list[Skip], steps: range, interval: Interval, indexes: Mapping[str, Index]
+    ) -> Iterator[ReplayedStep]:
+        """Yield `steps` with the rows that are withheld for them, sorted by split."""
+        fragments = [pair for s in skips for pair in self._skip_store.iterate_fragments(s, indexes)]
+        for step in steps:
+            items: list[StepItem] = []
+            for name, matrix in fragments:
+                matrix = matrix[matrix[:, step_rows.STEP] == step]
+                items += group_fragments(name, matrix, interval.settings.packing is not None)
+            if not items:
+                raise ConfigurationError(f"the skipped step {step} had no rows of these sources")
+            epoch = 0 if interval.settings.is_mixture else items[0].source_epoch
+            items.sort(key=attrgetter("split_id"))
+            yield ReplayedStep(step, epoch, True, locate_items(items, indexes))
+
+    def _find_interval(self, step: int) -> Interval:
+        index = bisect_right(self._retained, step, key=lambda entry: entry.step)
+        entry = self._retained[min(index, len(self._retained) - 1)]
+        following = read_manifest(self._store, entry)
+        previous = read_manifest(self._store, self._retained[index - 1]) if index else None
+        change = following.settings_changes[-1]
+        if change.step > (previous.state.step if previous else 0):
+            raise CheckpointError(
+                f"step {step} cannot be replayed: the settings changed at step {change.step}, and "
+                "that checkpoint was deleted because of retained_checkpoint_count"
+            )
+        stop, exclusions = following.state, following.state.exclusions
+        skips = list_saved_skips(entry, stop)
+        if step >= stop.step and self._skip_store.has_resolutions(entry):
+            skips = list_withheld_skips(select_skips(self._skip_store, entry, change.settings))
+        if previous is None:
+            start = create_initial_state(change.settings, stop.phase.order_version)
+            start = msgspec.structs.replace(start, exclusions=exclusions)
+        else:
+            run = RunOrder(previous.state.step, change.settings, exclusions, skips)
+            saved_settings = previous.settings
+            start = self._skip_store.resume_state(run, saved_settings, previous.state)
+        return Interval(change.settings, start, stop if step < stop.step else None, skips)
+
+    def _replay_from_list(self, replay: IntervalReplay) -> list[Step]:
+        settings, start, stop, _ = replay.interval
+        if settings.packing:
+            reason = "checkpoints do not store the token counts of packed rows"
+        elif any(source.has_filter for source in settings.sources):
+            reason = "checkpoints count the rows that a filter rejects, but do not list them"
+        elif stop is None:
+            reason = f"the latest checkpoint has consumed only {start.step} steps"
+        else:
+            reason = "it depends on bad rows that no checkpoint lists yet"
+            later = [entry for entry in self._lineage if entry.step > start.step]
+            # A rebalance can depend on a bad row that only a later checkpoint passes.
+            for entries in ([entry for entry in later if entry.step <= stop.step], later):
+                if (found := replay.replay_from_list(self._read_bad_row_ids(entries))) is not None:
+                    return found
+        raise ConfigurationError(
+            f"replaying step {replay.steps.start} needs the data files and the job's transform "
+            f"(--read-data), because {reason}"
+        )
+
+    def _read_bad_row_ids(
+        self, entries: Sequence[CheckpointEntry]
+    ) -> dict[tuple[str, int], set[int]]:
+        row_ids: defaultdict[tuple[str, int], set[int]] = defaultdict(set)
+        for bad_row in iterate_segments(self._store, entries):
+            row_ids[bad_row.source, bad_row.epoch].add(bad_row.row_id)
+        return row_ids
+
+
+def _select_builds(indexes: Mapping[str, Index], state: JobState) -> dict[str, Index]:
+    """Return the builds that `state` names, where the locations have them, with its exclusions."""
+    fingerprints = {s.settings.name: s.settings.fingerprint for s in state.phase.sources}
+    return {
+        name: (index.find_build(fingerprints.get(name, index.fingerprint)) or index).exclude_rows(
+            state.exclusions.get(name)
+        )
+        for name, index in indexes.items()
+    }

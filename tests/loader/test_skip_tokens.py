@@ -1,0 +1,93 @@
+"""Packed rows that are skipped in part, and later give other tokens."""
+
+import random
+from collections import Counter
+from itertools import islice
+
+import pytest
+
+from exactstream import Loader, PackingOptions, iterate_bad_rows
+from tests.support.loader_jobs import create_corpus
+from tests.support.skip_jobs import list_row_ids, run_steps, skip_steps
+
+
+def test_a_partly_skipped_row_with_other_tokens_is_withheld_completely(arguments):
+    def read_packed_row_ids(step_count=None, **changes):
+        with Loader(**arguments | changes) as loader:
+            batches = list(islice(loader, step_count))
+            loader.save_checkpoint()
+        return {b.step: {i for row in b.rows for i in row.row_ids} for b in batches}
+
+    packing = PackingOptions(sequence_length=8, separator_token_id=0)
+    arguments |= {"transform": lambda row: [1] * 10, "packing": packing, "split_count": 16}
+    _, checkpoint = run_steps(arguments, 2)
+    original = read_packed_row_ids()
+    skip_steps(arguments, checkpoint, range(9, 12))
+    read_packed_row_ids(0)
+    steps = read_packed_row_ids(
+        transform=lambda row: [2] * 7, transform_version="2", accepted_transform_versions=[None]
+    )
+    skipped_ids = original[9] | original[10] | original[11]
+    expected = set(list_row_ids(original)) - skipped_ids - original[2]
+    assert set(list_row_ids(steps)) - original[2] == expected
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_every_row_that_loses_unskipped_tokens_is_listed_once(tmp_path, arguments, seed):
+    def count_tokens(step_count=None):
+        """Return each step's token count by row ID."""
+        with Loader(**arguments) as loader:
+            batches = list(islice(loader, step_count))
+            loader.save_checkpoint().result()
+        return {b.step: Counter(t // 2 for r in b.rows for t in r.token_ids) for b in batches}
+
+    generator = random.Random(seed)
+    length, new_length = generator.choice([5, 13, 50]), generator.choice([3, 13, 60])
+    arguments |= {
+        "index_location": create_corpus(tmp_path / "small", 100),
+        "transform": lambda row: [2 * row["id"]] * length,
+        "packing": PackingOptions(8, None, padding_token_id=999, split_documents=seed % 4 > 0),
+        "global_batch_size": 4,
+        "split_count": 8,
+    }
+    first_step = generator.choice([2, 100 * length // 32 - 6])  # The latter is near the tail.
+    counts = sum(count_tokens(first_step).values(), Counter())
+    _, checkpoint = run_steps(arguments, 0)
+    original = count_tokens()
+    skipped_steps = range(start := first_step + generator.randrange(1, 4), start + 2)
+    skip_steps(arguments, checkpoint, skipped_steps)
+    count_tokens(0)
+    counts = sum(map(original.get, skipped_steps), counts)
+    arguments |= {
+        "transform": lambda row: [2 * row["id"] + 1] * new_length,
+        "transform_version": "2",
+        "accepted_transform_versions": [None],
+    }
+    new_counts = sum((count_tokens(2) | count_tokens()).values(), Counter())
+    listed = Counter(row.row_id for row in iterate_bad_rows(arguments["checkpoint_location"]))
+    for row_id in range(100):
+        assert new_counts[row_id] == (0 if counts[row_id] else new_length)
+        assert (0 < counts[row_id] < length) <= listed[row_id] <= (counts[row_id] > 0)
+
+
+def test_a_row_with_other_tokens_in_two_skips_is_listed(tmp_path, arguments):
+    arguments |= {
+        "index_location": create_corpus(tmp_path / "small", 6),
+        "packing": PackingOptions(8, None),
+        "global_batch_size": 1,
+        "split_count": 1,
+        "accepted_transform_versions": ["1", "2"],
+    }
+    versions = {
+        n: {"transform": lambda _, n=n: [n] * 80, "transform_version": str(n)} for n in (1, 2)
+    }
+    _, checkpoint = run_steps(arguments, 10, **versions[1])
+    _, other_branch = run_steps(arguments, 5, **versions[2])
+    skip_steps(arguments, checkpoint, None)
+    (row_id,) = run_steps(arguments, 5, **versions[1])[0][12]
+    skip_steps(arguments, checkpoint, range(11, 12))
+    run_steps(arguments, 1, **versions[1])
+    skip_steps(arguments, other_branch, None)
+    skip_steps(arguments, checkpoint, range(13, 14))
+    assert row_id not in list_row_ids(run_steps(arguments, **versions[2])[0])
+    assert [row.row_id for row in iterate_bad_rows(arguments["checkpoint_location"])] == [row_id]
