@@ -55,6 +55,7 @@ Orders 1 and 2 still withhold from the run's first step.
 |---|---|---|
 | A job that `ends_job` had ended continued at a resume (branch seed 30301). | The resume applied the next step's weights, which the job had never reached. | In order 3, a job stays ended if its last step's weights still end it. |
 | `dropped_row_ids` repeated after a skip of an epoch's last step. | The last batch's checkpoint precedes the skipped steps, so a resume consumes them again. | A skip records its rollback's step, which tells a resume whether that batch's run had the skip. Moving the checkpoint instead would break `checkpoint.step == batch.step + 1`. |
+| Skipped rows arrived, and others did not, after a future batch size changed a new source's lane count. | The comparison took the sources from the replay's first state, which can be later than the rollback's checkpoint. | A definition names the sources that the checkpoint lacks. |
 | With `drop_last`, an epoch ended too early or had no `is_last_in_epoch`. | The lookahead used the batch size of an omitted step. | It uses the next step that is built. |
 
 The last was found by the new `ScheduleSimulation`, in which each launch changes only future entries: 12 of 400 seeds failed

@@ -131,6 +131,23 @@ def test_a_new_weight_that_applies_early_delivers_no_skipped_row(arguments, inde
     assert count_tokens(steps) == count_tokens(original, {8, 9})
 
 
+def test_a_future_batch_size_that_changes_lane_counts_delivers_no_skipped_row(
+    tmp_path, arguments, monkeypatch
+):
+    """The second run adds a source, and the third a batch size that would give it more lanes."""
+    monkeypatch.setattr("exactstream.order.defaults._OPEN_BYTE_COUNTS", (1, 1 << 30))
+    sources = {"web": Source(arguments["index_location"])}
+    arguments |= {"index_location": sources, "global_batch_size": 4, "split_count": 4}
+    _, checkpoint = run_steps(arguments, 2)
+    sources["web"] = Source(sources["web"].index_location, 0)
+    sources["code"] = Source(create_corpus(tmp_path, 600, create_row=lambda i: {"code": i}))
+    original, _ = run_steps(arguments, 2)
+    arguments["global_batch_size"] = {0: 4, 20: 64}
+    original |= run_steps(arguments)[0]
+    skip_steps(arguments, checkpoint, range(6, 9))
+    assert list_row_ids(run_steps(arguments)[0]) == list_row_ids(original, range(6, 9))
+
+
 @pytest.fixture
 def deferred_skip(arguments):
     """Return the original steps, and a checkpoint at step 5 of a run that omits steps 20 to 22."""

@@ -84,9 +84,11 @@ class Branch:
                 origin = read_manifest(self._skip_store.store, self._run_entries[index])
                 first_run_index = index
                 break
+        saved_sources, state = self._manifest.state.phase.settings_by_name, origin.state
+        added_names = tuple(n for n in state.phase.settings_by_name if n not in saved_sources)
         checkpoint_id = self._entry.checkpoint_id
         return SkipDefinition(
-            start, stop, checkpoint_id, runs, first_run_index, origin.state, origin.settings
+            start, stop, checkpoint_id, runs, first_run_index, state, origin.settings, added_names
         )
 
 

@@ -48,17 +48,21 @@ def _find_withheld_step(
     """
     definition = skip_store.read_definition(skip)
     steps, differing_steps = _select_defining_steps(skip_store, skip, withheld_skips), []
+    # A run from the rollback's checkpoint chooses its own lane counts for the added sources.
+    phase = definition.state.phase
+    sources = tuple(s for s in phase.sources if s.settings.name not in definition.added_names)
+    state = replace(definition.state, phase=replace(phase, sources=sources))
     for run in definition.runs:
         own_skips, defining_skips = (
             {other.to_deferred(steps.start) for other in skips}
             for skips in (withheld_skips, run.withheld_skips)
         )
         differing_steps += [other.withheld_step for other in own_skips ^ defining_skips]
-        step = find_differing_step(run.settings, settings, definition.state, steps)
+        step = find_differing_step(run.settings, settings, state, steps)
         differing_steps.append(steps.stop if step is None else step)
     if min(differing_steps) not in steps:
         return None
-    return min(skip.start, *differing_steps) if definition.state.phase.order_version >= 3 else 0
+    return min(skip.start, *differing_steps) if phase.order_version >= 3 else 0
 
 
 def _select_defining_steps(

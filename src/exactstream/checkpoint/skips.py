@@ -49,6 +49,7 @@ class SkipDefinition(Struct, frozen=True):
         runs: Each change of the order from the rollback's checkpoint on.
         first_run_index: The run with which a replay starts.
         state, saved_settings: Those of the checkpoint that this run resumed.
+        added_names: The sources of `state` that the rollback's checkpoint lacks.
     """
 
     start: int
@@ -58,6 +59,7 @@ class SkipDefinition(Struct, frozen=True):
     first_run_index: int
     state: JobState
     saved_settings: JobSettings
+    added_names: tuple[str, ...] = ()
 
 
 class SkippedSource(Struct, frozen=True):

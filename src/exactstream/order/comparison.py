@@ -13,7 +13,7 @@ def find_differing_step(
 ) -> int | None:
     """Return the first of `steps` at which the orders of two runs from `steps.start` can differ.
 
-    `state` lies within `steps`. The result is None if both runs certainly have equal steps.
+    `state` has the sources of their checkpoint. The result is None if their steps are equal.
     """
 
     def has_difference(last_step: int) -> bool:
