@@ -201,12 +201,16 @@ def test_drop_last_ignores_the_batch_size_of_omitted_steps(arguments, batch_size
     assert sorted(row_ids + last.dropped_row_ids) == expected
 
 
+@pytest.mark.parametrize("order_version", [2, 3])
 @pytest.mark.parametrize("has_omitted_steps", [False, True])
-def test_a_job_that_a_source_has_ended_stays_ended(arguments, indexes, has_omitted_steps):
+def test_a_job_that_a_source_has_ended_stays_ended(
+    arguments, indexes, monkeypatch, order_version, has_omitted_steps
+):
     def create_mixture(weight, ends_job=True):
         chat = Source(indexes["chat"], weight, ends_job=ends_job)
         return {"web": Source(indexes["web"]), "chat": chat}
 
+    monkeypatch.setattr("exactstream.order.resume.ORDER_VERSION", order_version)
     arguments |= {"index_location": create_mixture(1), "global_batch_size": 4, "split_count": 4}
     if has_omitted_steps:
         roll_back_finished_job(arguments, range(5, 7))

@@ -206,7 +206,7 @@ class SequentialModel(BaseModel):
                 return
             self.weight_changes = self.weight_changes[1:]
         self.set_mix(step - 1)
-        if mix[0] or self.get_shares() or not step or self.order_version < 3:  # Or it has ended.
+        if mix[0] or self.get_shares():  # Otherwise the job has ended, and stays ended.
             self.set_mix(self.get_next_step(step))
         if has_other_items or (self.get_shares(), self.period) != mix:
             self.reset_placement()
@@ -233,12 +233,14 @@ class SequentialModel(BaseModel):
         return 0 if self.is_omitted(step) else get_batch_size(self.settings, step)
 
     def start_job_epoch(self):
-        step, item = self.reference
-        while item < self.next_item:
-            item += self.count_step_items(step)
-            step += item <= self.next_item or not self.settings.drop_last
+        stop_item = self.next_item
         self.next_item += -self.next_item % self.split_count
-        self.plan_changes(step)
+        if self.weight_changes:
+            step, item = self.reference
+            while item < stop_item:
+                item += self.count_step_items(step)
+                step += item <= stop_item or not self.settings.drop_last
+            self.plan_changes(step)
 
     def compute_period(self, step):
         batch_size = get_batch_size(self.settings, step)

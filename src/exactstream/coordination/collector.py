@@ -21,6 +21,7 @@ from exactstream.coordination.messages import (
 )
 from exactstream.errors import CheckpointError, CheckpointOutcomeUnknownError, format_message
 from exactstream.order.ownership import merge_by_owner
+from exactstream.order.schedule_base import compute_shares
 from exactstream.order.state import BlockRecords, JobState, SourceCursors
 
 
@@ -252,6 +253,7 @@ def merge_state(
         filtered_row_counts=dict(filtered_counts),
         resume_blocks=resume_blocks,
         omitted_steps=start.omitted_steps,
+        has_ended=not compute_shares(phase.sources),
     )
 
 

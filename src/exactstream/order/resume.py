@@ -94,8 +94,7 @@ def _resume_version_2(settings: JobSettings, state: JobState, has_other_items: b
             return state.start_phase(phase)
     stop_item = next((stop for stop in change_items if stop > item), None)
     step = get_next_step(state.omitted_steps, state.step)
-    has_ended = state.phase.order_version >= 3 and state.step > 0 and not schedule.shares
-    if has_ended and not compute_shares(apply_mix(following, state.step - 1).sources):
+    if state.has_ended and not compute_shares(apply_mix(following, state.step - 1).sources):
         step = state.step - 1  # The last step's weights still end the job, so no later ones apply.
     phase = apply_mix(state.phase, step)
     if not keeps_placement(phase):

@@ -344,6 +344,7 @@ class JobState(Struct, frozen=True):
     resume_blocks: BlockRecords = {}
     omitted_steps: tuple[OmittedSteps, ...] = ()  # Disjoint, including the past ones.
     withheld_rows: tuple[WithheldRows, ...] = ()  # Each run derives them; no manifest has them.
+    has_ended: bool = False  # Whether no step follows. Checkpoint formats 1 and 2 do not record it.
 
     @property
     def withheld_steps(self) -> tuple[OmittedSteps, ...]:
