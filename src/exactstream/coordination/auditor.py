@@ -19,10 +19,15 @@ from exactstream.order.events import (
     ProbeReport,
     ProbeRequest,
     RowContent,
-    list_sampled_sources,
 )
 from exactstream.order.planner import check_bad_row_count
-from exactstream.order.state import CHANGED_TRANSFORM_REMEDY, JobSettings, JobState, RowOutcome
+from exactstream.order.state import (
+    CHANGED_TRANSFORM_REMEDY,
+    JobSettings,
+    JobState,
+    RowOutcome,
+    list_required_sources,
+)
 from exactstream.transform.failure_rate import RateTest
 
 _MAX_RATE_WORKER_COUNT = 32
@@ -64,7 +69,7 @@ class TransformAuditor:
         self._pending: dict[int, tuple[int, Callable[[ProbeReport], None]]] = {}
         self._joined_workers: set[int] = set()
         self._unsent_requests: defaultdict[int, list[ProbeRequest]] = defaultdict(list)
-        self._unrequested_samples = list_sampled_sources(settings, state)
+        self._unrequested_samples = list_required_sources(settings, state)
         # A sample without an accepted row compares no results, so it gets one from `AcceptedRow`.
         self._incomplete_samples: dict[str, ProbeRequest] = {}
         self._accepted_row_ids: dict[str, int] = {}

@@ -4,14 +4,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from exactstream.order.splits import Ranges
-from exactstream.order.state import (
-    JobSettings,
-    JobState,
-    Phase,
-    RowOutcome,
-    SourcePhase,
-    TokenRanges,
-)
+from exactstream.order.state import Phase, RowOutcome, SourcePhase, TokenRanges
 
 
 class Message(Struct, frozen=True, tag=True, array_like=True):
@@ -95,13 +88,6 @@ class ProbeRequest(Message, frozen=True):
     needs_content: bool = False
     request_id: int = 0
     has_row_numbers: bool = False  # Whether `row_ids` counts only the rows of the source's subset.
-
-
-def list_sampled_sources(settings: JobSettings, state: JobState) -> list[str]:
-    """Return the sources for which every worker of a run with a transform receives a sample."""
-    used_names = {s.name for s in settings.sources if s.is_used}
-    names = (source.settings.name for source in state.phase.sources if not source.is_finished)
-    return [name for name in names if name in used_names]
 
 
 class ProbeReport(Message, frozen=True):

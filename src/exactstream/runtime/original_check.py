@@ -7,7 +7,7 @@ from collections.abc import Callable, Mapping
 from exactstream.errors import DataError, StorageError
 from exactstream.index import Index
 from exactstream.index.originals import check_original_files
-from exactstream.order.state import JobSettings, JobState
+from exactstream.order.state import JobSettings, JobState, list_required_sources
 
 logger = logging.getLogger(__name__)
 
@@ -27,9 +27,7 @@ class OriginalCheck(threading.Thread):
         fail_run: Callable[[Exception], None],
     ) -> None:
         super().__init__(name="exactstream-originals", daemon=True)
-        names = {source.name for source in job.sources if source.weight or source.weight_changes}
-        names -= {source.settings.name for source in state.phase.sources if source.is_finished}
-        self._indexes = [indexes[name] for name in sorted(names)]
+        self._indexes = [indexes[name] for name in list_required_sources(job, state)]
         self._fail_run = fail_run
         self.is_cancelled = False
 

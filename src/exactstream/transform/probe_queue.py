@@ -14,9 +14,8 @@ from exactstream.order.events import (
     ProbeFailure,
     ProbeReport,
     ProbeRequest,
-    list_sampled_sources,
 )
-from exactstream.order.state import JobSettings, JobState
+from exactstream.order.state import JobSettings, JobState, list_required_sources
 from exactstream.order.token_rows import convert_token_ids
 from exactstream.reading.source_rows import SourceRow, read_rows
 from exactstream.transform.digests import compute_value_digest
@@ -61,7 +60,7 @@ class ProbeQueue:
         self._packs_plain_rows = job.packing is not None and not classifiers
         self._stored_digests = {(o.row_id, o.digest) for s in state.samples.values() for o in s}
         needs_samples = any(classifier.pool.needs_samples for classifier in classifiers.values())
-        self._awaited_samples = set(list_sampled_sources(job, state) if needs_samples else ())
+        self._awaited_samples = set(list_required_sources(job, state) if needs_samples else ())
         for name, classifier in classifiers.items():
             classifier.first_accepted_id.add_done_callback(partial(self._report_accepted_row, name))
 
