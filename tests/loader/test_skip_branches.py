@@ -4,7 +4,7 @@ from itertools import chain, islice
 
 import pytest
 
-from exactstream import Loader, roll_back_to_checkpoint
+from exactstream import Loader, Source, roll_back_to_checkpoint
 from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.index import open_index
@@ -146,3 +146,22 @@ def test_a_replayed_step_has_the_skipped_rows_of_both_branches(branches, index_l
     with open_index(index_location) as index:
         (step,) = StepReplayer(open_store(tmp_path)).replay_steps(range(6, 7), {"default": index})
     assert {item.row_id for item in step.items} == {*restored_steps[6], *other_steps[6]}
+
+
+@pytest.mark.parametrize("is_mixture", [False, True])
+def test_the_replay_includes_a_run_that_only_dropped_rows(arguments, is_mixture):
+    def create_sources(epoch_count):
+        source = Source(index_location, epoch_count=epoch_count)
+        return {"web": source} if is_mixture else source
+
+    index_location = arguments["index_location"]
+    arguments["index_location"] = create_sources(1)
+    _, checkpoint = run_steps(arguments, 33)
+    original, _ = run_steps(arguments, 2)
+    assert run_steps(arguments, global_batch_size=32, drop_last=True)[0] == {}
+    arguments["index_location"] = create_sources(2)
+    original |= run_steps(arguments)[0]
+    skip_steps(arguments, checkpoint, range(34, 36))
+    with Loader(**arguments) as loader:
+        rows = [row for b in loader for row in zip(b.source_epochs, b.row_ids, strict=True)]
+    assert sorted(i for epoch, i in rows if epoch == 1) == list_row_ids(original, range(36))

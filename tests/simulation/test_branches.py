@@ -9,7 +9,7 @@ from tests.simulation.processes import RollbackProcess
 from tests.simulation.simulation import Simulation
 from tests.support.job_changes import add_schedule_entry
 
-REGRESSION_SEEDS = [39, 120, 1024, 1149, 3017, 10343, 30301, 50036]
+REGRESSION_SEEDS = [39, 120, 1024, 1149, 3017, 10343, 30138, 30301, 50036]
 
 
 class BranchSimulation(Simulation):

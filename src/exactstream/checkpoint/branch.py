@@ -57,8 +57,8 @@ class Branch:
             run = _describe_run(skip_store, record, resumed, [last.latest, starts[-1][1]])
             if resumed.checkpoint_id == entry.checkpoint_id:
                 self.runs, self._run_entries = [run], [entry]
-            elif run != replace(self.runs[-1], step=run.step):
-                self.runs.append(run)
+            elif run != replace(self.runs[-1], step=run.step, previous_stop_epoch=0):
+                self.runs.append(replace(run, previous_stop_epoch=resumed.stop_epoch))
                 self._run_entries.append(resumed)
 
     def list_skips(self) -> list[Skip]:

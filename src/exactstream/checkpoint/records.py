@@ -98,6 +98,12 @@ class CheckpointEntry(Struct, frozen=True):
     # In format 2, the settings that `skipped_steps` refer to. None means the manifest's.
     skip_settings: StepSettings | None = None
     skips: tuple[Skip, ...] = ()  # Pending or withheld. Their step ranges are equal or disjoint.
+    has_ended: bool = False  # As in its manifest, which can expire.
+
+    @property
+    def stop_epoch(self) -> int:
+        """The `ReplayTask.stop_epoch` that reaches this checkpoint."""
+        return self.epoch + self.has_ended
 
     def list_pending_skips(self) -> list[Skip]:
         return [skip for skip in self.skips if skip.stop > self.step]

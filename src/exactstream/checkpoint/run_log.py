@@ -379,4 +379,5 @@ class RunLog:
             bad_row_segment=segment,
             root_run_number=parent.root_run_number if parent else self.run_number,
             skips=self._resumption.list_checkpoint_skips(state) if self._resumption else (),
+            has_ended=state.has_ended,
         )

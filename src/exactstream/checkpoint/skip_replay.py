@@ -9,17 +9,21 @@ from exactstream.checkpoint.records import Skip
 from exactstream.checkpoint.skips import SkippedSource, SkipResolution, SkipStore
 from exactstream.errors import ConfigurationError
 from exactstream.order.changes import find_weight_step
-from exactstream.order.schedule_base import compute_shares
 from exactstream.order.state import JobSettings, JobState
 from exactstream.order.step_rows import decode_fragments, encode_fragments, list_positions
 
 
 class ReplayTask(Struct, frozen=True):
-    """All workers build the steps before `stop_step`, and report the rows from `start_step` on."""
+    """All workers build the steps before `stop_step`, and report the rows from `start_step` on.
+
+    They then continue up to `stop_epoch` or the job's end. A run can have consumed rows there
+    without delivering a step, if `drop_last` dropped them.
+    """
 
     settings: JobSettings | None  # None means the run's own.
     start_step: int
     stop_step: int
+    stop_epoch: int = 0
 
 
 class ReplayResult(NamedTuple):
@@ -59,10 +63,11 @@ class SkipResolver:
                 f"replaying them, which needs {missing}. Start the job once with that, and make "
                 "the change at the next start; or run `exactstream rollback --cancel-skips`"
             )
-        stop_step = later_runs[0].step if later_runs else stop
-        return state, ReplayTask(
-            None if run.settings == settings else run.settings, start, stop_step
-        )
+        run_settings = None if run.settings == settings else run.settings
+        if not later_runs:
+            return state, ReplayTask(run_settings, start, stop)
+        next_run = later_runs[0]
+        return state, ReplayTask(run_settings, start, next_run.step, next_run.previous_stop_epoch)
 
     def add_result(self, result: ReplayResult) -> None:
         self._state, self._saved_settings = result.state, self._runs.pop(0).settings
@@ -81,7 +86,7 @@ class SkipResolver:
             for index, source in enumerate(state.phase.sources)
             if (parts := self._fragments[source.settings.name])
         }
-        has_ended = state.step < self._definition.stop or not compute_shares(state.phase.sources)
+        has_ended = state.step < self._definition.stop or state.has_ended
         weight_step = find_weight_step(self._saved_settings, state.phase, state.step - 1)
         return SkipResolution(sources, has_ended, weight_step)
 

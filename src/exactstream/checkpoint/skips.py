@@ -40,6 +40,7 @@ class RunOrder(Struct, frozen=True):
     settings: JobSettings
     exclusions: JobExclusions
     withheld_skips: tuple[Skip, ...]
+    previous_stop_epoch: int = 0  # The `stop_epoch` of its checkpoint.
 
 
 class SkipDefinition(Struct, frozen=True):

@@ -63,7 +63,8 @@ class SkipReplay:
 
     @property
     def needs_step(self) -> bool:
-        return self._boundary.step < self._task.stop_step
+        boundary, task = self._boundary, self._task
+        return (boundary.step, boundary.epoch) < (task.stop_step, task.stop_epoch)
 
     def add_step(self, entry: PrefetchedStep) -> None:
         self._boundary = entry.step.boundary
