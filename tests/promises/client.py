@@ -111,7 +111,9 @@ def describe_batch(batch):
             return row
         lists = (row.token_ids, row.row_ids, row.document_boundaries)
         integer_lists = [list(map(int, values)) for values in lists]
-        return records.TokenSequence(*integer_lists, row.token_offsets, row.padding_token_count)
+        return records.TokenSequence(
+            *integer_lists, row.token_offsets, row.padding_token_count, row.next_token_id
+        )
 
     sources = map(get_source_name, batch.source_names)
     values = map(describe_row, batch.rows)

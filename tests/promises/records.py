@@ -78,6 +78,7 @@ class TokenSequence(Struct, array_like=True):
     document_boundaries: list[int]
     token_offsets: list[int]
     padding_token_count: int
+    next_token_id: int | None
 
 
 class Item(Struct, array_like=True):
