@@ -53,17 +53,22 @@ class RowTable(dict[str, NDArray[Any]]):
 
     def iterate_bytes(self, key: str = DATA) -> Iterator[bytes]:
         """Copy a few values at a time, so that they are in the CPU cache when they are used."""
-        starts, stops = self.get_ranges(key).T
-        # A list of all buffers would make each garbage collection visit every row's block.
-        values: Any = map(getitem, self[key].flat, map(slice, starts.data, stops.data))
+        return chain.from_iterable(self._iterate_byte_lists(key))
+
+    def _iterate_byte_lists(self, key: str) -> Iterator[list[bytes]]:
+        buffers, (starts, stops) = self[key], self.get_ranges(key).T
         count = 1 + _GATHERED_BYTES * len(starts) // max(1, int(stops.sum()) - int(starts.sum()))
-        return chain.from_iterable(iter(lambda: list(islice(values, count)), []))
+        start_values, stop_values = iter(starts.data), iter(stops.data)
+        for index in range(0, len(buffers), count):
+            # `tolist` overlaps the cache misses on the buffers' reference counts.
+            part = buffers[index : index + count].tolist()
+            yield [data[i:j] for data, i, j in zip(part, start_values, stop_values, strict=False)]
 
     def separate_rows(self) -> None:
         """Copy each value into its own object, so that it no longer keeps its block in memory."""
         for key in [key for key in self if f"{key} ranges" in self]:
             self[key][np.equal(self[key], np.empty(1, object))] = b""  # Another codec's rows.
-            self[key] = np.fromiter(self.iterate_bytes(key), object, self.row_count)
+            self[key] = np.fromiter(map(bytes, self.iterate_bytes(key)), object, self.row_count)
             ranges = self.get_ranges(key)
             ranges[:, 0], ranges[:, 1] = 0, list(map(len, self[key].flat))
 
@@ -101,13 +106,20 @@ def concatenate_values(blocks: Sequence[ByteValues], key: str = DATA) -> OpenBlo
     buffers, block_offsets, prefix_sizes = zip(*blocks, strict=True)
     counts = np.fromiter(map(len, block_offsets), np.int64) - 1
     offsets = np.concatenate(block_offsets, dtype=np.int64)
-    if offsets.max() > _MAX_OFFSET:
-        raise DataError(f"a block has {offsets.max()} bytes, and the limit is {_MAX_OFFSET}")
     indices = np.arange(len(counts)).repeat(counts)
     indices += np.arange(len(indices))
-    ranges = np.empty((len(indices), 2), np.uint32)
-    ranges[:, 0] = offsets[indices] + np.repeat(prefix_sizes, counts)
-    ranges[:, 1] = offsets[1:][indices]
+    starts = offsets[indices] + np.repeat(prefix_sizes, counts)
+    return create_column(buffers, counts, starts, offsets[1:][indices], key)
+
+
+def create_column(
+    buffers: Sequence[bytes], counts: Any, starts: Any, stops: Any, key: str = DATA
+) -> OpenBlocks:
+    """Return the rows between `starts` and `stops`. The next `counts[i]` are in `buffers[i]`."""
+    if stops.max() > _MAX_OFFSET:
+        raise DataError(f"a block has {stops.max()} bytes, and the limit is {_MAX_OFFSET}")
+    ranges = np.empty((len(starts), 2), np.uint32)
+    ranges[:, 0], ranges[:, 1] = starts, stops
     rows = RowTable({key: create_object_array(buffers).repeat(counts), f"{key} ranges": ranges})
     return OpenBlocks(rows, np.fromiter(map(len, buffers), np.int64))
 

@@ -10,9 +10,9 @@ from exactstream.reading.planner import TOKEN_BYTES, RowPlan
 from exactstream.reading.read_policy import count_read_ahead_steps
 from exactstream.reading.row_store import OPEN_ROW_OVERHEAD_BYTES
 
-# A larger task spreads the scheduler's fixed cost over more rows. A smaller one stays in the CPU
-# cache, and delays planner events less. See journal/row-table.md.
-_MAX_TASK_ROW_COUNTS = (4096, 16_384)  # Without and with packing.
+# A larger task spreads the scheduler's fixed cost over more rows. A smaller one needs less memory,
+# and delays planner events less. See journal/row-path.md.
+_MAX_TASK_ROW_COUNT = 16_384
 _MAX_TASK_BYTES = 16 << 20
 _MAX_TASK_SECONDS = 0.25
 
@@ -83,7 +83,7 @@ class PrefetchLimits:
         self._result_bytes += weight * (result_bytes - self._result_bytes)
         limit = min(
             self.task_row_count + row_count,
-            _MAX_TASK_ROW_COUNTS[bool(self._plan.packing)],
+            _MAX_TASK_ROW_COUNT,
             _MAX_TASK_BYTES / max(self._open_row_bytes, self._result_bytes),
             _MAX_TASK_SECONDS / max(self._row_seconds, 1e-9),
         )

@@ -28,7 +28,7 @@ from exactstream.formats.row_table import (
     ROW_ID,
     ByteRowCodec,
     OpenBlocks,
-    concatenate_values,
+    create_column,
 )
 from exactstream.index.layout import (
     CopyLayout,
@@ -173,22 +173,21 @@ class CopyReader:
 
     def open_blocks(self, blocks: FetchedBlocks) -> Iterator[OpenBlocks]:
         """Like `BlockDecoder.open_blocks`. The rows also have their `ROW_ID`."""
-        decompress, opened = thread_state.zstd_decompressor.decompress, []
-        for block, payload in blocks:
-            body, row_count = decompress(payload[0]), block.row_count
-            table_size = TABLE_BYTES_PER_ROW * row_count
-            table = np.ndarray((3, row_count), "<u4", body)
-            offsets = np.empty(row_count + 1, np.int64)
-            offsets[0], offsets[1:] = table_size, table[2] % TOMBSTONE_SIZE
-            group = self._find_group(block.stored_position)
-            opened.append((row_count, table, group, (body, offsets.cumsum(), 0)))
-        row_counts, tables, groups, values = zip(*opened, strict=True)
-        file_numbers, row_indices, sizes = np.concatenate(tables, axis=1).astype(np.int64)
-        file_offsets = self._group_file_offsets[list(groups)].repeat(row_counts)
-        files = self._grouped_files[file_offsets + file_numbers]
+        decompress = thread_state.zstd_decompressor.decompress
+        opened = [(decompress(data[0]), b.row_count, b.stored_position) for b, data in blocks]
+        bodies, row_counts, positions = zip(*opened, strict=True)
+        tables = [np.ndarray((3, row_count), "<u4", body) for body, row_count, _ in opened]
+        file_numbers, row_indices, sizes = np.concatenate(tables, axis=1)
+        groups, counts = list(map(self._find_group, positions)), np.array(row_counts)
+        files = self._grouped_files[self._group_file_offsets[groups].repeat(counts) + file_numbers]
         row_ids = self.row_map.file_row_offsets[files] + row_indices
-        np.invert(files, out=files, where=sizes == TOMBSTONE_SIZE)
-        result, codecs = concatenate_values(values), map(self.files.__getitem__, files.tolist())
+        is_erased = sizes == TOMBSTONE_SIZE
+        files[is_erased], sizes[is_erased] = ~files[is_erased], 0
+        offsets = compute_offsets(sizes)
+        shifts = TABLE_BYTES_PER_ROW * counts - offsets[counts.cumsum() - counts]
+        starts = offsets[:-1] + shifts.repeat(counts)
+        result = create_column(bodies, counts, starts, starts + sizes)
+        codecs = map(self.files.__getitem__, files.tolist())
         result.rows.update({CODEC: np.fromiter(codecs, object, len(files)), ROW_ID: row_ids})
         yield result
 
