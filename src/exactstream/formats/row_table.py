@@ -3,8 +3,7 @@
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
-from itertools import chain, islice, repeat
-from operator import getitem
+from itertools import chain, repeat
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
 import numpy as np
