@@ -7,7 +7,7 @@ from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
-from queue import SimpleQueue
+from queue import Empty, SimpleQueue
 from typing import Any
 
 from exactstream.errors import TransformError, describe_error
@@ -26,6 +26,7 @@ from exactstream.pipeline.step_queue import (
 )
 from exactstream.pipeline.trainer_pool import TrainerPool, replace_missing_results
 from exactstream.storage.retry import timeout_handler
+from exactstream.threads import disable_wakeup_preemption
 from exactstream.transform.call_monitor import CallMonitor
 from exactstream.transform.caller import TransformResult, TransformTask
 from exactstream.transform.results import Definitions, thread_definitions
@@ -34,7 +35,7 @@ from exactstream.transform.results import Definitions, thread_definitions
 # duration, and is refilled once half of them are consumed. See journal/event-driven-pipeline.md.
 _DEPTH_SECONDS = 0.25
 _MIN_DEPTH = 10
-_MAX_DEPTH = 256
+_MIN_STEP_SECONDS = 0.001
 _MAX_BYTES = 4 << 20  # Pickled. A list of token IDs takes about 13 times as much in memory.
 _REPLY_SECONDS = 0.2  # A paused pipeline process must not delay the report of its stall.
 
@@ -75,7 +76,7 @@ class PipelineClient(StepQueue):
         self._main_cause: str | None = None
         self._wakeups: SimpleQueue[None] = SimpleQueue()
         self._record_sizes: deque[int] = deque()  # Of the unpickled steps.
-        self._release_step_count = 0.0  # The taken steps at which to wake the process next.
+        self._release_counts = (0, 0)  # The last result of `_choose_release_counts`.
         self._is_closed = False
         threading.Thread(target=self._run, name="exactstream-prefetch", daemon=True).start()
         handle.link.start_receiving(self, self._handle_link_error)
@@ -95,12 +96,12 @@ class PipelineClient(StepQueue):
     def close(self) -> None:
         self._is_closed = True
         super().close()
-        self.wake_reader()
+        self.wake_refill_thread()
         self._handle.close()
 
     # The messages of the process, besides `send_event`, `fail_run` and `report_read_timeout`.
 
-    def wake_reader(self) -> None:
+    def wake_refill_thread(self) -> None:
         if self._wakeups.empty():
             self._wakeups.put(None)
 
@@ -129,28 +130,23 @@ class PipelineClient(StepQueue):
     def _forward_event(self, event: PlannerEvent) -> None:
         self._handle.link.send_message("handle_event", event)
 
-    def _request_refill(self) -> None:
-        self._refill_step_count = math.inf
-        self.wake_reader()
-
     def _run(self) -> None:
         thread_definitions.set(self._definitions)
         timeout_handler.set(self.report_read_timeout)
-        has_more_steps, depth = True, float(_MIN_DEPTH)
-        previous_count, previous_time = 0, time.monotonic()
+        disable_wakeup_preemption()
+        has_more_steps = True
         while not self._is_closed:
-            if (taken_count := self._taken_step_count) > previous_count:
-                now = time.monotonic()
-                steps_per_second = (taken_count - previous_count) / max(now - previous_time, 1e-6)
-                depth = min(_MIN_DEPTH + _DEPTH_SECONDS * steps_per_second, _MAX_DEPTH)
-                previous_count, previous_time = taken_count, now
+            taken_count = self._start_refill()
+            depth = _MIN_DEPTH + _DEPTH_SECONDS / max(self._timer.step_seconds, _MIN_STEP_SECONDS)
             try:
                 has_more_steps = has_more_steps and self._unpickle_steps(taken_count, depth)
             except BaseException as error:
                 has_more_steps = False
                 self.end_steps(error)
-            if self._release_steps(taken_count, has_more_steps):
-                self._wakeups.get()
+            self._release_steps(taken_count, has_more_steps)
+            seconds = max(0, self._get_wake_time() - time.monotonic())
+            with suppress(Empty):
+                self._wakeups.get(timeout=seconds if seconds < math.inf else None)
 
     def _unpickle_steps(self, taken_count: int, depth: float) -> bool:
         """Add the written steps until `depth` are queued. Return False after the last step."""
@@ -171,14 +167,16 @@ class PipelineClient(StepQueue):
             self.add_step(entry)
         return True
 
-    def _release_steps(self, taken_count: int, has_more_steps: bool) -> bool:
-        """Report `taken_count` if necessary. Return False if the next refill is already due."""
+    def _release_steps(self, taken_count: int, has_more_steps: bool) -> None:
+        """Report `taken_count` if necessary, and schedule the next refill."""
         step_count = self._added_step_count - taken_count
         needs_step = has_more_steps and step_count < REQUIRED_STEP_COUNT
-        if needs_step or taken_count >= self._release_step_count:
-            self._release_step_count = taken_count + self._choose_refill_interval()
+        if needs_step or taken_count >= self._release_counts[0]:
+            self._release_counts = self._choose_release_counts(taken_count)
             awaited_record = self._added_step_count if needs_step else None
             self._handle.link.send_message("release_steps", taken_count, awaited_record)
-        interval = max(1, min(step_count // 2, self._release_step_count - taken_count))
-        self._refill_step_count = taken_count + interval
-        return self._taken_step_count < taken_count + interval
+        due_count, max_count = self._release_counts
+        self._timer.schedule_refill(
+            min(due_count, taken_count + max(1, step_count // 2)),
+            min(max_count, taken_count + step_count - 1),
+        )

@@ -40,6 +40,11 @@ class LocalStepQueue(StepQueue):
     def _forward_event(self, event: PlannerEvent) -> None:
         self._pipeline.handle_event(event)
 
-    def _request_refill(self) -> None:
-        self._refill_step_count = self._taken_step_count + self._choose_refill_interval()
-        self._pipeline.release_steps(self._taken_step_count)
+    def wake_refill_thread(self) -> None:
+        self._pipeline.wake_thread()
+
+    def check_consumer(self) -> float:
+        if (step_count := self._start_refill()) >= self._timer.due_step_count:
+            self._pipeline.consumed_step_count = step_count
+            self._timer.schedule_refill(*self._choose_release_counts(step_count))
+        return self._get_wake_time()

@@ -13,9 +13,12 @@ from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple, Protocol
 
+import numpy as np
+
 from exactstream.order.events import PlannerEvent, ProbeRequest, SequencerEvent, TransformNotice
+from exactstream.order.packing import PackedSequences
 from exactstream.order.state import JobState, ResumeBlocks
-from exactstream.order.steps import StepBoundary
+from exactstream.order.steps import SOURCE_INDEX, Step, StepBoundary
 from exactstream.pipeline.row_processor import RowProcessor
 from exactstream.pipeline.scheduler import Scheduler
 from exactstream.pipeline.settings import PipelineSettings
@@ -23,7 +26,7 @@ from exactstream.pipeline.step_queue import PipelineStatus, PrefetchedStep
 from exactstream.reading.memory import release_free_memory
 from exactstream.reading.read_queue import ReadRequest
 from exactstream.storage.retry import find_blocking_read, timeout_handler
-from exactstream.threads import DaemonThreadPool
+from exactstream.threads import DaemonThreadPool, disable_wakeup_preemption
 from exactstream.transform.bad_rows import BadRowRecorder
 from exactstream.transform.executor import TransformPool
 from exactstream.transform.probe_queue import ProbeQueue
@@ -45,6 +48,9 @@ class PipelineOutput(Protocol):
 
     def set_status(self, status: PipelineStatus) -> None: ...
 
+    def check_consumer(self) -> float:
+        """Update `Pipeline.consumed_step_count` if it is due. Return the time of the next call."""
+
     def report_read_timeout(self, error: Exception, start_time: float) -> None:
         """See `StepQueue.report_read_timeout`. Read threads call this too."""
 
@@ -54,10 +60,21 @@ class _FinishedRead(NamedTuple):
     future: Future[Any]
 
 
+def _count_tokens(step: Step) -> Any:
+    """Return the tokens of a packed step by source index, without padding."""
+    rows, lengths = step.rows, None
+    if isinstance(rows, PackedSequences):  # Otherwise, this rank has no sequence in the step.
+        lengths = rows.fragments[rows.fragment_offsets[1:] - 1, 2]
+    return np.bincount(step.ids[SOURCE_INDEX], lengths, len(step.all_source_names))
+
+
 class Pipeline:
     """Builds a rank's steps from `state` on. The public methods are for other threads.
 
     The thread sleeps until one of them is called, a read or task finishes, or a read is due.
+
+    Attributes:
+        consumed_step_count: The steps that no longer count towards the prefetch limits.
     """
 
     _output: PipelineOutput
@@ -95,7 +112,8 @@ class Pipeline:
         self._unreleased_steps: deque[tuple[StepBoundary, int]] = deque()
         self._is_closed = self._is_waiting_for_planner = False
         self._step_count = self._item_count = self._byte_count = 0  # Of all built steps.
-        self._consumed_step_count = self._released_step_count = self._released_item_count = 0
+        self.consumed_step_count = self._released_step_count = self._released_item_count = 0
+        self._token_counts: list[float] = []
         self._event_count = 0
         self._resume_block_interval = math.inf  # In steps.
         self._status_time = 0.0
@@ -107,9 +125,7 @@ class Pipeline:
             self._probes.prefetch_samples()
         self._thread.start()
 
-    def release_steps(self, consumed_step_count: int) -> None:
-        """Stop counting the first `consumed_step_count` steps towards the prefetch limits."""
-        self._consumed_step_count = consumed_step_count
+    def wake_thread(self, _future: object = None) -> None:
         self._inbox.put(None)
 
     def handle_event(self, event: PlannerEvent) -> None:
@@ -128,6 +144,7 @@ class Pipeline:
             self._thread.join(_CLOSE_SECONDS)
 
     def _run(self) -> None:
+        disable_wakeup_preemption()
         timeout_handler.set(self._output.report_read_timeout)
         self._produce_steps()
         while not self._is_closed:  # Checkpoints of the queued steps can still need probes.
@@ -145,7 +162,8 @@ class Pipeline:
                 self._handle_events(wait_seconds)
                 if self._is_closed:
                     return
-                wait_seconds = self._advance_scheduler()
+                check_time = self._output.check_consumer()
+                wait_seconds = min(self._advance_scheduler(), max(0, check_time - time.monotonic()))
                 # Samples must not delay the first step.
                 includes_samples = self._step_count > 0 or self._is_waiting_for_planner
                 if self._probes.answer_requests(includes_samples=includes_samples):
@@ -183,7 +201,7 @@ class Pipeline:
         scheduler, processor = self._scheduler, self._processor
         self._is_waiting_for_planner = False
         processor.finish_tasks(should_wait=False)
-        while self._released_step_count < self._consumed_step_count:
+        while self._released_step_count < self.consumed_step_count:
             self.boundary, item_count = self._unreleased_steps.popleft()
             self._released_step_count += 1
             self._released_item_count += item_count
@@ -205,7 +223,7 @@ class Pipeline:
             self._status_time = now + _STATUS_SECONDS * is_busy
             self._publish_status(*scheduler.measure_prefetch())
         if task:
-            processor.start_task(task, self._wake_thread)
+            processor.start_task(task, self.wake_thread)
         return 0.0 if is_busy else max(0.0, scheduler.read_policy.next_time - now)
 
     def _start_reads(self, now: float) -> bool:
@@ -232,12 +250,9 @@ class Pipeline:
         if not self._is_closed:
             self._inbox.put(_FinishedRead(request, future))
 
-    def _wake_thread(self, _future: Future[Any]) -> None:
-        self._inbox.put(None)
-
     def _submit_probe_read(self, read: Callable[[], Any]) -> Future[Any]:
         future = self._read_threads.submit_task(partial(self._run_read, read))
-        future.add_done_callback(self._wake_thread)
+        future.add_done_callback(self.wake_thread)
         return future
 
     def _output_steps(self) -> None:
@@ -249,11 +264,17 @@ class Pipeline:
             item_count = len(step.rows)
             byte_count = int(item_count * item_bytes)
             self._unreleased_steps.append((step.boundary, step.global_item_count))
-            entry = PrefetchedStep(step, None, byte_count, item_count, sequencer.assembled_round)
-            self._output.add_step(entry)
-            self._step_count += 1
             self._item_count += item_count
             self._byte_count += byte_count
+            if self.settings.job.packing:
+                self._token_counts = (_count_tokens(step) + (self._token_counts or 0)).tolist()
+            totals = (self._item_count, self._byte_count, self._token_counts)
+            self._output.add_step(
+                PrefetchedStep(
+                    step, None, byte_count, item_count, sequencer.assembled_round, *totals
+                )
+            )
+            self._step_count += 1
 
     def _choose_release_interval(self) -> int:
         """Return the most steps after which the resume blocks or `prefetch_rows` need an update."""

@@ -2,6 +2,7 @@
 
 import gc
 import logging
+import math
 import os
 import socket
 import threading
@@ -165,7 +166,7 @@ class _PipelineServer:
     def release_steps(
         self, trainer: _Trainer, taken_step_count: int, awaited_record: int | None
     ) -> None:
-        """Also send `wake_reader` to `trainer` once record number `awaited_record` is written."""
+        """Also wake `trainer` once record number `awaited_record` is written."""
         with self._lock:
             trainer.taken_step_count, trainer.awaited_record = taken_step_count, awaited_record
             self._wake_readers()
@@ -202,6 +203,9 @@ class _PipelineServer:
             )
             self._writer.write_counters(self._status)
 
+    def check_consumer(self) -> float:
+        return math.inf  # The trainers send `release_steps`.
+
     def report_read_timeout(self, error: Exception, start_time: float) -> None:
         for link in self._list_links():  # The processes of a machine share `time.monotonic`.
             link.send_message("report_read_timeout", error, start_time)
@@ -234,7 +238,7 @@ class _PipelineServer:
             awaited_record = trainer.awaited_record
             if awaited_record is not None and awaited_record < self._writer.record_count:
                 trainer.awaited_record = None
-                trainer.link.send_message("wake_reader")
+                trainer.link.send_message("wake_refill_thread")
 
     def _release_consumed_steps(self) -> None:
         """Prefetch for the fastest trainer, and free the steps that all trainers have taken."""
@@ -248,4 +252,7 @@ class _PipelineServer:
             writer.count_bytes_from(min_count) - writer.count_bytes_from(max_count) > _MAX_LAG_BYTES
         )
         self.set_status(self._status)  # The pipeline's thread may be blocked in a read.
-        self._pipeline.release_steps(min_count if self._is_waiting_for_replica else max_count)
+        self._pipeline.consumed_step_count = (
+            min_count if self._is_waiting_for_replica else max_count
+        )
+        self._pipeline.wake_thread()

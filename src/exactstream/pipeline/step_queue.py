@@ -1,19 +1,18 @@
 """The consumer's end of a pipeline."""
 
+import dataclasses
 import math
 import time
 import weakref
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple
 
-import numpy as np
-
 from exactstream.order.events import PlannerEvent, ProbeRequest
-from exactstream.order.packing import PackedSequences
 from exactstream.order.state import JobSettings, JobState, get_next_step
-from exactstream.order.steps import SOURCE_INDEX, Step, StepBoundary, compute_release_round
+from exactstream.order.steps import Step, StepBoundary, compute_release_round
+from exactstream.pipeline.refill_timer import RefillTimer
 
 REQUIRED_STEP_COUNT = 2  # Built whatever the limits, so that no rank can block another.
 _REFILL_SHARE = 1 / 5  # The pipeline is woken after this fraction of the queued steps is taken.
@@ -25,7 +24,10 @@ class PrefetchedStep(NamedTuple):
     byte_count: int
     item_count: int = 0
     assembled_round: int = 0  # Of the sequencer, when it built the step.
-    token_counts: Any = None  # With packing: by source index, the total up to this step.
+    # The totals of the run's steps up to this one. Tokens are by source index, without padding.
+    total_item_count: int = 0
+    total_byte_count: int = 0
+    total_token_counts: Sequence[float] = ()
 
 
 class PipelineStatus(NamedTuple):
@@ -33,10 +35,10 @@ class PipelineStatus(NamedTuple):
 
     Attributes:
         step_count: The steps built so far.
-        released_step_count: The last argument of `Pipeline.release_steps`.
+        released_step_count: The last `Pipeline.consumed_step_count` that it has applied.
         item_count, byte_count: Those of all built steps, plus those in memory but in no step.
         waiting_event_count: 0, or during a wait for other ranks, 1 plus the handled planner events.
-        max_release_interval: The most steps between two calls of `release_steps`.
+        max_release_interval: The most steps between two updates of that count.
         is_waiting_for_replica: Whether the slowest replica keeps it from reading on. Only a
             pipeline process sets this field and the following ones.
     """
@@ -60,9 +62,6 @@ class StepQueue(ABC):
     """Holds finished steps for `next()`, and tells their pipeline when to build more.
 
     One thread adds steps, one takes them, and one sends planner events.
-
-    Attributes:
-        boundary: The cursors after the last step that was taken.
     """
 
     def __init__(
@@ -72,21 +71,19 @@ class StepQueue(ABC):
         boundary: StepBoundary,
         collate_step: Callable[[Step], Any] | None,
     ) -> None:
-        self.boundary = boundary
+        self._start_boundary = boundary
         self._job = job
         self._collate_step = collate_step
         self._split_count, self._omitted_steps = state.split_count, state.omitted_steps
         self._entries: SimpleQueue[PrefetchedStep | BaseException | None] = SimpleQueue()
         self._get_open_entries = weakref.ref(self._entries)  # Steps can arrive after `close`.
-        self._added_step_count = self._taken_step_count = 0
-        self._taken_item_count = self._taken_byte_count = 0
+        self._added_step_count = self._event_count = 0
+        # The number of taken steps, and the time and entry of the last. Read all three at once.
+        self._taken: tuple[int, float, PrefetchedStep | None] = (0, 0.0, None)
+        self._retired_entries: list[PrefetchedStep | None] = []
         self._wait_start_time = math.inf  # Of the consumer's wait for its next step.
         self._read_error: Exception | None = None
-        self._source_names: tuple[str, ...] = ()
-        self._added_token_counts: Any = 0
-        self._taken_token_counts: Any = None
-        self._assembled_round = self._event_count = 0
-        self._refill_step_count = 1.0  # The value of `_taken_step_count` that requests a refill.
+        self._timer = RefillTimer()
 
     @property
     def is_waiting_for_peers(self) -> bool:
@@ -94,26 +91,31 @@ class StepQueue(ABC):
         return status.waiting_event_count > self._event_count or bool(status.is_waiting_for_replica)
 
     @property
+    def boundary(self) -> StepBoundary:
+        """The cursors after the last step that was taken."""
+        return entry.step.boundary if (entry := self._taken[2]) else self._start_boundary
+
+    @property
     def step_count(self) -> int:
-        return max(self.get_status().step_count, self._added_step_count) - self._taken_step_count
+        return max(self.get_status().step_count, self._added_step_count) - self._taken[0]
 
-    @property
-    def item_count(self) -> int:
-        return max(0, self.get_status().item_count - self._taken_item_count)
-
-    @property
-    def byte_count(self) -> int:
-        return max(0, self.get_status().byte_count - self._taken_byte_count)
+    def measure_prefetch(self) -> tuple[int, int]:
+        """Return the items that are in memory and not yet taken, and their bytes."""
+        entry, status = self._taken[2], self.get_status()
+        item_count = status.item_count - (entry.total_item_count if entry else 0)
+        byte_count = status.byte_count - (entry.total_byte_count if entry else 0)
+        return max(0, item_count), max(0, byte_count)
 
     def get_token_counts(self) -> dict[str, int]:
         """Return the tokens of the taken steps by source name, without padding."""
-        if (counts := self._taken_token_counts) is None:
+        if not (entry := self._taken[2]):
             return {}
-        return dict(zip(self._source_names, map(int, counts), strict=True))
+        return dict(
+            zip(entry.step.all_source_names, map(int, entry.total_token_counts), strict=False)
+        )
 
     def add_step(self, entry: PrefetchedStep) -> None:
-        if self._job.packing:
-            entry = entry._replace(token_counts=self._add_token_counts(entry.step))
+        _ = entry.step.items  # Otherwise `next()` creates the packed sequences.
         if self._collate_step:
             entry = entry._replace(collated=self._collate_step(entry.step))
         self._added_step_count += 1
@@ -141,7 +143,7 @@ class StepQueue(ABC):
             entry = self._entries.get(timeout=timeout_seconds)
         except Empty:
             self._wait_start_time = min(self._wait_start_time, time.monotonic() - timeout_seconds)
-            self._request_refill()  # This keeps the status current during a stall.
+            self.wake_refill_thread()  # This keeps the status current during a stall.
             raise
         self._wait_start_time = math.inf
         if not isinstance(entry, PrefetchedStep):
@@ -149,14 +151,13 @@ class StepQueue(ABC):
             if entry is None:
                 return None
             raise entry
-        self.boundary = entry.step.boundary
-        self._assembled_round = entry.assembled_round
-        self._taken_token_counts = entry.token_counts
-        self._taken_step_count += 1
-        self._taken_item_count += entry.item_count
-        self._taken_byte_count += entry.byte_count
-        if self._taken_step_count >= self._refill_step_count:
-            self._request_refill()
+        step_count, _, previous_entry = self._taken
+        self._taken, timer = (step_count + 1, time.monotonic(), entry), self._timer
+        if step_count + 1 >= timer.wake_step_count:
+            timer.wake_step_count, timer.is_armed = math.inf, False
+            self.wake_refill_thread()
+        elif timer.is_armed:  # The refill frees the previous batch's rows, instead of the consumer.
+            self._retired_entries.append(previous_entry)
         return entry
 
     def get_required_round(self) -> int:
@@ -165,7 +166,7 @@ class StepQueue(ABC):
             step=get_next_step(self._omitted_steps, self.boundary.step)
         )
         stop_round = compute_release_round(self._job, self._split_count, boundary)
-        return min(stop_round, self._assembled_round)
+        return min(stop_round, entry.assembled_round) if (entry := self._taken[2]) else 0
 
     def handle_event(self, event: PlannerEvent) -> None:
         self._event_count += not isinstance(event, ProbeRequest)
@@ -173,7 +174,11 @@ class StepQueue(ABC):
 
     def close(self) -> None:
         """Stop the pipeline and free the queued steps."""
-        self._entries = SimpleQueue()
+        self._entries, self._retired_entries = SimpleQueue(), []
+        step_count, take_time, entry = self._taken
+        if entry:
+            step = dataclasses.replace(entry.step, rows=[], _sequences=None)
+            self._taken = (step_count, take_time, entry._replace(step=step, collated=None))
 
     @abstractmethod
     def get_status(self) -> PipelineStatus: ...
@@ -190,21 +195,29 @@ class StepQueue(ABC):
     def _forward_event(self, event: PlannerEvent) -> None: ...
 
     @abstractmethod
-    def _request_refill(self) -> None:
-        """Have `Pipeline.release_steps` called, and `_refill_step_count` advanced."""
+    def wake_refill_thread(self) -> None: ...
 
-    def _add_token_counts(self, step: Step) -> Any:
-        self._source_names, rows, lengths = step.all_source_names, step.rows, None
-        if isinstance(rows, PackedSequences):  # Otherwise, this rank has no sequence in the step.
-            lengths = rows.fragments[rows.fragment_offsets[1:] - 1, 2]
-        counts = np.bincount(step.ids[SOURCE_INDEX], lengths, len(self._source_names))
-        self._added_token_counts = self._added_token_counts + counts
-        return self._added_token_counts
+    def _start_refill(self) -> int:
+        """Free the steps that the consumer has finished with. Return how many it has taken."""
+        self._retired_entries.clear()
+        step_count, take_time, _ = self._taken
+        self._timer.record_steps(step_count, take_time)
+        return step_count
 
-    def _choose_refill_interval(self) -> float:
-        """Return the steps until the next refill, whose wake-up is the largest cost of `next()`.
+    def _choose_release_counts(self, taken_count: int) -> tuple[int, int]:
+        """Return the taken steps at which the pipeline should, and must, learn of them next.
 
         Early intervals are short, because the pipeline's depth grows with the consumed steps.
         """
-        step_count = min(self.step_count - REQUIRED_STEP_COUNT, self._taken_step_count)
-        return min(_REFILL_SHARE * step_count, self.get_status().max_release_interval)
+        status = self.get_status()
+        spare_count = (
+            max(status.step_count, self._added_step_count) - taken_count - REQUIRED_STEP_COUNT
+        )
+        interval = min(_REFILL_SHARE * min(spare_count, taken_count), status.max_release_interval)
+        interval = max(1, math.ceil(interval))
+        return taken_count + interval, taken_count + min(2 * interval, spare_count)
+
+    def _get_wake_time(self) -> float:
+        """Return when the next refill starts, unless `wake_refill_thread` is called earlier."""
+        wake_time = self._timer.arm_timer()
+        return 0.0 if self._taken[0] >= self._timer.due_step_count else wake_time

@@ -2,6 +2,7 @@
 
 import os
 import threading
+import weakref
 from enum import Enum, auto
 
 from exactstream.errors import ConfigurationError
@@ -33,7 +34,7 @@ class RunLifecycle:
     """Any thread may call the methods.
 
     Attributes:
-        is_running: Whether `state` is `RUNNING`. It saves `next()` several calls.
+        is_running: Whether `state` is `RUNNING`, and this process is no fork of the run's.
         error: The first argument of `fail_run`.
     """
 
@@ -44,6 +45,7 @@ class RunLifecycle:
         self._process_id = os.getpid()
         self._visited_states = [RunState.STARTING]
         self._state_change = threading.Condition()
+        _lifecycles.add(self)
 
     @property
     def state(self) -> RunState:
@@ -72,7 +74,7 @@ class RunLifecycle:
             raise self.error or ConfigurationError("the loader is closed")
 
     def check_running(self) -> None:
-        if not self.is_running or os.getpid() != self._process_id:
+        if not self.is_running:
             self.wait_until_started()
             if self.state is not RunState.RUNNING:
                 raise self.error or ConfigurationError("the loader is closed")
@@ -95,3 +97,12 @@ class RunLifecycle:
     def fail_run(self, error: Exception) -> None:
         self.error = self.error or error
         self.enter_state(RunState.FAILED)
+
+
+def _disable_runs() -> None:
+    for lifecycle in _lifecycles:
+        lifecycle.is_running = False
+
+
+_lifecycles: weakref.WeakSet[RunLifecycle] = weakref.WeakSet()
+os.register_at_fork(after_in_child=_disable_runs)

@@ -11,6 +11,7 @@ def collect_metrics(run: Run, settings: PipelineSettings) -> LoaderMetrics:
         return LoaderMetrics()
     delivery, step_queue = run.delivery, run.delivery.step_queue
     local, status = sum_statistics(settings.indexes.values()), step_queue.get_status()
+    item_count, byte_count = step_queue.measure_prefetch()
     return LoaderMetrics(
         step=delivery.boundary.step,
         row_count=delivery.row_count,
@@ -19,8 +20,8 @@ def collect_metrics(run: Run, settings: PipelineSettings) -> LoaderMetrics:
         startup_seconds=delivery.startup_seconds,
         stall_seconds=delivery.stall_seconds,
         queued_batch_count=step_queue.step_count,
-        prefetched_row_count=step_queue.item_count,
-        prefetched_byte_count=step_queue.byte_count,
+        prefetched_row_count=item_count,
+        prefetched_byte_count=byte_count,
         reread_byte_count=status.reread_byte_count,
         bytes_read=local.bytes_read + status.bytes_read,
         request_count=local.request_count + status.request_count,
