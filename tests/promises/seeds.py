@@ -1,6 +1,7 @@
 """The command line of checks that need only a seed and a directory."""
 
 import argparse
+import faulthandler
 import json
 import logging
 import os
@@ -13,17 +14,22 @@ from functools import partial
 from io import StringIO
 from pathlib import Path
 
+SEED_TIMEOUT_SECONDS = 180
+
 
 def run_seed(check_seed, seed):
     os.environ["EXACTSTREAM_HOST"] = "127.0.0.1"
     logging.disable(logging.WARNING)
     output = StringIO()
+    faulthandler.dump_traceback_later(SEED_TIMEOUT_SECONDS, exit=True)
     try:
         with tempfile.TemporaryDirectory() as directory, redirect_stdout(output):
             return check_seed(seed, Path(directory)) + Counter(passed=1)
     except Exception:
         print(f"seed {seed} failed:\n{output.getvalue()}{traceback.format_exc(-3)}", flush=True)
         return Counter(failed=1)
+    finally:
+        faulthandler.cancel_dump_traceback_later()
 
 
 def run_seeds(check_seed, description):

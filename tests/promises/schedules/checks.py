@@ -130,7 +130,7 @@ def check_step_equality(job, old, new, first_number):
         old_step, new_step = old.steps.get(number), new.steps.get(number)
         next_step = next((step for n, step in old.steps.items() if n >= number), None)
         arguments, skips = next_step[:2] if next_step else (job.previous_arguments, old.skips)
-        if arguments.get_settings(number) != job.arguments.get_settings(number):
+        if arguments.omit_entries_after(number) != job.arguments.omit_entries_after(number):
             return
         if skips.keys() - new.skips.keys():
             return

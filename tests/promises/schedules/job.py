@@ -1,5 +1,6 @@
 """A job of about 30 steps, so that most changes are near a skip, a tail or the job's end."""
 
+import itertools
 import random
 from collections import Counter
 
@@ -103,13 +104,17 @@ class Job:
 
     def can_cancel_skips(self):
         """Return whether no changed setting has taken effect since the pending skips were made."""
-        parent, stop = self.parent, self.parent.next_number
-        return all(
-            step.arguments.get_settings(n) == skip.arguments.get_settings(n)
-            for number, step in parent.steps.items()
+        steps, skips, _, start, _ = self.parent
+        next_number = next(number for number in itertools.count(start) if number not in skips)
+        if next_number > start and steps[max(steps)].is_last_in_epoch:
+            return False  # That batch has already reported the epoch's end.
+        return not any(
+            step.arguments.omit_entries_after(next_number)
+            != skip.arguments.omit_entries_after(next_number)
+            or checks.has_early_weights(step, number)
+            for number, step in steps.items()
             for key, skip in step.skips.items()
-            for n in range(number + 1)
-            if key >= stop
+            if key >= start
         )
 
     def roll_back(self):

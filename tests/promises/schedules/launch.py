@@ -22,6 +22,13 @@ class Arguments(NamedTuple):
         values = (get_scheduled_value(schedule, number) for schedule in self.schedules.values())
         return (*values, self.sequence_length, self.version)
 
+    def omit_entries_after(self, number):
+        schedules = {
+            name: {key: value for key, value in schedule.items() if key <= number}
+            for name, schedule in self.schedules.items()
+        }
+        return self._replace(schedules=schedules)
+
 
 class Step(NamedTuple):
     arguments: Arguments
