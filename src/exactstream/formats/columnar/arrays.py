@@ -176,7 +176,7 @@ def list_node_lengths(array: pa.Array) -> list[int]:
 
 
 def build_array(
-    data_type: pa.DataType, node_lengths: Iterator[int], buffers: Iterator[memoryview]
+    data_type: pa.DataType, node_lengths: Iterator[int], buffers: Iterator[bytes]
 ) -> pa.Array:
     """Rebuild an array from its `list_node_lengths` and `get_buffers`, without copying."""
     length = next(node_lengths)

@@ -1,9 +1,9 @@
 """Selects a block's extents by column, and opens them. pyarrow is imported only if needed."""
 
 from collections.abc import Callable, Iterator, Sequence
-from functools import cached_property, lru_cache
-from itertools import accumulate, groupby
-from operator import itemgetter
+from functools import cache, cached_property, lru_cache, partial
+from itertools import accumulate, chain, groupby
+from operator import attrgetter, itemgetter
 from typing import TYPE_CHECKING, Any, TypedDict, cast
 
 import msgspec
@@ -21,8 +21,10 @@ from exactstream.formats.base import (
 from exactstream.formats.columnar.layout import (
     BufferColumn,
     ColumnKind,
+    ColumnSchema,
     NarrowListColumn,
     PageChunk,
+    PageColumn,
     ShardSchema,
     StoredColumn,
 )
@@ -35,7 +37,6 @@ from exactstream.formats.columnar.rows import (
 from exactstream.formats.columnar.snappy import decompress_elements
 from exactstream.formats.compressed import thread_state
 from exactstream.formats.row_table import (
-    CODEC,
     ByteRowCodec,
     OpenBlocks,
     get_byte_row_codec,
@@ -49,61 +50,96 @@ if TYPE_CHECKING:
     from exactstream.formats.columnar.parquet_chunks import ChunkReader
 
 _decode_columns = msgspec.msgpack.Decoder(list[StoredColumn]).decode
+_get_form = attrgetter("form")
+_OTHER = ColumnKind.OTHER  # Enum attributes are slow.
 
 
 class _ShardReader:
-    """The parsed schema that files with the same context share."""
+    """Opens the selected columns of all files with one context.
 
-    def __init__(self, context: bytes) -> None:
-        self._schema = msgspec.msgpack.decode(context, type=ShardSchema)
-        self.columns = self._schema.columns
-        self.index_by_name = {column.name: index for index, column in enumerate(self.columns)}
+    Attributes:
+        indices: Those of the selected columns that these files have.
+    """
+
+    def __init__(self, context: bytes, names: Sequence[str] | None, lists_as_numpy: bool) -> None:
+        self._schema = schema = msgspec.msgpack.decode(context, type=ShardSchema)
+        self.index_by_name = known = {column.name: i for i, column in enumerate(schema.columns)}
+        self.indices = [known[name] for name in names or known if name in known]
+        self._selected = {index: schema.columns[index] for index in self.indices}
+        columns = list(self._selected.values())
+        self._get_codec = cache(partial(ColumnarCodec, columns, lists_as_numpy))
         self._chunk_readers: dict[tuple[int, ...], ChunkReader] = {}
 
+    def open_block(self, block: Block, payload: Payload) -> tuple[ColumnarCodec, list[Column]]:
+        stored_columns, row_count = _decode_columns(block.context), block.row_count
+        columns: list[Any] = []
+        pages: list[tuple[int, list[PageChunk], Payload]] = []
+        position = 0
+        for index, schema in self._selected.items():
+            stored = stored_columns[index]
+            data = payload[position : (position := position + stored.extent_count)]
+            if isinstance(stored, PageColumn):
+                pages.append((index, stored.chunks, data))
+                columns.append(None)
+            elif schema.kind is _OTHER:
+                from exactstream.formats.columnar.arrays import build_array
+
+                nodes = iter(stored.node_lengths), iter(_decompress_buffers(schema, stored, data))
+                columns.append(open_arrow_column(build_array(self._fields[index].type, *nodes)))
+            else:
+                buffers = _decompress_buffers(schema, stored, data)
+                columns.append(open_buffer_column(schema, buffers, stored.prefix_size, row_count))
+        if pages:
+            decoded = self._decode_pages(pages, row_count)
+            columns = [column or next(decoded) for column in columns]
+        return self._get_codec(*map(_get_form, columns)), columns
+
     @cached_property
-    def fields(self) -> "list[pa.Field]":
+    def _fields(self) -> "list[pa.Field]":
         import pyarrow as pa
 
         return list(pa.ipc.read_schema(pa.py_buffer(self._schema.arrow_schema)))
 
-    def decode_pages(
-        self, indices: tuple[int, ...], chunks: list[PageChunk], data: Payload, row_count: int
-    ) -> "Iterator[pa.Array]":
+    def _decode_pages(
+        self, pages: list[tuple[int, list[PageChunk], Payload]], row_count: int
+    ) -> Iterator[Column]:
+        """Each of `pages` has a column's index, its chunks and their bytes."""
         import pyarrow as pa
 
-        from exactstream.formats.columnar.arrays import cast_array
+        from exactstream.formats.columnar.arrays import cast_array, get_buffers
         from exactstream.formats.columnar.parquet_chunks import ChunkReader
 
-        fields = [self.fields[index] for index in indices]
-        if indices not in self._chunk_readers:
+        indices, chunks, data = zip(*pages, strict=True)
+        if (reader := self._chunk_readers.get(indices)) is None:
             elements = [self._schema.parquet_elements[index] for index in indices]
-            self._chunk_readers[indices] = ChunkReader(elements, pa.schema(fields))
-        file = self._chunk_readers[indices].open_chunks(chunks, data, row_count)
-        for field, column in zip(fields, file.read(use_threads=False).columns, strict=True):
+            reader = ChunkReader(elements, pa.schema([self._fields[index] for index in indices]))
+            self._chunk_readers[indices] = reader
+        file = reader.open_chunks([*chain(*chunks)], [*chain(*data)], row_count)
+        for index, column in zip(indices, file.read(use_threads=False).columns, strict=True):
             array = column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
-            yield cast_array(array, field.type)
+            array, schema = cast_array(array, self._fields[index].type), self._selected[index]
+            if schema.kind is _OTHER:
+                yield open_arrow_column(array)
+            else:
+                yield open_buffer_column(schema, list(map(bytes, get_buffers(array))), 0, row_count)
 
 
 _load_shard_reader = lru_cache(maxsize=256)(_ShardReader)
 
 
-@lru_cache(maxsize=1024)
-def _get_codec(
-    shard: _ShardReader, indices: Sequence[int], lists_as_numpy: bool, *forms: Any
-) -> ColumnarCodec:
-    return ColumnarCodec([shard.columns[index] for index in indices], forms, lists_as_numpy)
-
-
-def _decompress_buffers(column: BufferColumn, data: Payload) -> list[memoryview]:
-    first = data[0]
+def _decompress_buffers(schema: ColumnSchema, column: BufferColumn, data: Payload) -> list[bytes]:
     if column.zstd_size:
-        first = thread_state.zstd_decompressor.decompress(first, column.zstd_size)
-    view = memoryview(first)
-    buffers = [view[start:stop] for start, stop in column.spans]
+        first = thread_state.zstd_decompressor.decompress(data[0], column.zstd_size)
+    else:
+        first = bytes(data[0])
+    buffers = [first[start:stop] for start, stop in column.spans]
     if column.snappy_size:
         buffers.append(decompress_elements(data[1], column.snappy_size))
     elif column.extent_count == 2:
-        buffers.append(data[1])
+        buffers.append(bytes(data[1]))
+    elif isinstance(column, NarrowListColumn):
+        values = np.frombuffer(buffers[-1], column.stored_dtype)
+        buffers[-1] = values.astype(schema.value_dtype).tobytes()
     return buffers
 
 
@@ -117,45 +153,32 @@ class ColumnarDecoder:
         if self._options.columns is None:
             return block.extents
         bounds = [0, *accumulate(column.extent_count for column in _decode_columns(block.context))]
-        indices = self._select_columns(block.file, _load_shard_reader(block.file.context))
+        indices = self._get_reader(block.file).indices
         return [extent for i in indices for extent in block.extents[bounds[i] : bounds[i + 1]]]
 
     def open_blocks(self, blocks: FetchedBlocks) -> Iterator[OpenBlocks]:
         """Yield a result for each run of blocks with the same schema and columns with nulls."""
-        for codec, group in groupby(self._iterate_columns(blocks), itemgetter(0)):
+        opened = (self._get_reader(block.file).open_block(block, data) for block, data in blocks)
+        for codec, group in groupby(opened, itemgetter(0)):
             yield codec.collect_blocks(map(itemgetter(1), group))
 
     def encode_rows(self, block: Block, payload: Payload) -> list[bytes]:
         """Return a MessagePack map of each row's selected columns, in the file's column order."""
-        decoder = ColumnarDecoder(ReadOptions(self._options.columns, lists_as_numpy=True))
-        rows = next(decoder.open_blocks([(block, payload)])).rows
-        codec = rows[CODEC][0]
-        columns = dict(zip(codec.names, codec.decode_columns(rows)[0], strict=True))
-        names = sorted(
-            columns, key=_load_shard_reader(block.file.context).index_by_name.__getitem__
-        )
+        codec, opened = (reader := self._get_reader(block.file)).open_block(block, payload)
+        values, _ = codec.decode_columns(codec.collect_blocks([opened]).rows, lists_as_numpy=True)
+        columns = dict(zip(codec.names, values, strict=True))
+        names = sorted(columns, key=reader.index_by_name.__getitem__)
         return [encode_value({n: columns[n][i] for n in names}) for i in range(block.row_count)]
 
     def get_copy_codec(self, file: FileRecord) -> ByteRowCodec:
-        indices = list(self._select_columns(file, _load_shard_reader(file.context)))
+        indices = self._get_reader(file).indices
         return get_byte_row_codec(_compile_row_decoder(self._options, indices == sorted(indices)))
 
-    def _iterate_columns(
-        self, blocks: FetchedBlocks
-    ) -> Iterator[tuple[ColumnarCodec, list[Column]]]:
-        """Yield each block's codec and its selected columns."""
-        lists_as_numpy, get_form = self._options.lists_as_numpy, itemgetter(0)
-        for block, payload in blocks:
-            shard = _load_shard_reader(block.file.context)
-            indices = self._select_columns(block.file, shard)
-            columns = _open_columns(shard, indices, block, payload)
-            yield _get_codec(shard, indices, lists_as_numpy, *map(get_form, columns)), columns
-
-    def _select_columns(self, file: FileRecord, shard: _ShardReader) -> range | tuple[int, ...]:
-        if self._options.columns is None:
-            return range(len(shard.columns))
-        check_columns(self._options.columns, shard.index_by_name, file.path)
-        return tuple([shard.index_by_name[name] for name in self._options.columns])
+    def _get_reader(self, file: FileRecord) -> _ShardReader:
+        options = self._options
+        reader = _load_shard_reader(file.context, options.columns, options.lists_as_numpy)
+        check_columns(options.columns, reader.index_by_name, file.path)
+        return reader
 
 
 @lru_cache(maxsize=256)
@@ -177,43 +200,3 @@ def _compile_row_decoder(options: ReadOptions, is_in_file_order: bool) -> Callab
         return {name: row[name] for name in names}
 
     return decode_row if is_in_file_order else decode_reordered_row
-
-
-def _open_columns(
-    shard: _ShardReader, indices: Sequence[int], block: Block, payload: Payload
-) -> list[Column]:
-    """Open the columns at `indices` of one block, whose extents `payload` holds in that order."""
-    stored_columns, row_count = _decode_columns(block.context), block.row_count
-    columns: dict[int, Column] = {}
-    chunks: list[PageChunk] = []
-    pages: Payload = []
-    position = 0
-    for index in indices:
-        stored, schema = stored_columns[index], shard.columns[index]
-        data = payload[position : (position := position + stored.extent_count)]
-        if not isinstance(stored, BufferColumn):
-            chunks += stored.chunks
-            pages += data
-        elif schema.kind is ColumnKind.OTHER:
-            from exactstream.formats.columnar.arrays import build_array
-
-            data = list(map(bytes, data))  # pyarrow needs aligned buffers.
-            nodes = iter(stored.node_lengths), iter(_decompress_buffers(stored, data))
-            columns[index] = open_arrow_column(build_array(shard.fields[index].type, *nodes))
-        else:
-            buffers = _decompress_buffers(stored, data)
-            if isinstance(stored, NarrowListColumn):
-                values = np.frombuffer(buffers[-1], stored.stored_dtype)
-                buffers[-1] = values.astype(schema.value_dtype).view(np.uint8).data
-            columns[index] = open_buffer_column(schema, buffers, stored.prefix_size, row_count)
-    if chunks:
-        from exactstream.formats.columnar.arrays import get_buffers
-
-        page_indices = tuple(index for index in indices if index not in columns)
-        arrays = shard.decode_pages(page_indices, chunks, pages, row_count)
-        for index, array in zip(page_indices, arrays, strict=True):
-            if (schema := shard.columns[index]).kind is ColumnKind.OTHER:
-                columns[index] = open_arrow_column(array)
-            else:
-                columns[index] = open_buffer_column(schema, get_buffers(array), 0, row_count)
-    return [columns[index] for index in indices]

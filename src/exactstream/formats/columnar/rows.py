@@ -6,11 +6,11 @@ which saves the import of pyarrow at resume.
 
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
-from functools import partial
-from itertools import accumulate, pairwise
+from itertools import accumulate, pairwise, repeat
 from typing import TYPE_CHECKING, Any, TypeAlias
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 from exactstream.formats.columnar.layout import ColumnKind, ColumnSchema
@@ -27,21 +27,30 @@ from exactstream.formats.value_encoding import create_value_decoder, encode_valu
 if TYPE_CHECKING:
     import pyarrow as pa
 
-Buffers: TypeAlias = Sequence[memoryview]
+Buffers: TypeAlias = Sequence[bytes]
 """An array's buffers in the order of `pyarrow.Array.buffers`. An absent buffer is empty."""
-
-Column: TypeAlias = tuple[tuple[ColumnKind, bool], Any, Any]
-"""One column of one block: its form, its values, and each row's validity or None.
-
-The form is its kind and whether it has nulls. The values are the bytes of numbers, or else
-`ByteValues`. Those of `ColumnKind.OTHER` come from `encode_value`."""
 
 # Enum attributes are slow.
 _NUMBER, _STRING, _NUMBER_LIST = ColumnKind.NUMBER, ColumnKind.STRING, ColumnKind.NUMBER_LIST
-_OFFSET_FORMATS: dict[str, Any] = {"<i4": "i", "<i8": "q"}
+_VALUE_DECODERS = (create_value_decoder(arrays_as_lists=True), create_value_decoder())
 
 
-def _unpack_validity(bitmap: memoryview) -> NDArray[np.bool_]:
+class Column(Struct, gc=False):
+    """One column of one block. The values of `ColumnKind.OTHER` come from `encode_value`.
+
+    Attributes:
+        form: Its kind, and whether it has nulls.
+        data, offsets, prefix_size: The `ByteValues`. Numbers have no offsets.
+    """
+
+    form: tuple[ColumnKind, bool]
+    validity: Any
+    data: bytes
+    offsets: Any = None
+    prefix_size: int = 0
+
+
+def _unpack_validity(bitmap: bytes) -> NDArray[np.bool_]:
     return np.unpackbits(np.frombuffer(bitmap, np.uint8), bitorder="little").view(np.bool_)
 
 
@@ -56,17 +65,16 @@ def open_buffer_column(
     validity = _unpack_validity(buffers[0])[:row_count] if buffers[0] else None
     form = schema.kind, validity is not None
     if schema.kind is _NUMBER:
-        return form, buffers[1][: row_count * int(schema.value_dtype[2])].tobytes(), validity
+        return Column(form, validity, buffers[1][: row_count * int(schema.value_dtype[2])])
     if schema.list_size:
-        offsets: Any = range(0, (row_count + 1) * schema.list_size, schema.list_size)
+        offsets = np.arange(row_count + 1) * schema.list_size
     else:
-        offsets = buffers[1][: (row_count + 1) * int(schema.offset_dtype[2])]
-        offsets = offsets.cast(_OFFSET_FORMATS[schema.offset_dtype])
+        offsets = np.frombuffer(buffers[1], schema.offset_dtype, row_count + 1)
     if schema.kind is not _NUMBER_LIST:
-        return form, (bytes(buffers[-1]), offsets, prefix_size), validity
+        return Column(form, validity, buffers[-1], offsets, prefix_size)
     if not buffers[-2]:
-        offsets = np.array(offsets, np.int64) * int(schema.value_dtype[2])
-        return form, (bytes(buffers[-1]), offsets, 0), validity
+        byte_offsets = offsets.astype(np.int64) * int(schema.value_dtype[2])
+        return Column(form, validity, buffers[-1], byte_offsets)
     elements = np.frombuffer(buffers[-1], schema.value_dtype, offsets[-1])
     is_valid = _unpack_validity(buffers[-2])
     parts = [(elements[start:stop], is_valid[start:stop]) for start, stop in pairwise(offsets)]
@@ -84,7 +92,8 @@ def open_arrow_column(array: "pa.Array") -> Column:
 
 def _encode_column(values: Iterable[Any]) -> Column:
     parts = list(map(encode_value, values))
-    return (ColumnKind.OTHER, False), (b"".join(parts), [0, *accumulate(map(len, parts))], 0), None
+    offsets = [0, *accumulate(map(len, parts))]
+    return Column((ColumnKind.OTHER, False), None, b"".join(parts), offsets)
 
 
 def _create_dicts(names: list[str], columns: list[list[Any]]) -> list[Any]:
@@ -104,14 +113,10 @@ class ColumnarCodec:
     """The `RowCodec` of the blocks whose columns have the same schemas and forms."""
 
     def __init__(
-        self,
-        schemas: Sequence[ColumnSchema],
-        forms: Sequence[tuple[ColumnKind, bool]],
-        lists_as_numpy: bool,
+        self, schemas: Sequence[ColumnSchema], lists_as_numpy: bool, *forms: tuple[ColumnKind, bool]
     ) -> None:
         self.names = [schema.name for schema in schemas]
         self._lists_as_numpy = lists_as_numpy
-        self._decode_value = create_value_decoder(arrays_as_lists=not lists_as_numpy)
         # Codecs share the arrays of a `RowTable` whose keys are equal.
         types = [schema.value_dtype if schema.kind is _NUMBER else "bytes" for schema in schemas]
         keys = [f"{name} {types[:index].count(name)}" for index, name in enumerate(types)]
@@ -121,29 +126,32 @@ class ColumnarCodec:
         rows, columns = RowTable(), list(zip(*blocks, strict=True))
         byte_counts = np.zeros(len(columns[0]), np.int64)
         for (key, schema, (kind, has_nulls)), parts in zip(self._columns, columns, strict=True):
-            _, values, validities = zip(*parts, strict=True)
             if kind is _NUMBER:
-                rows[key] = np.frombuffer(b"".join(values), schema.value_dtype)
+                data = b"".join([part.data for part in parts])
+                rows[key] = np.frombuffer(data, schema.value_dtype)
             else:
+                values = [(part.data, part.offsets, part.prefix_size) for part in parts]
                 rows.update((opened := concatenate_values(values, key)).rows)
                 byte_counts += opened.byte_counts
             if has_nulls:
-                rows[f"{key} validity"] = np.concatenate(validities)
+                rows[f"{key} validity"] = np.concatenate([part.validity for part in parts])
         rows[CODEC] = np.array([self]).repeat(len(rows[key]))
         return OpenBlocks(rows, byte_counts)
 
     def decode_rows(self, rows: RowTable) -> DecodedRows:
-        columns, errors = self.decode_columns(rows)
+        columns, errors = self.decode_columns(rows, self._lists_as_numpy)
         results = _create_dicts(self.names, columns)
         for index in errors:
             results[index] = None
         return results, errors
 
-    def decode_columns(self, rows: RowTable) -> tuple[list[list[Any]], dict[int, Exception]]:
+    def decode_columns(
+        self, rows: RowTable, lists_as_numpy: bool
+    ) -> tuple[list[list[Any]], dict[int, Exception]]:
         """Return the columns, with exceptions for invalid values, and each row's first error."""
         columns, row_errors = [], dict[int, Exception]()
         for key, schema, (kind, has_nulls) in self._columns:
-            values, errors = self._decode_column(rows, key, kind, schema.value_dtype)
+            values, errors = _decode_column(rows, key, kind, schema.value_dtype, lists_as_numpy)
             for index, error in errors.items():
                 if kind is _STRING and isinstance(error, UnicodeDecodeError):
                     error.reason += f" (column {schema.name!r})"
@@ -154,13 +162,18 @@ class ColumnarCodec:
             columns.append(values)
         return columns, row_errors
 
-    def _decode_column(self, rows: RowTable, key: str, kind: ColumnKind, dtype: str) -> DecodedRows:
-        if kind is _NUMBER:
-            return rows[key].tolist(), {}
-        values: Iterable[Any] = rows.iterate_bytes(key)
-        if kind in (_STRING, ColumnKind.OTHER):
-            return map_values(bytes.decode if kind is _STRING else self._decode_value, values)
-        if kind is _NUMBER_LIST:
-            arrays = map(partial(np.frombuffer, dtype=np.dtype(dtype)), values)
-            values = [array.copy() if self._lists_as_numpy else array.tolist() for array in arrays]
-        return list(values), {}
+
+def _decode_column(
+    rows: RowTable, key: str, kind: ColumnKind, dtype: str, lists_as_numpy: bool
+) -> DecodedRows:
+    if kind is _NUMBER:
+        return rows[key].tolist(), {}
+    values: Iterable[Any] = rows.iterate_bytes(key)
+    if kind is _STRING:
+        return map_values(bytes.decode, values)
+    if kind is ColumnKind.OTHER:
+        return map_values(_VALUE_DECODERS[lists_as_numpy], values)
+    if kind is _NUMBER_LIST:
+        arrays = map(np.frombuffer, values, repeat(np.dtype(dtype)))
+        values = [array.copy() if lists_as_numpy else array.tolist() for array in arrays]
+    return list(values), {}

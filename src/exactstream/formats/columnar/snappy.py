@@ -5,6 +5,8 @@ decoding can start at a fragment. The format does not promise this. `SnappyPage`
 every fragment alone and compares the result with the sequential output.
 """
 
+import io
+
 import cramjam
 
 from exactstream.formats.columnar.thrift import ThriftReader, encode_varint
@@ -15,9 +17,11 @@ _MAX_INLINE_LITERAL_BYTES = 60
 _MAX_ATTEMPT_COUNT = 8
 
 
-def decompress_elements(elements: bytes | memoryview, decoded_size: int) -> memoryview:
+def decompress_elements(elements: bytes | memoryview, decoded_size: int) -> bytes:
     """Decode a run of Snappy elements, which lacks the length preamble of a whole stream."""
-    return memoryview(cramjam.snappy.decompress_raw(encode_varint(decoded_size) + elements))
+    output = io.BytesIO(bytes(decoded_size))  # Its `getvalue` makes no copy.
+    cramjam.snappy.decompress_raw_into(encode_varint(decoded_size) + elements, output.getbuffer())
+    return output.getvalue()
 
 
 def _parse_element(stream: bytes, offset: int) -> tuple[int, int]:
@@ -106,4 +110,4 @@ class SnappyPage:
             decoded = decompress_elements(self._stream[offset:end_offset], len(expected))
         except cramjam.DecompressionError:
             return False
-        return decoded.tobytes() == expected
+        return decoded == expected
