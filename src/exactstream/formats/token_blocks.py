@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from functools import lru_cache
-from itertools import groupby
 from typing import Any
 
 import msgspec
@@ -18,9 +17,11 @@ from exactstream.formats.base import (
     IntArray,
     Payload,
 )
-from exactstream.formats.row_table import DATA, ByteRowCodec, RowTable
+from exactstream.formats.row_table import DATA, ByteRowCodec, RowTable, create_object_array
 from exactstream.formats.sized_rows import SampleDecoder, check_columns, decode_offsets
 from exactstream.formats.token_options import MAX_TOKEN_ID, TokenFileOptions
+from exactstream.order.ragged import encode_runs
+from exactstream.order.shuffle import compute_offsets
 from exactstream.order.token_rows import (
     BUFFER_INDEX,
     BYTE_OFFSET,
@@ -71,27 +72,34 @@ class TokenLayout(ByteRowCodec):
             offsets = np.append(np.arange(0, token_count, row_length), token_count)
         else:
             is_bound = np.empty(token_count + 1, bool)
-            is_bound[1:] = np.frombuffer(data, self.dtype) == self._options.eos_token_id
+            np.equal(np.frombuffer(data, self.dtype), self._options.eos_token_id, is_bound[1:])
             is_bound[0] = is_bound[-1] = True
             offsets = is_bound.nonzero()[0]
         offsets *= self.dtype.itemsize
         return offsets
 
     def inspect_rows(self, rows: RowTable) -> NDArray[np.int32]:
-        """Return each row's `_TOKEN_INFO`. The last token of an empty row is arbitrary."""
-        info, size, stop = np.zeros((rows.row_count, 2), np.int32), self.dtype.itemsize, 0
+        """Return each row's `_TOKEN_INFO`. The last token of an empty row is arbitrary.
+
+        This also replaces each block with a `memoryview`, whose slices need no copy.
+        """
+        info, size = np.zeros((rows.row_count, 2), np.int32), self.dtype.itemsize
+        offsets = np.maximum(rows.get_ranges()[:, 1].astype(np.int64) - size, 0)
+        _, counts = encode_runs(np.frombuffer(rows[DATA].tobytes(), np.intp))  # By identity.
+        bounds = compute_offsets(counts).tolist()
+        views = [memoryview(data) for data in rows[DATA][bounds[:-1]]]
+        rows[DATA] = create_object_array(views).repeat(counts)
         if not self.dtype.isnative:
             return info
         if self._checks_minimum or self._checks_maximum:
             tokens = np.frombuffer(b"".join(rows.iterate_bytes()), self.dtype)
             if self._find_invalid_token(tokens) is not None:
                 return info
-        offsets = rows.get_ranges()[:, 1].astype(np.int64) - size
-        info[:, 0] = ord(self.dtype.char)
-        for data, group in groupby(rows[DATA].tolist()):
-            data, part = data or bytes(size), slice(stop, stop := stop + len(list(group)))
-            tokens = np.ndarray(len(data) - size + 1, self.dtype, data, 0, 1)  # One at every byte.
-            info[part, 1] = tokens[offsets[part] % len(tokens)]
+        info[:, 0], last_tokens = ord(self.dtype.char), info[:, 1]
+        for view, part in zip(views, map(slice, bounds, bounds[1:]), strict=True):
+            if view:  # A copy does not align its rows, so this array has a token at every byte.
+                tokens = np.ndarray(len(view) - size + 1, self.dtype, view, 0, 1)
+                last_tokens[part] = tokens[offsets[part]]
         return info
 
     def _decode_tokens(self, data: bytes) -> dict[str, Any]:
