@@ -1,4 +1,4 @@
-"""Token checksums, sequence attributes and matrix memory that are created or reused later."""
+"""Token checksums and sequence attributes, which are created at their first use."""
 
 import copy
 import dataclasses
@@ -59,16 +59,6 @@ def test_checkpoint_of_stored_tokens_identifies_the_changed_rows(tmp_path, has_p
     assert {row.row_id for row in iterate_bad_rows(tmp_path / "job")} == changed_ids
     rows = reassemble_rows(sequences)
     assert all(rows[i] == list(documents[i]) for i in partial_ids - changed_ids)
-
-
-def test_a_kept_view_prevents_the_reuse_of_its_matrix(tmp_path):
-    index, views, copies = index_documents(tmp_path, generate_documents(2000)), [], []
-    with Loader(index, **JOB, prefetch_rows=0) as loader:
-        for batch in loader:
-            if batch.step % 10 == 0:
-                views.append(batch.rows[0].token_ids[1:].data)
-                copies.append(views[-1].tolist())
-    assert [view.tolist() for view in views] == copies
 
 
 @pytest.mark.parametrize(

@@ -72,7 +72,7 @@ class TokenLayout(ByteRowCodec):
             offsets = np.append(np.arange(0, token_count, row_length), token_count)
         else:
             is_bound = np.empty(token_count + 1, bool)
-            np.equal(np.frombuffer(data, self.dtype), self._options.eos_token_id, is_bound[1:])
+            np.equal(np.frombuffer(data, self.dtype), self._options.eos_token_id or 0, is_bound[1:])
             is_bound[0] = is_bound[-1] = True
             offsets = is_bound.nonzero()[0]
         offsets *= self.dtype.itemsize

@@ -1,7 +1,5 @@
 """Fixed-length token sequences, and how they are built from parts of rows."""
 
-import weakref
-from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise, repeat
@@ -13,7 +11,7 @@ from numpy.typing import NDArray
 from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.order.state import PackingSettings
 from exactstream.order.token_fields import IGNORED_LABEL, SequenceFields, build_fields
-from exactstream.order.token_rows import NO_TOKENS, TokenArray, TokenRows
+from exactstream.order.token_rows import TokenArray, TokenRows
 
 _NO_TOKEN_ID = IGNORED_LABEL  # A token with this ID would be no target either.
 
@@ -191,32 +189,13 @@ class Fragments(NamedTuple):
     spans: IntArray  # The `TokenRows.spans` of the whole rows.
 
 
-class MatrixPool:
-    """Reuses the memory of a token matrix once no array refers to it.
-
-    glibc returns large blocks to the kernel, which clears them again for the next matrix.
-    """
-
-    def __init__(self) -> None:
-        self._free_arrays: deque[TokenArray] = deque(maxlen=2)
-
-    def create_matrix(self, row_count: int, column_count: int) -> TokenArray:
-        size = row_count * column_count
-        memory = self._free_arrays.pop() if self._free_arrays else NO_TOKENS
-        if not size <= len(memory) <= 1.5 * size:
-            memory = np.empty(size, np.int32)
-        tokens = np.frombuffer(memory.data, np.int32, size)  # All views have this as their base.
-        weakref.finalize(tokens, self._free_arrays.append, memory).atexit = False
-        return tokens.reshape(row_count, column_count)
-
-
 def build_sequences(
-    buffers: NDArray[Any], fragments: Fragments, packing: PackingSettings, pool: MatrixPool
+    buffers: NDArray[Any], fragments: Fragments, packing: PackingSettings
 ) -> PackedSequences:
     """Copy at least one fragment into a new matrix, and add the separators and the padding."""
     rows = TokenRows(buffers, fragments.spans)
     offsets = compute_offsets(np.bincount(fragments.sequence_indices))
-    token_ids = pool.create_matrix(len(offsets) - 1, packing.sequence_length + 1)
+    token_ids = np.empty((len(offsets) - 1, packing.sequence_length + 1), np.int32)
     output, starts = token_ids.ravel(), fragments.token_offsets
     targets = fragments.sequence_indices * token_ids.shape[1] + fragments.sequence_offsets
     ends = fragments.sequence_offsets + fragments.lengths

@@ -17,7 +17,7 @@ from exactstream.order.buffers import (
     RowResults,
     TakenItems,
 )
-from exactstream.order.packing import Fragments, MatrixPool, PackedSequences, build_sequences
+from exactstream.order.packing import Fragments, PackedSequences, build_sequences
 from exactstream.order.queues import TOKEN_OFFSET, QueueTable
 from exactstream.order.ragged import expand_ranges
 from exactstream.order.shuffle import IntArray, compute_offsets
@@ -49,7 +49,6 @@ class TokenBuffer(ResultBuffer):
         super().__init__(queues, source_count, withheld_rows)
         self.item_length = packing.sequence_length
         self._packing = packing
-        self._pool = MatrixPool()
         self._separator_length = int(packing.separator_token_id is not None)
         self._checksums: NDArray[Any] = np.zeros(0, object)  # By value; 0 until it is needed.
 
@@ -143,7 +142,7 @@ class TokenBuffer(ResultBuffer):
         if self.withheld_rows and selected[:, _WITHHELD_COUNT].any():
             sources = self._queues.source_indices[queue_ids[sequences]]
             fragments = self.withheld_rows.expand_fragments(sources, fragments)
-        packed = build_sequences(self._values, fragments, packing, self._pool)
+        packed = build_sequences(self._values, fragments, packing)
         self._queues.token_checksums.put(queue_ids, packed.last_checksums)
         return packed, packed.fragments[packed.fragment_offsets[:-1], 0], stops
 

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from itertools import pairwise
 from operator import attrgetter, getitem
-from typing import Any, NamedTuple, cast
+from typing import Any, NamedTuple
 
 import numpy as np
 import xxhash
@@ -72,24 +72,15 @@ class DeferredChecksum(Struct, gc=False):
     """The token checksum of a stored row, which `int` computes. Only checkpoints and skips do."""
 
     row_id: int
-    buffer: Any
+    data: bytes  # A copy, so that a batch which the user keeps does not keep whole blocks.
     type_code: int
-    byte_offset: int
-    token_count: int
     value: int = 0
 
     def __int__(self) -> int:
         if not self.value:
-            tokens = _load_tokens(self.buffer, self.type_code, self.byte_offset, self.token_count)
-            self.value = compute_token_checksum(self.row_id, tokens)
+            tokens = np.frombuffer(self.data, _DTYPES[self.type_code])
+            self.value = compute_token_checksum(self.row_id, tokens.astype(np.int32, copy=False))
         return self.value
-
-
-def _load_tokens(buffer: Any, type_code: int, byte_offset: int, token_count: int) -> TokenArray:
-    if type_code <= ARRAY_TYPE:
-        return cast(TokenArray, buffer)
-    tokens = np.frombuffer(buffer, _DTYPES[type_code], token_count, byte_offset)
-    return tokens.astype(np.int32, copy=False)
 
 
 class TokenRows(NamedTuple):
@@ -130,16 +121,24 @@ class TokenRows(NamedTuple):
 
     def get_row(self, index: int) -> TokenArray:
         """Return a row as a 32-bit or structured array, which may be a view."""
-        buffer_index, *span = self.spans[index].tolist()
-        return _load_tokens(self.buffers[buffer_index], *span)
+        buffer_index, type_code, offset, count = self.spans[index].tolist()
+        tokens: TokenArray = self.buffers[buffer_index]
+        if type_code <= ARRAY_TYPE:
+            return tokens
+        return np.frombuffer(tokens, _DTYPES[type_code], count, offset).astype(np.int32, copy=False)
 
     def create_checksums(self, row_ids: IntArray) -> NDArray[Any]:
-        """Return each row's `DeferredChecksum`. An array is hashed now, so that it can be freed."""
-        buffers, spans = self.buffers.take(self.spans[:, BUFFER_INDEX]), self.spans.T[TYPE_CODE:]
-        objects = map(DeferredChecksum, row_ids.tolist(), buffers.flat, *spans.tolist())
-        checksums, is_array = np.fromiter(objects, object, len(row_ids)), self.is_array
-        checksums[is_array] = checksums[is_array].astype(np.int64)
-        return checksums
+        """Return the checksum of each array, and the `DeferredChecksum` of each stored row."""
+        indices, types, starts, counts = self.spans.T
+        stops = starts + counts * ITEM_SIZES[types]
+        columns = (c.tolist() for c in (row_ids, self.buffers[indices], types, starts, stops))
+        checksums = [
+            DeferredChecksum(row_id, bytes(buffer[start:stop]), type_code)
+            if type_code > ARRAY_TYPE
+            else compute_token_checksum(row_id, buffer)
+            for row_id, buffer, type_code, start, stop in zip(*columns, strict=True)
+        ]
+        return np.fromiter(checksums, object, len(checksums))
 
     def copy_tokens(
         self, starts: IntArray, counts: IntArray, output: TokenArray, output_offsets: IntArray

@@ -1,6 +1,6 @@
 """Compares gathers by memory address with the slices of `TokenRows.copy_tokens`, in a running job.
 
-    python -m experiments.token_gather INDEX_LOCATION
+    python -m experiments.token_path.gather INDEX_LOCATION
 
 The index must hold uint16 token files whose rows end with the token 50256. Successive calls rotate
 through the variants. See journal/token-path.md.
