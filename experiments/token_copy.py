@@ -14,9 +14,9 @@ from itertools import cycle, islice, pairwise
 from operator import getitem
 
 import numpy as np
+from exactstream.reading.row_batch import TokenRows, create_object_array
 
 from exactstream import Loader, PackingOptions
-from exactstream.reading.row_batch import TokenRows, create_object_array
 
 
 def iterate_slices(starts, counts):

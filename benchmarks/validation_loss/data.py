@@ -17,6 +17,7 @@ import zstandard
 from benchmarks.harness.text import generate_lengths
 from exactstream import Loader, PackingOptions, build_index
 from exactstream.index import open_index
+from exactstream.index.shuffled import groups
 
 _BATCH_SIZE = 32
 _STEP_COUNT = 15_360
@@ -65,7 +66,7 @@ def index_corpus(variant: str, directory: Path, *, is_copied: bool) -> str:
     with (  # By default, a corpus this small gets other segments, and one group of all files.
         patch("exactstream.index.publish.MAX_SEGMENT_COUNT", _SEGMENT_COUNT),
         patch("exactstream.index.publish._MIN_COPY_SEGMENT_COUNT", _SEGMENT_COUNT),
-        patch("exactstream.index.shuffled.groups.MAX_GROUP_FILE_COUNT", 64),
+        patch("exactstream.index.shuffled.groups.MAX_GROUP_FILE_COUNT", groups.GROUP_FILE_COUNT),
     ):
         summary = build_index(
             directory / "data", directory / "index", block_bytes=_BLOCK_BYTES, process_count=1

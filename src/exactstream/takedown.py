@@ -99,12 +99,19 @@ def remove_copies(
         builds = resources.enter_context(open_builds(store, index_location, storage_options))
         scope = select_scope(store, builds, paths, sort_row_ids(row_ids), fingerprint)
         with lock_takedowns(store, scope.description):
-            names, prefixes = erase_content(store, scope.tombstones, scope.sidecars)
+            names, prefixes = erase_content(
+                store, scope.tombstones, scope.sidecars, scope.manifests
+            )
             store_prefixes, redacted_urls = {store: [*prefixes, *scope.sidecar_prefixes]}, []
             for checkpoint_store in checkpoint_stores:
                 urls, store_prefixes[checkpoint_store] = _redact_store(checkpoint_store, scope)
                 redacted_urls += urls
         original_files, warnings = scope.find_original_files()
+        if targets := scope.list_move_targets():
+            warnings.append(
+                f"the rows may have moved to {len(targets)} other file(s), such as {targets[:10]}, "
+                "which keep them; take those down too"
+            )
         report = TakedownReport(
             names,
             redacted_urls,

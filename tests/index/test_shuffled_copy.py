@@ -65,7 +65,8 @@ def list_copy_objects(directory):
 
 @pytest.fixture(autouse=True)
 def use_small_groups_and_batches(monkeypatch):
-    monkeypatch.setattr(groups, "MAX_GROUP_FILE_COUNT", 64)
+    for name in ("GROUP_FILE_COUNT", "MAX_GROUP_FILE_COUNT"):
+        monkeypatch.setattr(groups, name, 64)
     for module in (groups, writer):
         monkeypatch.setattr(module, "MAX_BATCH_BYTES", 600_000)
 

@@ -206,6 +206,15 @@ def test_build_refuses_moved_rows_of_a_takedown(move):
         rebuild_index(always_copy=True)
 
 
+def test_takedown_after_a_move_names_the_files_that_keep_the_rows():
+    rebuild_index(always_copy=True)
+    write_files({"a.jsonl": []} | MOVES["split"])
+    rebuild_index(always_copy=True)
+    (warning,) = remove_copies("index", paths=["a.jsonl", "x.parquet"]).warnings
+    assert "['y.parquet']" in warning
+    assert not remove_copies("index", paths=["a.jsonl", *MOVES["split"]]).warnings
+
+
 @pytest.mark.parametrize("extension", ["mds", "tar", "bin"])
 def test_rows_are_found_in_sample_and_token_formats(extension):
     texts, path = [row["text"].encode() for row in A[:300]], Path(f"data/x.{extension}")

@@ -3,10 +3,13 @@
 import argparse
 from contextlib import suppress
 
+import numpy as np
+
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.cli.checkpoint_location import open_location
 from exactstream.errors import ConfigurationError, StorageError
 from exactstream.index import Index
+from exactstream.index.takedown_scope import identify_rows
 from exactstream.order.state import DEFAULT_SOURCE_NAME
 
 
@@ -30,13 +33,12 @@ def select_build(arguments: argparse.Namespace, latest_index: Index, source_name
     else:
         with suppress(ConfigurationError, StorageError):  # HTTP has no listing.
             builds += [index for index in latest_index.list_builds() if index is not latest_index]
-    builds[1:] = [index for index in builds[1:] if arguments.row < index.row_count]
-    if len(builds) > 1 and len({_identify_row(index, arguments.row) for index in builds}) > 1:
-        raise ConfigurationError(
-            f"row ID {arguments.row} is another row in each of the builds "
-            f"{[index.fingerprint for index in builds]}; pass the job's --checkpoint-location and "
-            f"--source name, or --fingerprint. The latest build is {latest_index.fingerprint}"
+    if any(arguments.row < index.row_count for index in builds[1:]):
+        remedy = (
+            "pass the job's --checkpoint-location and --source name, or --fingerprint. The latest "
+            f"build is {latest_index.fingerprint}"
         )
+        identify_rows(builds, np.array([arguments.row]), remedy)
     return builds[0]
 
 
@@ -54,9 +56,3 @@ def _read_job_fingerprints(arguments: argparse.Namespace, source_name: str) -> l
     raise ConfigurationError(
         f"{store.location} has no checkpoint with the source {source_name!r}; pass --fingerprint"
     )
-
-
-def _identify_row(index: Index, row_id: int) -> tuple[int, int]:
-    """Return the ID of the row's file, and the row's index in it."""
-    (path,), row_indices = index.locate_rows([row_id])
-    return next(f.file_id for f in index.list_files() if f.path == path), row_indices.item()

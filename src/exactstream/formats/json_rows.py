@@ -5,7 +5,6 @@ from __future__ import annotations
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from io import BytesIO
-from itertools import pairwise
 from typing import Any
 
 import msgspec
@@ -211,22 +210,28 @@ class JsonLinesDecoder:
 
     def extract_lines(self, block: Block, payload: Payload) -> list[bytes]:
         """Return the bytes of each row of a payload."""
-        text, offsets = self._locate_lines(block, payload)
-        return [text[start:stop] for start, stop in pairwise(np.asarray(offsets).tolist())]
+        lines = split_lines(self._extract_rows(block, payload), needs_stripping=False)
+        _check_row_count(block, len(lines))
+        return lines
 
     def _locate_lines(self, block: Block, payload: Payload) -> tuple[bytes, Any]:
         """Return the block's rows as one text, and each row's offset followed by the length."""
+        offsets = _find_line_offsets(text := self._extract_rows(block, payload), block.row_count)
+        _check_row_count(block, len(offsets) - 1)
+        return text, offsets
+
+    def _extract_rows(self, block: Block, payload: Payload) -> bytes:
         layout = _decode_layout(block.context) if block.context else _DEFAULT_LAYOUT
         text = self._extract_text(block, layout, payload) if self._extract_text else payload[0]
-        if layout.needs_stripping:
-            text = b"".join(split_lines(text))
-        offsets = _find_line_offsets(text, block.row_count)
-        if (row_count := len(offsets) - 1) != block.row_count:
-            raise DataError(
-                f"the block at row {block.first_row_index} of {block.path} has {row_count} rows, "
-                f"expected {block.row_count}"
-            )
-        return text, offsets
+        return b"".join(split_lines(text)) if layout.needs_stripping else text
+
+
+def _check_row_count(block: Block, row_count: int) -> None:
+    if row_count != block.row_count:
+        raise DataError(
+            f"the block at row {block.first_row_index} of {block.path} has {row_count} rows, "
+            f"expected {block.row_count}"
+        )
 
 
 def _find_line_offsets(text: bytes, expected_line_count: int) -> Any:

@@ -59,8 +59,11 @@ class LoadedPage:
 
     __slots__ = ("_page", "_stored_position", "_table", "row_counts")
 
-    def __init__(self, page: IndexPage, stored_position: int) -> None:
-        row_counts, *columns = unpack_columns(page)
+    def __init__(
+        self, page: IndexPage, stored_position: int, blocks: "IntArray | None" = None
+    ) -> None:
+        """`blocks` replaces `page.columns` with the argument of `pack_columns`."""
+        row_counts, *columns = unpack_columns(page) if blocks is None else blocks.T
         self._page = replace(page, row_counts=[], record_sizes=[], columns=[])
         self._stored_position = stored_position
         table = np.stack([row_counts.cumsum(), columns[0].cumsum(), *columns], axis=1)

@@ -41,8 +41,8 @@ from exactstream.index.listing import DataFile
 from exactstream.index.pages import COLUMN_COUNT, describe_block
 from exactstream.index.row_digests import RowHasher
 from exactstream.index.row_samples import write_samples
-from exactstream.index.temporary_files import open_temporary_file
 from exactstream.storage import Location, ObjectChangedError, StorageOptions, Store, open_object
+from exactstream.storage.temporary_file import open_temporary_file
 from exactstream.threads import map_requests
 
 SCAN_DIRECTORY = "scans"

@@ -5,7 +5,7 @@ from contextlib import closing, contextmanager
 
 from exactstream.errors import CoordinationError, StorageError
 from exactstream.index import layout
-from exactstream.index.shuffled.objects import read_group_manifests
+from exactstream.index.shuffled.objects import GroupManifest, read_group_manifests
 from exactstream.index.shuffled.tombstones import (
     GroupObjects,
     StoredRow,
@@ -39,10 +39,12 @@ def lock_takedowns(store: Store, description: str) -> Iterator[None]:
     store.delete_objects([layout.TAKEDOWN_LOCK_NAME])
 
 
-def _find_objects(store: Store, rows: Tombstones) -> dict[str, tuple[GroupObjects, int]]:
+def _find_objects(
+    manifests: Sequence[GroupManifest], rows: Tombstones
+) -> dict[str, tuple[GroupObjects, int]]:
     """Return the group and number of each object for `rows`, by name. It need not exist."""
     targets = {}
-    for group, files in read_group_manifests(store):
+    for group, files in manifests:
         if any(file.file_id in rows for file in files):
             objects = GroupObjects(group, files)
             for number in range(group.object_count):
@@ -51,14 +53,19 @@ def _find_objects(store: Store, rows: Tombstones) -> dict[str, tuple[GroupObject
     return targets
 
 
-def iterate_stored_rows(store: Store, rows: Tombstones) -> Iterator[StoredRow]:
+def iterate_stored_rows(
+    store: Store, manifests: Sequence[GroupManifest], rows: Tombstones
+) -> Iterator[StoredRow]:
     """Yield those of `rows` that are not erased, from every copy in `store`."""
-    for objects, number in _find_objects(store, rows).values():
+    for objects, number in _find_objects(manifests, rows).values():
         yield from objects.iterate_stored_rows(store, number, rows)
 
 
 def erase_content(
-    store: Store, tombstones: Tombstones, sidecar_names: Sequence[str] = ()
+    store: Store,
+    tombstones: Tombstones,
+    sidecar_names: Sequence[str] = (),
+    known_manifests: Sequence[GroupManifest] = (),
 ) -> tuple[list[str], list[str]]:
     """Erase rows from every copy in `store`, delete sidecars, and read the result back.
 
@@ -67,7 +74,8 @@ def erase_content(
     """
     record_tombstones(store, tombstones)
     stored_names = {info.name for info in store.list_objects(layout.COPY_DIRECTORY)}
-    targets = _find_objects(store, tombstones)
+    # A concurrent build may have added groups before the tombstones were recorded.
+    targets = _find_objects(read_group_manifests(store, known_manifests), tombstones)
 
     def erase_object(name: str) -> str | None:
         objects, number = targets[name]

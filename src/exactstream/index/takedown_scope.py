@@ -12,9 +12,9 @@ from xxhash import xxh3_64_hexdigest, xxh3_128_intdigest
 from exactstream.errors import ConfigurationError, StorageError
 from exactstream.formats.base import IntArray
 from exactstream.index import layout
-from exactstream.index.file_table import IndexedFile
+from exactstream.index.file_table import IndexedFile, follow_moves, read_file_table
 from exactstream.index.reader import Index, open_index
-from exactstream.index.shuffled.objects import read_group_manifests
+from exactstream.index.shuffled.objects import GroupManifest, read_group_manifests
 from exactstream.index.shuffled.tombstones import Tombstones, locate_file_rows, read_tombstones
 from exactstream.index.sidecars import find_sidecar_names, list_sidecars
 from exactstream.index.takedown import iterate_stored_rows
@@ -49,6 +49,7 @@ class TakedownScope:
     """
 
     builds: Sequence[Index]
+    manifests: list[GroupManifest]
     description: str
     paths: set[str]
     single_rows: Tombstones
@@ -69,6 +70,15 @@ class TakedownScope:
         builds = self.builds if self.single_rows else ()
         rows = {b.fingerprint: locate_file_rows(b.list_files(), self.single_rows) for b in builds}
         return {key: _list_values(ranges) for key, ranges in rows.items() if ranges.row_count}
+
+    def list_move_targets(self) -> list[str]:
+        """Return the paths of the unerased files to which a build found the rows moved."""
+        if not self.builds:
+            return []
+        table = read_file_table(self.builds[0].index_store, self.builds[0].fingerprint)
+        moves = (move for move in table.moves if move.has_evidence)
+        target_ids = follow_moves(self.tombstones, moves).difference(self.tombstones)
+        return sorted({f.path for f in table.files + table.absent_files if f.file_id in target_ids})
 
     def find_original_files(self) -> tuple[list[OriginalFile], list[str]]:
         """Return the data files that have their indexed sizes, and a warning per failed store."""
@@ -119,7 +129,8 @@ def select_scope(
     """Resolve the arguments of `remove_copies`, or raise `ConfigurationError`."""
     prefix = f"{builds[0].data_location}/" if builds else ""
     removed = {os.fspath(path).removeprefix(prefix) for path in paths}
-    stored_files = [file for _, members in read_group_manifests(store) for file in members]
+    manifests = read_group_manifests(store)
+    stored_files = [file for _, members in manifests for file in members]
     files, sidecars = _select_published_files(builds, removed, fingerprint)
     if fingerprint is None:
         files += [file for file in stored_files if file.path in removed]
@@ -137,9 +148,14 @@ def select_scope(
             f" and {len(row_ids)} row IDs, starting with "
             f"{row_ids[:_MAX_DESCRIBED_ROW_COUNT].tolist()} ({xxh3_64_hexdigest(row_ids.data)})"
         )
-        rows = _identify_rows(builds, row_ids, fingerprint)
+        if not (candidates := [b for b in builds if fingerprint in (None, b.fingerprint)]):
+            raise ConfigurationError(
+                f"row_ids need a published index, and none has fingerprint={fingerprint!r}"
+            )
+        remedy = "pass the fingerprint of the job's build. The first one is the latest"
+        rows = identify_rows(candidates, row_ids, remedy)
         all_files = {*stored_files, *(file for build in builds for file in build.list_files())}
-        rows |= _find_moved_rows(store, rows, all_files)
+        rows |= _find_moved_rows(store, manifests, rows, all_files)
         for file in (file for file in all_files if file.file_id in rows):
             row_indices[file.path] |= rows[file.file_id]
         _check_no_published_sidecars(builds, row_indices, sidecars)
@@ -148,6 +164,7 @@ def select_scope(
     single_rows = {file_id: RowRanges(array, array + 1) for file_id, array in arrays.items()}
     return TakedownScope(
         builds,
+        manifests,
         description,
         removed,
         single_rows,
@@ -164,14 +181,8 @@ def _select_all_rows(files: Collection[IndexedFile]) -> dict[int, RowRanges]:
     }
 
 
-def _identify_rows(
-    builds: Sequence[Index], row_ids: IntArray, fingerprint: str | None
-) -> _FileRows:
-    """An erasure cannot be undone, so without `fingerprint` all builds must agree on the rows."""
-    if not (builds := [build for build in builds if fingerprint in (None, build.fingerprint)]):
-        raise ConfigurationError(
-            f"row_ids need a published index, and none has fingerprint={fingerprint!r}"
-        )
+def identify_rows(builds: Sequence[Index], row_ids: IntArray, remedy: str) -> _FileRows:
+    """Resolve `row_ids` in the first build. Raise `ConfigurationError` if another one disagrees."""
     rows: defaultdict[int, set[int]] = defaultdict(set)
     identities: dict[int, tuple[int, int]] = {}
     for build in builds:
@@ -181,14 +192,19 @@ def _identify_rows(
         for row_id, path, index in zip(ids.tolist(), paths, indices.tolist(), strict=True):
             if identities.setdefault(row_id, identity := (file_ids[path], index)) != identity:
                 raise ConfigurationError(
-                    f"row ID {row_id} is another row in the latest build {builds[0].fingerprint} "
-                    f"than in {build.fingerprint}; pass the fingerprint of the job's build"
+                    f"row ID {row_id} is another row in each of the builds {builds[0].fingerprint} "
+                    f"and {build.fingerprint}; {remedy}"
                 )
             rows[file_ids[path]].add(index)
     return dict(rows)
 
 
-def _find_moved_rows(store: Store, rows: _FileRows, files: Collection[IndexedFile]) -> _FileRows:
+def _find_moved_rows(
+    store: Store,
+    manifests: Sequence[GroupManifest],
+    rows: _FileRows,
+    files: Collection[IndexedFile],
+) -> _FileRows:
     """Find `rows` by their content in the copies of edited versions of their files.
 
     A repeated takedown no longer has that content, so those versions' tombstones count too.
@@ -200,13 +216,13 @@ def _find_moved_rows(store: Store, rows: _FileRows, files: Collection[IndexedFil
     digests = {
         xxh3_128_intdigest(row.content)
         for row in iterate_stored_rows(
-            store, _select_all_rows([file for file in versions if file.file_id in rows])
+            store, manifests, _select_all_rows([file for file in versions if file.file_id in rows])
         )
         if row.row_index in rows[row.file_id]
     }
     recorded = read_tombstones(store)
     moved = defaultdict(set, {i: set(_list_values(recorded[i])) for i in others if i in recorded})
-    for row in iterate_stored_rows(store, others):
+    for row in iterate_stored_rows(store, manifests, others):
         if xxh3_128_intdigest(row.content) in digests:
             moved[row.file_id].add(row.row_index)
     return moved

@@ -67,6 +67,9 @@ class GroupBuckets:
             row_ids[part] = chunks.first_row_ids[chunk_ids] + indices % chunks.lengths[chunk_ids]
         return row_ids
 
+    def find_row_buckets(self, row_ids: IntArray) -> IntArray:
+        return self._find_buckets(self._describe_rows(row_ids)[2])
+
     def find_offsets(self, row_ids: IntArray) -> IntArray:
         """Invert `find_row_ids`."""
         chunk_ids, indices, values = self._describe_rows(row_ids)

@@ -13,11 +13,12 @@ from exactstream.index.listing import DataFile
 from exactstream.index.previous_build import PreviousBuild
 from exactstream.index.scan import ScannedFile, compute_key
 from exactstream.index.shuffled.objects import list_block_table_names
-from exactstream.index.shuffled.writer import MAX_BATCH_BYTES, ROW_OVERHEAD_BYTES, GroupInput
+from exactstream.index.shuffled.partitions import ROW_OVERHEAD_BYTES
+from exactstream.index.shuffled.writer import MAX_BATCH_BYTES, GroupInput
 from exactstream.index.subsets import compute_subset_chunks
 from exactstream.order.shuffle import group_indices
 
-GROUP_FILE_COUNT = 64  # Gives the validation loss of a full permutation.
+GROUP_FILE_COUNT = 128  # See journal/validation-loss.md.
 # Small files form larger groups, so that a bucket is a small share of a subset's range.
 MAX_GROUP_FILE_COUNT = 1024
 _PREFERRED_GROUP_BYTES = 512 << 20
@@ -27,7 +28,8 @@ _BUCKET_COUNTS = (1, 2, 5, 10, 20, 50, 100, 200, 500, 1000)
 _MIN_BUCKET_ROW_COUNT = 512
 _MIN_BUCKET_BLOCK_COUNT = 4
 _MAX_OBJECT_COUNT = 64  # Per group. Each object's task reads the scan results of the whole group.
-_PREFERRED_BLOCK_ROW_COUNT = 32  # Each split keeps a block open, so short rows get small blocks.
+# Short rows compress well only in a large block, but each split keeps the rows of one open.
+_PREFERRED_BLOCK_ROW_COUNT = 512
 
 
 class CopyPlan(NamedTuple):
@@ -51,8 +53,7 @@ def find_kept_files(
     format_ids, kept_files = unpack_integers(layout.file_formats), {}
     for group, members in _list_previous_groups(previous):
         if all(name in finished_names for name in list_block_table_names(group)) and all(
-            file.version_key and file.version_key == version_keys.get(file.path)
-            for file in members.values()
+            file.version_key == version_keys.get(file.path) for file in members.values()
         ):
             for index, file in members.items():
                 format_name, context = layout.formats[format_ids[index]]

@@ -44,14 +44,18 @@ def write_group_manifests(manifests: Sequence[GroupManifest], store: Store) -> N
     map_requests(write_manifest, manifests, is_concurrent=store.has_high_latency)
 
 
-def read_group_manifests(store: Store) -> list[GroupManifest]:
+def read_group_manifests(store: Store, known: Sequence[GroupManifest] = ()) -> list[GroupManifest]:
+    """Return the manifests of all groups. Those in `known`, which cannot change, are not read."""
+
     def read_manifest(name: str) -> GroupManifest:
         return decode_object(store.read_object(name), GroupManifest, f"{store.location}/{name}")
 
     names = (info.name for info in store.list_objects(COPY_DIRECTORY))
     directories = {name.rpartition("/")[0] for name in names if INDEX_OBJECT_PATH.match(name)}
+    directories -= {f"{COPY_DIRECTORY}/{manifest.group.key}" for manifest in known}
     manifest_names = [directory + _MANIFEST_SUFFIX for directory in sorted(directories)]
-    return map_requests(read_manifest, manifest_names, is_concurrent=store.has_high_latency)
+    manifests = map_requests(read_manifest, manifest_names, is_concurrent=store.has_high_latency)
+    return [*known, *manifests]
 
 
 def unpack_block_table(columns: list[bytes]) -> IntArray:

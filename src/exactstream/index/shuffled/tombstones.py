@@ -9,23 +9,22 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import IO, NamedTuple
 
 import numpy as np
-import zstandard
 
+from exactstream.errors import DataError
 from exactstream.index import layout, pages
 from exactstream.index.file_table import IndexedFile, compute_file_offsets
 from exactstream.index.shuffled import blocks
 from exactstream.index.shuffled.buckets import GroupBuckets
 from exactstream.index.shuffled.objects import BLOCK_TABLE_SUFFIX, unpack_block_table
 from exactstream.index.subsets import compute_subset_chunks
-from exactstream.index.temporary_files import open_temporary_file
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray
 from exactstream.storage import Store, open_object
+from exactstream.storage.temporary_file import open_temporary_file
 
 Tombstones = Mapping[int, RowRanges]
 """By file ID, the indices of the file's erased rows."""
 
-_COMPRESSION_LEVEL = 3  # Level 9 takes twice the CPU time, and text fits its blocks either way.
 _DOWNLOAD_CHUNK_BYTES = 8 << 20
 
 
@@ -40,8 +39,7 @@ class _DecodedBlock(NamedTuple):
     data: bytes
     seed: int
     contents: list[bytes | None]
-    file_numbers: IntArray
-    row_indices: IntArray
+    row_table: IntArray
     selected: list[int]  # Indices into `contents`.
 
 
@@ -63,7 +61,13 @@ def read_tombstones(store: Store) -> dict[int, RowRanges]:
     except FileNotFoundError:
         return {}
     path = f"{store.location}/{layout.TOMBSTONES_NAME}"
-    encoded_rows = layout.decode_object(data, dict[int, bytes], path)
+    try:
+        encoded_rows = layout.decode_object(data, dict[int, bytes], path)
+    except DataError as error:
+        raise DataError(
+            f"{path}, the list of erased rows, is damaged; restore it, or delete it and repeat "
+            "all takedowns before the next build"
+        ) from error
     return {file_id: RowRanges.decode(rows) for file_id, rows in encoded_rows.items()}
 
 
@@ -109,8 +113,8 @@ class GroupObjects:
                 return
             for block in self._select_blocks(store, object_number, file, table, rows):
                 for i in block.selected:
-                    file_id = self.files[block.file_numbers[i]].file_id
-                    yield StoredRow(file_id, block.row_indices.item(i), block.contents[i] or b"")
+                    number, row_index, _ = block.row_table[:, i].tolist()
+                    yield StoredRow(self.files[number].file_id, row_index, block.contents[i] or b"")
 
     def _download_object(
         self, store: Store, object_number: int, file: IO[bytes]
@@ -144,13 +148,11 @@ class GroupObjects:
         self, store: Store, object_number: int, file: IO[bytes], table: IntArray
     ) -> bool:
         """Apply the recorded tombstones to an object in `file`. Return whether it has changed."""
-        compressor, is_changed = zstandard.ZstdCompressor(_COMPRESSION_LEVEL), False
+        compressor, is_changed = blocks.create_compressor(), False
         for block in self._select_blocks(store, object_number, file, table, read_tombstones(store)):
             for index in block.selected:
-                block.contents[index] = None
-            data = blocks.encode_block(
-                block.contents, block.file_numbers, block.row_indices, block.seed, compressor
-            )
+                block.contents[index], block.row_table[2, index] = None, blocks.TOMBSTONE_SIZE
+            data = blocks.encode_block(block.contents, block.row_table, block.seed, compressor)
             blocks.replace_block(file, block.start, block.data, data)
             is_changed = True
         return is_changed
@@ -176,10 +178,8 @@ class GroupObjects:
             block = read_range(start, start + size)
             if (frame := blocks.extract_frame(block, seed, read_range)) is None:
                 raise blocks.create_copy_damage_error(store, name, start)
-            contents, file_numbers, row_indices = blocks.decode_block(frame, row_count)
-            is_selected = row_ids.contains_rows(self.file_offsets[file_numbers] + row_indices)
+            contents, row_table = blocks.decode_block(frame, row_count)
+            is_selected = row_ids.contains_rows(self.file_offsets[row_table[0]] + row_table[1])
             selected = [i for i in is_selected.nonzero()[0].tolist() if contents[i] is not None]
             if selected:
-                yield _DecodedBlock(
-                    start, block, seed, contents, file_numbers, row_indices, selected
-                )
+                yield _DecodedBlock(start, block, seed, contents, row_table, selected)

@@ -2,11 +2,10 @@
 
 from collections import deque
 from collections.abc import Iterator, Sequence
-from itertools import chain
+from itertools import chain, pairwise, starmap
 from typing import NamedTuple
 
 import numpy as np
-import zstandard
 
 from exactstream.errors import DataError
 from exactstream.formats.base import Block, IntArray, Payload, ReadOptions
@@ -17,20 +16,25 @@ from exactstream.index.file_table import IndexedFile
 from exactstream.index.layout import CopyGroup, IndexPage, get_copy_name
 from exactstream.index.pages import LoadedPage
 from exactstream.index.scan import ScannedFile, TaskContext, read_task_results
-from exactstream.index.shuffled.blocks import TABLE_BYTES_PER_ROW, compute_block_seed, encode_block
+from exactstream.index.shuffled.blocks import (
+    TABLE_BYTES_PER_ROW,
+    compute_block_seed,
+    create_compressor,
+    encode_block,
+)
 from exactstream.index.shuffled.objects import BLOCK_TABLE_SUFFIX
+from exactstream.index.shuffled.partitions import RowPartitions
 from exactstream.index.shuffled.tombstones import GroupObjects
-from exactstream.index.temporary_files import SpilledRows, open_temporary_file
+from exactstream.order.ragged import expand_ranges
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import compute_offsets, group_indices
+from exactstream.storage.temporary_file import open_temporary_file
 from exactstream.threads import map_requests
 
 MAX_BATCH_BYTES = 64 << 20  # The expected memory of the rows that are shuffled at once.
-ROW_OVERHEAD_BYTES = 200  # The memory of a `bytes` object and of a row's entries in the arrays.
 # The decoded size of the scanned blocks that are fetched at once. The allocator keeps about one
 # response for each of a store's threads, so larger reads multiply the resident memory.
 _FETCH_BYTES = 8 << 20
-_COMPRESSION_LEVEL = 3
 
 
 class GroupInput(NamedTuple):
@@ -71,23 +75,22 @@ class CopyTask(NamedTuple):
     def compute_results(self, context: TaskContext) -> list[bytes]:
         group, number = self.source.group, self.object_number
         buckets, objects = group.list_buckets(number), GroupObjects(group, self.files)
-        batch_length = max(1, MAX_BATCH_BYTES * group.bucket_count // self.source.byte_count)
+        batch_length = -(-MAX_BATCH_BYTES * group.bucket_count // self.source.byte_count)
         values, reported_byte_count = [], 0
-        with (
-            open_temporary_file() as data_file,
-            open_temporary_file() as offset_file,
-            open_temporary_file() as file,
-        ):
+        bounds = np.array([*buckets[::batch_length], buckets.stop])
+        batches = list(starmap(range, pairwise(bounds.tolist())))
+        with open_temporary_file() as spill_file, open_temporary_file() as file:
             # A batch can need only a few rows of a scanned block. Spilling decodes each block once.
-            rows = SpilledRows(data_file, offset_file)
+            partitions = RowPartitions(len(batches), spill_file)
             reader = _ScannedRowReader(self.source, objects.file_offsets, context)
-            spilled_ids = reader.spill_rows(objects.buckets.select_rows(buckets), rows)
-            for start in range(0, len(buckets), batch_length):
-                batch = buckets[start : start + batch_length]
-                for data, row_count, size in self._encode_blocks(objects, batch, rows, spilled_ids):
+            for rows, row_ids in reader.iterate_rows(objects.buckets.select_rows(buckets)):
+                row_buckets = objects.buckets.find_row_buckets(row_ids)
+                partitions.append_rows(rows, bounds.searchsorted(row_buckets, "right") - 1)
+            for index, batch in enumerate(batches):
+                for data, row_count, size in self._encode_blocks(objects, batch, partitions):
                     values.append((row_count, 0, size, file.tell(), len(data), 0, True))
                     file.write(data)
-                byte_count = self.byte_count * (start + len(batch)) // len(buckets)
+                byte_count = self.byte_count * (index + 1) // len(batches)
                 context.report_bytes(byte_count - reported_byte_count)
                 reported_byte_count = byte_count
             table = np.array(values, np.int64).reshape(-1, pages.COLUMN_COUNT)
@@ -96,27 +99,24 @@ class CopyTask(NamedTuple):
         return pages.pack_columns(table)
 
     def _encode_blocks(
-        self, objects: GroupObjects, buckets: range, spilled: SpilledRows, spilled_ids: RowRanges
+        self, objects: GroupObjects, buckets: range, partitions: RowPartitions
     ) -> Iterator[tuple[bytes, int, int]]:
         """Yield the data, the row count and the decoded size of each block of `buckets`."""
         bounds = objects.buckets.compute_bucket_offsets(np.arange(buckets.start, buckets.stop + 1))
         row_buckets = np.array(buckets).repeat(np.diff(bounds))
         row_ids = objects.buckets.find_row_ids(np.arange(bounds[0], bounds[-1]), row_buckets)
-        batch_ids = objects.buckets.select_rows(buckets)
-        content, sizes = spilled.read_ranges(spilled_ids.count_rows_before(batch_ids.bounds))
-        numbers, content_offsets = batch_ids.count_rows_before(row_ids), compute_offsets(sizes)
-        row_bounds = content_offsets[np.stack([numbers, numbers + 1])]
+        numbers = objects.buckets.select_rows(buckets).count_rows_before(row_ids)
+        rows, sizes = (values[numbers] for values in partitions.pop_rows())
         file_numbers = objects.file_offsets.searchsorted(row_ids, "right") - 1
-        row_indices = row_ids - objects.file_offsets[file_numbers]
-        offsets = compute_offsets(sizes[numbers] + TABLE_BYTES_PER_ROW)
+        table = np.stack([file_numbers, row_ids - objects.file_offsets[file_numbers], sizes])
+        offsets = compute_offsets(sizes + TABLE_BYTES_PER_ROW)
         name = get_copy_name(objects.group.key, self.object_number)
-        start, compressor = 0, zstandard.ZstdCompressor(_COMPRESSION_LEVEL)
+        start, compressor = 0, create_compressor()
         while start < len(row_ids):
             stop = int(offsets[:-1].searchsorted(offsets[start] + self.source.block_bytes))
             seed = compute_block_seed(name, bounds.item(0) + start, stop - start)
-            part = slice(start, stop)
-            rows = [content[i:j] for i, j in zip(*row_bounds[:, part].tolist(), strict=True)]
-            data = encode_block(rows, file_numbers[part], row_indices[part], seed, compressor)
+            data = encode_block(rows[start:stop].tolist(), table[:, start:stop], seed, compressor)
+            rows[start:stop] = b""  # Frees them while they are in the CPU cache.
             yield data, stop - start, offsets.item(stop) - offsets.item(start)
             start = stop
 
@@ -131,8 +131,8 @@ class _ScannedRowReader:
         self._fetcher = ExtentFetcher(context.data_store, context.index_store)
         self._decoders = Decoders(ReadOptions(source.columns))
 
-    def spill_rows(self, row_ids: RowRanges, output: SpilledRows) -> RowRanges:
-        """Encode the blocks that hold any of `row_ids`. Return the IDs of all of their rows."""
+    def iterate_rows(self, row_ids: RowRanges) -> Iterator[tuple[list[bytes], IntArray]]:
+        """Yield the encoded rows of the blocks that hold any of `row_ids`, with ascending IDs."""
         blocks = list(self._iterate_blocks(row_ids))
         values = [(b.stored_position, b.row_count, b.decoded_byte_count) for b in blocks]
         starts, row_counts, sizes = np.array(values, np.int64).reshape(-1, 3).T
@@ -144,10 +144,11 @@ class _ScannedRowReader:
             payloads = deque(
                 chain(*map_requests(self._fetch_run, runs, is_concurrent=is_concurrent))
             )
+            rows: list[bytes] = []
             for block in chain(*runs):
                 decoder = self._decoders[block.file.format_name]
-                output.append_rows(decoder.encode_rows(block, payloads.popleft()))
-        return RowRanges(starts, starts + row_counts)
+                rows += decoder.encode_rows(block, payloads.popleft())
+            yield rows, expand_ranges(starts[indices], row_counts[indices])
 
     def _iterate_blocks(self, row_ids: RowRanges) -> Iterator[Block]:
         """Yield the blocks that hold any of `row_ids`, with one task's results in memory."""
@@ -163,10 +164,10 @@ class _ScannedRowReader:
             loaded_name, scanned = name, results[index]
             blocks = scanned.get_blocks()
             page = IndexPage([scanned.describe_file(file.path, file.size)], [0], [first_row_id])
-            page.records, page.columns = scanned.records, pages.pack_columns(blocks)
+            page.records = scanned.records
             offsets = first_row_id + compute_offsets(blocks[:, pages.ROW_COUNT])
             indices = np.diff(row_ids.count_rows_before(offsets)).nonzero()[0]
-            yield from map(LoadedPage(page, first_row_id).get_block, indices.tolist())
+            yield from map(LoadedPage(page, first_row_id, blocks).get_block, indices.tolist())
 
     def _fetch_run(self, blocks: list[Block]) -> list[Payload]:
         file = blocks[0].file

@@ -1,0 +1,23 @@
+"""Temporary files without a directory entry, so that a killed process leaves none behind."""
+
+import io
+import os
+import tempfile
+from typing import IO, Any
+
+
+class _RawTemporaryFile(io.FileIO):
+    def write(self, data: Any, /) -> int:
+        try:
+            return super().write(data)
+        except OSError as error:
+            reason = f"{error.strerror} (TMPDIR selects the directory of temporary files)"
+            raise OSError(error.errno, reason, tempfile.gettempdir()) from None
+
+
+def open_temporary_file() -> IO[bytes]:
+    """Return a new file. While it is open, its `name` is a path for `Store.upload_file`."""
+    with tempfile.TemporaryFile() as file:
+        raw_file = _RawTemporaryFile(os.dup(file.fileno()), "r+")
+    raw_file.name = f"/proc/self/fd/{raw_file.fileno()}"
+    return io.BufferedRandom(raw_file)
