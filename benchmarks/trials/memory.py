@@ -1,8 +1,10 @@
 """Measures the memory of one worker with its children, and asks `compute_plan` for it."""
 
 import gc
+import re
 import time
 from contextlib import ExitStack, suppress
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -25,12 +27,17 @@ def create_token_list(row: dict) -> list[int]:
 
 
 def measure_memory() -> int:
-    """Return the resident memory of this process and its descendants."""
-    byte_count = 0
+    """Return the resident memory of this process and its descendants.
+
+    They all map the same step buffer, which is counted once.
+    """
+    private_kib = shared_kib = 0
     for process in [psutil.Process(), *psutil.Process().children(recursive=True)]:
-        with suppress(psutil.NoSuchProcess):
-            byte_count += process.memory_info().rss
-    return byte_count
+        with suppress(OSError, ValueError):  # The process has ended.
+            status = Path(f"/proc/{process.pid}/status").read_text()
+            total, shared = map(int, re.findall(r"(?:VmRSS|RssShmem):\s+(\d+)", status))
+            private_kib, shared_kib = private_kib + total - shared, max(shared_kib, shared)
+    return (private_kib + shared_kib) << 10
 
 
 def run_worker(

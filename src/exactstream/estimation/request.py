@@ -55,6 +55,10 @@ class PlanRequest:
         return max(sizes.values()) if isinstance(sizes, Mapping) else sizes
 
     @property
+    def has_transform(self) -> bool:
+        return bool(self.result_bytes or self.sequence_length)
+
+    @property
     def read_ahead_step_count(self) -> float:
         """The steps that a worker reads ahead on an object store, without `prefetch_rows`."""
         return count_read_ahead_steps(sys.maxsize, 1 / self.step_seconds)

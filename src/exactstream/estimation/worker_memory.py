@@ -66,8 +66,8 @@ def predict_memory(
     open_bytes += min(lane_bytes, RESERVE_SHARE / 2 * budget_bytes)
 
     byte_count = index_bytes + page_bytes + min(open_bytes, limits.block_bytes) + result_bytes
-    byte_count += _FIXED_BYTES + min(_MAX_WORKING_BYTES, result_bytes / 2)
-    byte_count += _UNPACKED_SEGMENT_BYTES * max(s.segment_count for s in sources)
+    byte_count += min(_MAX_WORKING_BYTES, result_bytes * (1 if request.has_transform else 0.5))
+    byte_count += _FIXED_BYTES + _UNPACKED_SEGMENT_BYTES * max(s.segment_count for s in sources)
     byte_count += _UNPACKED_PAGE_BYTES * sum(
         min(1, queue_counts[s]) * s.page_count for s in sources
     )
@@ -99,7 +99,7 @@ def _count_queued_items(
     """Return how many items a rank keeps transformed, and how many more it reads ahead."""
     has_high_latency = any(source.index.has_high_latency for source in sources)
     step_item_count = request.max_batch_size * rank_share
-    depth = DepthController(has_transform=bool(request.result_bytes or request.sequence_length))
+    depth = DepthController(request.has_transform)
     depth.step_count, depth.steps_per_second = sys.maxsize, 1 / request.step_seconds
     result_count = depth.count_result_steps(has_high_latency) * step_item_count
     result_count = max(min(result_count, max_result_count), round_item_count + 2 * step_item_count)
