@@ -105,7 +105,7 @@ class VirtualIndex:
         page.columns = pages.pack_columns(columns)
         return layout.encode_object(page, layout.get_page_seed(self._root.fingerprint, number))
 
-    def _read_range(self, name: str, start: int, stop: int) -> bytes:
+    def _read_range(self, name: str, start: int, stop: int, **_) -> bytes:
         directory, key, object_number = name.split("/")
         if directory != layout.COPY_DIRECTORY:
             return self._encode_page(start // self._root.page_alignment)
