@@ -41,6 +41,10 @@ Three cases needed more:
 - A second rollback to such a checkpoint must replay with the deferred skips of the run that saved it, even if they were
   cancelled since. The manifest therefore has their keys.
 
+A first version compared a run with each of a definition's runs over all steps up to the skip. After a resume had added an
+entry, no settings equalled both runs, so a rollback with unchanged arguments still changed later steps
+(`tests.promises.schedules`, seed 61). Each run is now compared only over the steps whose values it used.
+
 Orders 1 and 2 still withhold from the run's first step.
 
 ## Exceptions

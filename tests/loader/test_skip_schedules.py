@@ -148,6 +148,19 @@ def test_a_future_batch_size_that_changes_lane_counts_delivers_no_skipped_row(
     assert list_row_ids(run_steps(arguments)[0]) == list_row_ids(original, range(6, 9))
 
 
+@pytest.mark.parametrize("drop_last", [False, True])
+@pytest.mark.parametrize(("entry_step", "resumed_size"), [(9, {0: 16, 9: 12}), (5, 12)])
+def test_a_schedule_that_repeats_the_changes_of_the_branch_keeps_all_steps(
+    arguments, entry_step, resumed_size, drop_last
+):
+    arguments["drop_last"] = drop_last
+    _, checkpoint = run_steps(arguments, 2)
+    original = run_steps(arguments, 3)[0] | run_steps(arguments, global_batch_size=resumed_size)[0]
+    skip_steps(arguments, checkpoint, range(30, 33))
+    steps, _ = run_steps(arguments, global_batch_size={0: 16, entry_step: 12})
+    assert steps == {step: ids for step, ids in original.items() if not 30 <= step < 33}
+
+
 @pytest.fixture
 def deferred_skip(arguments):
     """Return the original steps, and a checkpoint at step 5 of a run that omits steps 20 to 22."""

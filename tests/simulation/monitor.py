@@ -102,6 +102,10 @@ class Monitor:
     def list_retained_ids(self):
         return [key for key in self.checkpoints if key and key not in self.expired_ids]
 
+    def list_descendant_runs(self, saved):
+        runs = (run for target, run in self._takeovers if target.state.step >= saved.state.step)
+        return [run for run in runs if run and _has_checkpoint(run, saved)]
+
     def list_resolution_names(self, steps):
         """Return the objects that hold, or will hold, the rows of the skips within `steps`."""
         skips = (skip for entry in self._saved_by_entry if entry for skip in entry.skips)

@@ -9,7 +9,7 @@ from tests.simulation.processes import RollbackProcess
 from tests.simulation.simulation import Simulation
 from tests.support.job_changes import add_schedule_entry
 
-REGRESSION_SEEDS = [39, 120, 1024, 1149, 3017, 10343, 30138, 30301, 50036]
+REGRESSION_SEEDS = [39, 120, 1024, 1149, 3017, 10343, 30138, 30301, 30797, 50036]
 
 
 class BranchSimulation(Simulation):
@@ -44,7 +44,7 @@ class BranchSimulation(Simulation):
 
 
 class ScheduleSimulation(BranchSimulation):
-    """Each launch has its checkpoint's settings, apart from the future entries of schedules."""
+    """Each launch has an earlier run's settings, apart from the future entries of schedules."""
 
     order_versions = (3,)
 
@@ -59,7 +59,10 @@ class ScheduleSimulation(BranchSimulation):
         def remove_entries(changes):
             return tuple(c for c in changes if c[0] < saved.state.step or random.random() < 0.8)
 
-        job = saved.run.launch.settings.job
+        run = saved.run
+        for descendant in self.monitor.list_descendant_runs(saved):  # Often reuse their entries.
+            run = random.choice([run, descendant])
+        job = run.launch.settings.job
         sources = (replace(s, weight_changes=remove_entries(s.weight_changes)) for s in job.sources)
         job = replace(
             job, sources=tuple(sources), batch_size_changes=remove_entries(job.batch_size_changes)

@@ -25,6 +25,8 @@ from exactstream.checkpoint.skips import (
 )
 from exactstream.checkpoint.step_settings import find_settings
 from exactstream.errors import DamagedCheckpointError
+from exactstream.order.changes import find_weight_step
+from exactstream.order.state import get_next_step
 
 
 class Branch:
@@ -57,7 +59,8 @@ class Branch:
             run = _describe_run(skip_store, record, resumed, [last.latest, starts[-1][1]])
             if resumed.checkpoint_id == entry.checkpoint_id:
                 self.runs, self._run_entries = [run], [entry]
-            elif run != replace(self.runs[-1], step=run.step, previous_stop_epoch=0):
+            elif _get_order(run) != _get_order(self.runs[-1]):
+                run = replace(run, previous_stop_step=self._find_stop_step(resumed))
                 self.runs.append(replace(run, previous_stop_epoch=resumed.stop_epoch))
                 self._run_entries.append(resumed)
 
@@ -90,6 +93,24 @@ class Branch:
         return SkipDefinition(
             start, stop, checkpoint_id, runs, first_run_index, state, origin.settings, added_names
         )
+
+    def _find_stop_step(self, entry: CheckpointEntry) -> int | None:
+        """Return the `previous_stop_step` of a run that resumes `entry` after `runs[-1]`."""
+        try:
+            state = read_manifest(self._skip_store.store, entry).state
+        except DamagedCheckpointError:  # The checkpoint may have expired.
+            return None
+        if state.phase.order_version < 3 or state.has_ended:
+            return None
+        run, last_step = self.runs[-1], state.step - 1
+        # A resume applies its first step's weights, and `drop_last` uses the next batch size.
+        if run.step == state.step or (run.settings.drop_last and state.is_at_epoch_start):
+            last_step = get_next_step(state.omitted_steps, state.step)
+        return find_weight_step(run.settings, state.phase, last_step) + 1
+
+
+def _get_order(run: RunOrder) -> tuple[object, ...]:
+    return run.settings, run.exclusions, run.withheld_skips
 
 
 def _select_runs(runs: Iterable[RunOrder], stop_step: int) -> list[RunOrder]:

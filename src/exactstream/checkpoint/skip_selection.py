@@ -47,32 +47,34 @@ def _find_withheld_step(
     The result is None if that run has the skip's rows in its steps, and so can consume them.
     """
     definition = skip_store.read_definition(skip)
-    steps, differing_steps = _select_defining_steps(skip_store, skip, withheld_skips), []
+    stop_step = _find_stop_step(skip_store, skip, withheld_skips)
     # A run from the rollback's checkpoint chooses its own lane counts for the added sources.
     phase = definition.state.phase
     sources = tuple(s for s in phase.sources if s.settings.name not in definition.added_names)
     state = replace(definition.state, phase=replace(phase, sources=sources))
-    for run in definition.runs:
+    run_stops = [run.previous_stop_step or stop_step for run in definition.runs[1:]]
+    differing_steps = []
+    for run, run_stop in zip(definition.runs, [*run_stops, stop_step], strict=True):
+        steps = range(run.step, run_stop)
         own_skips, defining_skips = (
-            {other.to_deferred(steps.start) for other in skips}
+            {other.to_deferred(run.step) for other in skips}
             for skips in (withheld_skips, run.withheld_skips)
         )
-        differing_steps += [other.withheld_step for other in own_skips ^ defining_skips]
-        step = find_differing_step(run.settings, settings, state, steps)
-        differing_steps.append(steps.stop if step is None else step)
-    if min(differing_steps) not in steps:
+        withheld_steps = (other.withheld_step for other in own_skips ^ defining_skips)
+        differing_steps += [step for step in withheld_steps if step in steps]
+        if (step := find_differing_step(run.settings, settings, state, steps)) is not None:
+            differing_steps.append(step)
+    if not differing_steps:
         return None
     return min(skip.start, *differing_steps) if phase.order_version >= 3 else 0
 
 
-def _select_defining_steps(
-    skip_store: SkipStore, skip: Skip, withheld_skips: Iterable[Skip]
-) -> range:
-    """Return the steps whose scheduled values determine the rows of `skip`."""
+def _find_stop_step(skip_store: SkipStore, skip: Skip, withheld_skips: Iterable[Skip]) -> int:
+    """Return the first step whose scheduled values cannot affect the rows of `skip`."""
     definition, resolution = skip_store.read_definition(skip), skip_store.find_resolution(skip)
     first_run, state = definition.runs[0], definition.state
     if resolution is None or resolution.is_exhausted:
-        return range(first_run.step, sys.maxsize)
+        return sys.maxsize
     stop_step = definition.stop
     if state.phase.order_version < 3 and first_run.settings.is_mixture:
         # A change of the mix inside a round postpones a rebalance at the start of that round.
@@ -80,4 +82,4 @@ def _select_defining_steps(
         omitted = {steps.start: steps for steps in (*added, *state.withheld_steps)}
         state = replace(state, omitted_steps=tuple(omitted.values()))
         stop_step = find_step_after_round(first_run.settings, state, stop_step)
-    return range(first_run.step, max(stop_step, resolution.weight_step + 1))
+    return max(stop_step, resolution.weight_step + 1)

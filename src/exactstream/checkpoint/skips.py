@@ -41,6 +41,8 @@ class RunOrder(Struct, frozen=True):
     exclusions: JobExclusions
     withheld_skips: tuple[Skip, ...]
     previous_stop_epoch: int = 0  # The `stop_epoch` of its checkpoint.
+    # The previous run's scheduled values from this step on had no effect. None if unknown.
+    previous_stop_step: int | None = None
 
 
 class SkipDefinition(Struct, frozen=True):

@@ -20,10 +20,10 @@ def find_differing_step(
         compared = range(steps.start, last_step + 1)
         return _describe_order(first, state, compared) != _describe_order(second, state, compared)
 
-    if not has_difference(steps[-1]):
-        return None
     if _have_other_lane_counts(first, second, state):
         return steps.start
+    if not has_difference(steps[-1]):
+        return None
     return steps[bisect_left(steps, True, key=has_difference)]
 
 

@@ -347,6 +347,10 @@ class JobState(Struct, frozen=True):
     has_ended: bool = False  # Whether no step follows. Checkpoint formats 1 and 2 do not record it.
 
     @property
+    def is_at_epoch_start(self) -> bool:
+        return self.slot == self.phase.sources[0].epoch_first_round * self.split_count
+
+    @property
     def withheld_steps(self) -> tuple[OmittedSteps, ...]:
         """The `omitted_steps` that are not deferred. Every later run must omit these too."""
         deferred_starts = {skip.start for skip in self.phase.deferred_skips}

@@ -62,7 +62,8 @@ def merge_fragments(source_name: str, matrix: IntArray) -> Iterator[WithheldRows
         (numbers, _), (starts, stops) = np.divmod(bounds, 1 << _TOKEN_BITS)
         fields = fragments.T[[ROW_ID, ROW_LENGTH, CHECKSUM]]
         row_ids, row_lengths, checksums = fields.take(first_indices[numbers], axis=1)
-        whole_ids, _ = encode_runs(row_ids[stops - starts == row_lengths])
+        # Two whole versions can both have checksum 0, so their union can exceed one's length.
+        whole_ids, _ = encode_runs(row_ids[stops - starts >= row_lengths])
         is_whole = RowRanges(whole_ids, whole_ids + 1).contains_rows(row_ids)
         ranges = np.stack([row_ids, starts, stops, checksums], axis=1)
         partial_ranges = tuple(map(tuple, ranges[~is_whole].tolist()))

@@ -12,7 +12,7 @@ from exactstream.pipeline.step_queue import PrefetchedStep
 def _find_first_unreported_step(entry: CheckpointEntry, state: JobState) -> int:
     """Return the step after the skipped ones that were consumed with the batch before `entry`."""
     step = entry.step
-    if state.slot == state.phase.sources[0].epoch_first_round * state.split_count:
+    if state.is_at_epoch_start:
         return step  # The epoch has no batch before the checkpoint.
     for skip in sorted(entry.skips, key=attrgetter("start")):
         if skip.rollback_step < entry.step and skip.start <= step < skip.stop:
