@@ -66,6 +66,9 @@ class ModelSource:
         versions = dict(self.skipped_offsets.get((epoch, position), {}))
         versions[identity] = offsets = offsets | versions.get(identity, set())
         start = self.list_first_offsets().get(position, 0) if epoch == self.epoch else 0
+        is_same = not start or self.started_rows.get(position, identity) == identity
+        if is_same and start + len(offsets) >= identity[1]:  # No token is left to lose.
+            versions[identity] = set(range(identity[1]))
         is_whole = len(versions) > 1 or start + len(offsets) >= identity[1]
         entry = (None if is_whole else identity, offsets)
         self.withheld = self.withheld | {(epoch, position): entry}

@@ -311,7 +311,7 @@ class WithheldRows(Struct, frozen=True):
     source: str
     epoch: int
     row_ids: bytes  # The whole rows, from `encode_ascending`.
-    # For parts of rows, in ascending order: the row ID, the start and stop offsets, the checksum.
+    # For parts of rows, by ascending ID: the row ID, start, stop, row checksum and row length.
     token_ranges: tuple[tuple[int, ...], ...]
     # From this step on, the entry replaces earlier entries of the same source and epoch.
     withheld_step: int = 0

@@ -65,7 +65,7 @@ def merge_fragments(source_name: str, matrix: IntArray) -> Iterator[WithheldRows
         # Two whole versions can both have checksum 0, so their union can exceed one's length.
         whole_ids, _ = encode_runs(row_ids[stops - starts >= row_lengths])
         is_whole = RowRanges(whole_ids, whole_ids + 1).contains_rows(row_ids)
-        ranges = np.stack([row_ids, starts, stops, checksums], axis=1)
+        ranges = np.stack([row_ids, starts, stops, checksums, row_lengths], axis=1)
         partial_ranges = tuple(map(tuple, ranges[~is_whole].tolist()))
         yield WithheldRows(source_name, epoch, encode_ascending(whole_ids), partial_ranges)
 

@@ -64,9 +64,10 @@ class TokenBuffer(ResultBuffer):
         tokens = cast(TokenRows, results.values)
         records = self._create_records(results, tokens.lengths + self._separator_length)
         records[:, _SPAN] = tokens.spans
+        parts = self._find_parts(results.queue_ids, results.counts)
         if self.withheld_rows:
-            self._withhold_tokens(results, tokens, records)
-        checksums = self._apply_token_offsets(results, tokens, records)
+            self._withhold_tokens(results, records, parts)
+        checksums = self._apply_parts(results, records, parts)
         self._checksums = np.concatenate([self._checksums, checksums])
         if not self._packing.split_documents:
             held_counts = self.count_units()[results.queue_ids]
@@ -156,28 +157,9 @@ class TokenBuffer(ResultBuffer):
         self._checksums = self._checksums.take(indices := super()._compact_rows())
         return indices
 
-    def _withhold_tokens(self, results: RowResults, tokens: TokenRows, records: IntArray) -> None:
-        """Shorten the partly skipped rows. One that had other tokens in any skip is dropped."""
-        entries = self.withheld_rows.iterate_ranges(self._list_sources(results), results.row_ids)
-        for offset, ranges, checksums in entries:
-            if not (record := records[offset])[LENGTH]:
-                continue
-            checksum = compute_token_checksum(record.item(ROW_ID), tokens.get_row(offset))
-            has_changed = (checksums != checksum).any()
-            record[_WITHHELD_COUNT] = record[LENGTH] if has_changed else ranges.row_count
-            record[LENGTH] -= record[_WITHHELD_COUNT]
-            if has_changed and (create_row := results.skipped.create_dropped_row):
-                record[STATUS] = self._store_bad_row(create_row(offset))
-
-    def _apply_token_offsets(
-        self, results: RowResults, tokens: TokenRows, records: IntArray
-    ) -> IntArray:
-        """Limit divided rows to their ranges, and drop the rest of a row that has changed.
-
-        Return the checksum of each row that has a range or a token offset, and 0 for the others.
-        """
-        queue_ids, counts = results.queue_ids, results.counts
-        parts: dict[int, RowPart] = {}  # By offset in `records`.
+    def _find_parts(self, queue_ids: IntArray, counts: IntArray) -> dict[int, RowPart]:
+        """Describe, by their offsets, the new rows that have a range or a token offset."""
+        parts: dict[int, RowPart] = {}
         if self.token_ranges:
             indices = expand_ranges(self.get_stop_indices()[queue_ids], counts)
             offsets, bounds = self.token_ranges.find_ranges(queue_ids.repeat(counts), indices)
@@ -190,6 +172,39 @@ class TokenBuffer(ResultBuffer):
                 parts[offset] = parts.get(offset, RowPart())._replace(
                     checksum=int(self._queues.token_checksums[queue_id]), token_offset=token_offset
                 )
+        return parts
+
+    def _withhold_tokens(
+        self, results: RowResults, records: IntArray, parts: dict[int, RowPart]
+    ) -> None:
+        """Shorten the partly skipped rows. One that had other tokens in any skip is dropped."""
+        tokens = cast(TokenRows, results.values)
+        entries = self.withheld_rows.iterate_ranges(self._list_sources(results), results.row_ids)
+        for offset, (starts, stops, checksums, row_lengths) in entries:
+            if not (record := records[offset])[LENGTH]:
+                continue
+            checksum = compute_token_checksum(record.item(ROW_ID), tokens.get_row(offset))
+            part, counts = parts.get(offset), stops - starts
+            if part and (is_own := checksums == part.resolve_checksum(checksum)).any():
+                length = int(row_lengths[is_own][0] - counts[is_own].sum())
+                if length <= part.start + part.token_offset:
+                    record[LENGTH], record[STATUS] = 0, EXCLUDED
+                    continue
+                parts[offset] = part._replace(row_length=min(part.row_length, length))
+            has_changed = (checksums != checksum).any()
+            record[_WITHHELD_COUNT] = record[LENGTH] if has_changed else counts.sum()
+            record[LENGTH] -= record[_WITHHELD_COUNT]
+            if has_changed and (create_row := results.skipped.create_dropped_row):
+                record[STATUS] = self._store_bad_row(create_row(offset))
+
+    def _apply_parts(
+        self, results: RowResults, records: IntArray, parts: dict[int, RowPart]
+    ) -> IntArray:
+        """Limit divided rows to their ranges, and drop the rest of a row that has changed.
+
+        Return the checksum of each row in `parts`, and 0 for the others.
+        """
+        tokens = cast(TokenRows, results.values)
         sources = self._list_sources(results).tolist() if parts else []
         known: dict[tuple[int, int], int] = {}  # A long row can have many parts.
         checksums = np.zeros(len(records), np.int64)
@@ -203,14 +218,11 @@ class TokenBuffer(ResultBuffer):
     def _apply_part(
         self, results: RowResults, offset: int, record: Any, part: RowPart, checksum: int
     ) -> None:
-        row_id, length, status, *_, withheld_count = record.tolist()
-        is_withheld = withheld_count and length <= part.start + part.token_offset
-        if is_withheld and not status:
-            record[STATUS] = status = EXCLUDED
+        row_id, length, status, *_ = record.tolist()
         if not status and part.matches_row(length, checksum):
             record[_FIRST_TOKEN], record[LENGTH] = part.start, (part.stop or length) - part.start
             return
-        if part.checksum >= 0 and status != EXCLUDED and not is_withheld:
+        if part.checksum >= 0 and (status >= 0 or status == FILTERED):
             bad_row = results.bad_rows.get(offset)
             raise part.create_change_error(row_id, bad_row, is_filtered=status == FILTERED)
         record[LENGTH] = part.token_offset  # No token is left.

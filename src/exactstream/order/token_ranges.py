@@ -27,7 +27,11 @@ class RowPart(NamedTuple):
     def matches_row(self, length: int, checksum: int) -> bool:
         """Return whether a good row has the tokens to which the offsets refer."""
         has_tokens = self.start < self.stop if self.row_length else length > self.token_offset
-        return has_tokens and abs(self.checksum) in (0, SAME_TOKENS_CHECKSUM, checksum)
+        return has_tokens and self.resolve_checksum(checksum) == checksum
+
+    def resolve_checksum(self, current: int) -> int:
+        """Return the checksum of the tokens to which the offsets refer."""
+        return current if abs(self.checksum) in (0, SAME_TOKENS_CHECKSUM) else abs(self.checksum)
 
     def create_change_error(
         self, row_id: int, bad_row: BadRow | None, *, is_filtered: bool

@@ -36,7 +36,7 @@ class WithheldRowTable:
         self._source_epochs = source_epochs
         self._row_ids = {key: decode_ascending(rows.row_ids) for key, rows in entries.items()}
         self._token_ranges = {
-            key: np.array(rows.token_ranges, np.int64).reshape(-1, 4)
+            key: np.array(rows.token_ranges, np.int64).reshape(-1, 5)
             for key, rows in entries.items()
         }
 
@@ -52,20 +52,22 @@ class WithheldRowTable:
 
     def iterate_ranges(
         self, sources: IntArray, row_ids: IntArray
-    ) -> Iterator[tuple[int, RowRanges, IntArray]]:
-        """Yield the offset, withheld token offsets and checksums of each partly withheld row."""
+    ) -> Iterator[tuple[int, IntArray]]:
+        """Yield the offset of each partly withheld row, with a column for each of its ranges.
+
+        A column has the start and the stop, and the checksum and length that the row had then.
+        """
         for key, offsets in self._group_rows(sources):
             table = self._token_ranges[key]
             for offset in offsets[_count_occurrences(table[:, 0], row_ids[offsets]) > 0].tolist():
-                _, starts, stops, checksums = table[table[:, 0] == row_ids[offset]].T
-                yield offset, RowRanges(starts, stops), checksums
+                yield offset, table[table[:, 0] == row_ids[offset], 1:].T
 
     def expand_fragments(self, sources: IntArray, fragments: Fragments) -> Fragments:
         """Return `fragments` with offsets in whole rows, divided wherever tokens are withheld."""
         bounds, counts = {}, np.ones_like(sources)
-        for index, ranges, _ in self.iterate_ranges(sources, fragments.row_ids):
+        for index, ranges in self.iterate_ranges(sources, fragments.row_ids):
             numbers = fragments.token_offsets[index] + np.arange(fragments.lengths[index])
-            offsets = _ALL_TOKENS.subtract_rows(ranges).find_row_ids(numbers)
+            offsets = _ALL_TOKENS.subtract_rows(RowRanges(*ranges[:2])).find_row_ids(numbers)
             bounds[index] = RowRanges(offsets, offsets + 1).bounds
             counts[index] = len(bounds[index]) // 2
         expanded = Fragments(*(values.repeat(counts, axis=0) for values in fragments))
