@@ -1,5 +1,7 @@
 """Divides steps for trainers that take a fixed number of equally large microbatches."""
 
+from collections.abc import Mapping
+
 from exactstream.errors import ConfigurationError
 from exactstream.loader import Loader
 from exactstream.order.packing import PackedSequence
@@ -13,6 +15,12 @@ def get_packing(loader: Loader) -> PackingSettings:
     if (packing := loader._resources.pipeline.job.packing) is None:
         raise ConfigurationError("this trainer needs a Loader with packing=PackingOptions(...)")
     return packing
+
+
+def check_position(loader: Loader, position: Mapping[str, object]) -> None:
+    """Raise `ConfigurationError` unless the caller's `create_loader` has passed `position` on."""
+    if any(getattr(loader, name) != value for name, value in position.items()):
+        raise ConfigurationError(f"create_loader must pass {position} to Loader")
 
 
 def has_checkpoint_location(loader: Loader) -> bool:

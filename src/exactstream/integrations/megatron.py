@@ -11,6 +11,7 @@ from megatron.core import parallel_state
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.fixed_microbatches import (
     Microbatches,
+    check_position,
     has_checkpoint_location,
     read_microbatches,
 )
@@ -67,18 +68,18 @@ class MegatronLoader:
         self._step_count = 0
         self._iterators: list[MicrobatchIterator] = []
         rank = parallel_state.get_data_parallel_rank()
-        world_size = parallel_state.get_data_parallel_world_size()
+        position = {"rank": rank, "world_size": parallel_state.get_data_parallel_world_size()}
         is_sender = not (
             parallel_state.get_tensor_model_parallel_rank()
             or parallel_state.get_pipeline_model_parallel_rank()
             or parallel_state.get_context_parallel_rank()
         )
         self._broadcast = StepBroadcast(rank, is_sender=is_sender)
-        self.loader = create_loader(rank=rank, world_size=world_size) if is_sender else None
-        if self.loader and (self.loader.rank, self.loader.world_size) != (rank, world_size):
-            raise ConfigurationError(f"create_loader must pass {rank=} and {world_size=} to Loader")
-        if self.loader and (state or has_checkpoint_location(self.loader)):
-            self.loader.load_state_dict(state)
+        self.loader = create_loader(**position) if is_sender else None
+        if self.loader:
+            check_position(self.loader, position)
+            if state or has_checkpoint_location(self.loader):
+                self.loader.load_state_dict(state)
 
     def __enter__(self) -> Self:
         return self

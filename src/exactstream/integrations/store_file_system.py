@@ -3,12 +3,12 @@
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
-from tempfile import TemporaryFile
 from typing import Any
 
 from torch.distributed.checkpoint.filesystem import FileSystem
 
 from exactstream.storage import Location, Store, open_object
+from exactstream.storage.temporary_file import open_temporary_file
 
 
 class StoreFileSystem(FileSystem):
@@ -24,10 +24,10 @@ class StoreFileSystem(FileSystem):
             with open_object(self._store, os.fspath(path), buffer_size=1 << 20) as stream:
                 yield stream
             return
-        with TemporaryFile() as file:  # It has no name, so a kill leaves nothing on the disk.
+        with open_temporary_file() as file:
             with open(file.fileno(), mode, closefd=False) as output:  # PyTorch closes the stream.
                 yield output
-            self._store.upload_file(os.fspath(path), f"/proc/self/fd/{file.fileno()}")
+            self._store.upload_file(os.fspath(path), file.name)
 
     def rename(self, path: Location, new_path: Location) -> None:
         self._store.write_object(os.fspath(new_path), self._store.read_object(os.fspath(path)))

@@ -14,6 +14,7 @@ from torchtitan.models.common.mtp import get_mtp_token_counts
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.fixed_microbatches import (
     Microbatches,
+    check_position,
     get_packing,
     has_checkpoint_location,
     read_microbatches,
@@ -73,8 +74,7 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
         self._needs_state = has_checkpoint_location(self.loader)
         self._length = get_packing(self.loader).sequence_length
         self._microbatch_size, remainder = divmod(num_tokens_per_microbatch, self._length)
-        if any(getattr(self.loader, name) != value for name, value in position.items()):
-            raise ConfigurationError(f"create_loader must pass {position} to Loader")
+        check_position(self.loader, position)
         if remainder or self._length > max_context_length:
             raise ConfigurationError(
                 f"sequence_length={self._length} must divide num_tokens_per_microbatch_per_dp_rank="
