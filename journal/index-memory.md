@@ -53,3 +53,9 @@ pages for each lane, which takes a whole segment to reach, so it now uses `--sto
 A lane reads its page again whenever it leaves a partial window. Reads by row ID now cache 1,024 block records, not
 tables of up to 8 MiB for each source. An open row has 24 bytes more overhead than before, so a single worker with rows
 of about 50 B reaches the default budget, and reads some blocks more than once.
+At 9d7d721, all 36 cases used 17% less to 10% more than planned, and at most 625 MiB.
+
+Real workers with fast consumers (`python -m benchmarks memory`) are a second check. Of 15 cases, 12 were within 20%, and
+three used 21 to 23% less. Lists of token IDs on 8 ranks took 643 MiB. Plain rows there took 583, 618 and 655 MiB in three
+runs on a loaded machine; the cause of that spread is unknown. That benchmark had counted the shared step buffer once for
+each process, which added up to 80 MiB.
