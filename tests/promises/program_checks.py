@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from itertools import combinations
 
 from tests.promises import corpus
-from tests.promises.row_checks import has_expected_content, list_token_ranges
+from tests.promises.row_checks import get_next_token_id, has_expected_content, list_token_ranges
 
 
 def get_scheduled_value(value, step_number):
@@ -37,6 +37,9 @@ def check_step(step, number, split_count):
     for item in list_items(step):
         if not has_expected_content(item, arguments.sequence_length):
             yield "content", f"step {number}: {item}"
+        rows = corpus.generate_rows(item.source)
+        if arguments.sequence_length and item.value.next_token_id != get_next_token_id(item, rows):
+            yield "next_token", f"step {number}: {item}"
         if any((item.source, entry[0]) in arguments.excluded for entry in list_token_ranges(item)):
             yield "excluded_row_delivered", f"step {number}: {item}"
 

@@ -147,6 +147,7 @@ class Ended(Record):
 class Closed(Record):
     error_type: str | None = None
     message: str = ""
+    wait_seconds: float = 0  # For how long the training loop had been waiting for the loader.
 
 
 class RolledBack(Record):

@@ -20,6 +20,12 @@ def list_token_ranges(item):
     return [(row_id, offset, offset + stop - start) for row_id, offset, (start, stop) in entries]
 
 
+def get_next_token_id(item, rows):
+    """Return the token that follows a sequence in its last row, or None at that row's end."""
+    row_id, _, stop = list_token_ranges(item)[-1]
+    return [*rows[row_id].get_token_ids()[stop:], None][0]
+
+
 def has_expected_content(item, sequence_length=corpus.SEQUENCE_LENGTH):
     rows = corpus.generate_rows(item.source)
     if isinstance(item.value, str):

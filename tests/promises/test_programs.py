@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 import exactstream
-from tests.promises import client
+from tests.promises import client, corpus
 from tests.promises.file_variations import check_random_files, check_random_token_files
 from tests.promises.program_checks import check_recording
 from tests.promises.programs import Arguments, Program, SourceArguments
@@ -50,6 +50,8 @@ def alter_recording(recording, violation_name):
             step.batches[1:-1], items[:] = [], []
         case "content":
             item.value.token_ids[0] += 1
+        case "next_token":
+            item.value.next_token_id = corpus.PADDING_TOKEN_ID
         case "padding":
             item.value.padding_token_count = 1
             items.append(item)
@@ -72,7 +74,7 @@ def alter_recording(recording, violation_name):
     [
         *("gap", "duplicate", "step_size", "batch_fields", "step_equality", "equal_batches"),
         *("content", "padding", "paused_source", "bad_row_list", "subset_size"),
-        *("split_document", "excluded_row_delivered", "unselected_row_delivered"),
+        *("split_document", "excluded_row_delivered", "unselected_row_delivered", "next_token"),
     ],
 )
 def test_altered_recording_violates_the_promises(recording, violation_name):

@@ -7,13 +7,14 @@ from collections import Counter
 from typing import NamedTuple
 
 from tests.promises import corpus
-from tests.promises.row_checks import list_token_ranges
+from tests.promises.program_checks import get_scheduled_value
+from tests.promises.row_checks import get_next_token_id, list_token_ranges
 
 
 class Settings(NamedTuple):
     """Everything that determines a step, except the steps before it and the skips."""
 
-    global_batch_size: int
+    global_batch_size: int | dict
     sequence_length: int | None
     weights: dict
     epoch_count: int
@@ -68,11 +69,21 @@ class Checker:
             return item.value == str(rows[item.row_id].get_token_ids())
         return item.value == corpus.digest_row(rows[item.row_id].get_fields())
 
+    def has_expected_next_token(self, item, skips):
+        """A skipped token need not be a target."""
+        row_id, _, stop = list_token_ranges(item)[-1]
+        token, actual = (item.source, item.epoch, row_id, stop), item.value.next_token_id
+        if actual is None and any(token in tokens for tokens in skips.values()):
+            return True
+        return actual == get_next_token_id(item, self.dataset.rows[item.source])
+
     def check_items(self, number, step):
         """These hold for each rank's batch, even if another rank never received the step."""
         for item in step.items:
             if not self.has_expected_content(item, step.settings.sequence_length):
                 yield "content", f"step {number}: {item}"
+            if step.settings.sequence_length and not self.has_expected_next_token(item, step.skips):
+                yield "next_token", f"step {number}: {item}"
             if not step.settings.weights[item.source]:
                 yield "paused_source", f"step {number}: {item}"
             for row_id, _, _ in list_token_ranges(item):
@@ -96,7 +107,7 @@ class Checker:
         counts = Counter()
         for number, step in branch.steps.items():
             counts.update(step.list_tokens())
-            size = step.settings.global_batch_size
+            size = get_scheduled_value(step.settings.global_batch_size, number)
             if not (1 if step.is_last_in_epoch else size) <= len(step.items) <= size:
                 yield "step_size", f"step {number}: expected {size}, got {len(step.items)}"
         if repeated := [token for token, count in counts.items() if count > 1]:

@@ -111,6 +111,10 @@ class Dataset:
         self.write_files(name, [self.generate_file()])
         self.build_index(name)
 
+    def damage_index(self, name):
+        """The next build must restore the damaged one, which jobs may still name."""
+        client.open_object_store(self.get_index_location(name)).put("exactstream-index", b"damaged")
+
     def find_file_versions(self, file_key):
         """Return, by source, the rows of the file whose first row has the key `file_key`."""
         files = ((name, rows) for name in self.rows for rows in self.list_files(name))

@@ -55,16 +55,32 @@ class FaultRunner:
         logs = records.read_logs(self.record_directory, launch.name)
         return records.select_records(logs, records.Closed)
 
-    def fail_constructor(self):
-        """One process has no index. All others must raise with that cause."""
-        index, error_types = self.generator.randrange(2), ("LaunchError", "ConfigurationError")
-        with self.run_launch(0, (*error_types, "DataError"), failing_process_index=index) as launch:
+    @contextmanager
+    def run_failing_launch(self, index, **changes):
+        """Process `index` has no index. All others must raise with that cause."""
+        error_types = ("LaunchError", "ConfigurationError", "DataError")
+        with self.run_launch(0, error_types, failing_process_index=index, **changes) as launch:
+            yield launch
             launch.wait_until(
                 lambda: not launch.list_running_workers(), "the exits", MAX_LAUNCH_ERROR_SECONDS
             )
         errors = self.list_errors(launch)
         if sum("-absent" in error.message for error in errors) != len(launch.processes):
-            self.job.violations.append(("launch_error", f"{launch.name}: {errors}"))
+            description = f"{launch.name} exited with {launch.get_exit_codes()}: {errors}"
+            self.job.violations.append(("launch_error", description))
+
+    def fail_constructor(self):
+        with self.run_failing_launch(self.generator.randrange(2)):
+            pass
+
+    def fail_before_late_rank(self):
+        """One process reaches its constructor only after all others have exited."""
+        index = self.generator.randrange(2)
+        with self.run_failing_launch(index, launch_error_seconds=3) as launch:
+            late_rank = self.generator.choice([rank for rank in launch.ranks if rank != index])
+            launch.send_signal(signal.SIGSTOP, [late_rank])
+            launch.wait_for_workers(set(launch.ranks) - {late_rank})
+            launch.send_signal(signal.SIGCONT)
 
     def kill_during_start(self):
         """Kill around the start record, the replay of skips and the first reads."""
@@ -105,6 +121,8 @@ class FaultRunner:
             self.job.counts["read_ahead_outages"] += 1
             logs = records.read_logs(self.record_directory, launch.name)
             batch_lists = (records.select_records([log], records.Received) for log in logs)
+            if all(error.wait_seconds < 1 for error in self.list_errors(launch)):
+                error_types.clear()  # Only a wait of `retry_timeout_seconds` may raise.
             if all(batches and batches[-1].time > recovery_time for batches in batch_lists):
                 error_types.clear()  # Only a read of a rank's very next step may raise.
                 failure_count = self.proxy.get_statistics().failure_count
@@ -130,7 +148,7 @@ class FaultRunner:
         if self.proxy:
             faults += [self.fail_requests, self.delay_requests, self.fail_read_ahead, faults[-1]]
         for _ in range(round_count):
-            starts = [self.fail_constructor, self.kill_during_start]
+            starts = [self.fail_constructor, self.kill_during_start, self.fail_before_late_rank]
             starts = [start for start in starts if self.generator.random() < 0.2]
             for inject_fault in (*starts, self.generator.choice(faults)):
                 print(inject_fault.__name__, flush=True)

@@ -35,6 +35,7 @@ class Job:
         self.acknowledged_id = self.required_id = None
         self.exclusions = defaultdict(dict)  # Keywords of `Source`, until a run has recorded them.
         self.excluded_file_keys = []
+        self.batch_sizes = {0: self.settings.global_batch_size}  # None after a plain number.
         self.violations, self.counts = [], Counter()
 
     def create_arguments(self, replica_count, step_seconds):
@@ -142,6 +143,17 @@ class Job:
             {"filter_moduli": settings.filter_moduli | {choose(list(weights)): 7}},
         ]
         self.settings = settings._replace(**choose(changes))
+        if self.settings.global_batch_size != settings.global_batch_size:
+            self.batch_sizes = None
+
+    def add_schedule_entry(self, start):
+        """Schedule another batch size soon after step `start`, where the job will resume."""
+        generator = random.Random(f"schedule/{self.seed}/{self.counts['rollbacks']}")
+        if self.batch_sizes and generator.random() < 0.5:
+            entry = {start + generator.randrange(12): generator.choice([7, 12, 24, 40])}
+            self.batch_sizes = dict(sorted((self.batch_sizes | entry).items()))
+            self.settings = self.settings._replace(global_batch_size=self.batch_sizes)
+            self.counts["schedule_entries"] += 1
 
     def add_rebuilt_source(self):
         if "rebuilt" not in self.dataset.rows:
@@ -187,6 +199,7 @@ class Job:
             start = self.generator.choice(numbers)
             skip_steps = range(start, min(start + self.generator.randint(1, 5), numbers[-1] + 1))
         self.roll_back_to_checkpoint(target_id, skip_steps)
+        self.add_schedule_entry(self.saved_steps[target_id])
 
     def roll_back_to_checkpoint(self, target_id, skip_steps):
         saved, steps = self.saved_branches[target_id], self.branch.steps
@@ -235,6 +248,9 @@ class Job:
 
     def rebuild_index(self):
         """Call this after a checkpoint, which keeps the job on its build."""
+        if (self.seed + self.counts["rebuilds"]) % 2:
+            self.dataset.damage_index("default")
+            self.counts["damaged_indexes"] += 1
         self.dataset.rebuild_with_new_file("default")
         self.counts["rebuilds"] += 1
 

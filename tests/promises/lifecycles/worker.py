@@ -28,6 +28,7 @@ class WorkerArguments(msgspec.Struct):
     replica_count: int
     step_seconds: float
     retry_timeout_seconds: float = 600
+    launch_error_seconds: float = exactstream.TimeoutOptions().launch_error_seconds
     failing_process_index: int | None = None
 
 
@@ -70,7 +71,9 @@ def create_loader(arguments, process_index, process_count):
         if process_index == arguments.failing_process_index:
             keywords["index_location"] += "-absent"
         sources[name] = exactstream.Source(**keywords | {"filter": row_filter})
-    packing = arguments.packing_keywords
+    packing, keywords = arguments.packing_keywords, arguments.loader_keywords
+    if isinstance(sizes := keywords["global_batch_size"], dict):  # JSON keys are strings.
+        keywords["global_batch_size"] = {int(step): size for step, size in sizes.items()}
     has_unpicklable_results = choose([False, True])
     flags = (bool(packing), has_unpicklable_results, "batch_size" in pool)
     transform = wrap_function(create_transform, *flags)
@@ -86,15 +89,18 @@ def create_loader(arguments, process_index, process_count):
         options=exactstream.LoaderOptions(
             transform=exactstream.TransformOptions(**pool if arguments.has_transform else {}),
             prefetch=exactstream.PrefetchOptions(**choose([{}, {}, {"max_bytes": 1 << 20}])),
+            timeouts=exactstream.TimeoutOptions(
+                launch_error_seconds=arguments.launch_error_seconds
+            ),
             storage=exactstream.StorageOptions(
                 retry_timeout_seconds=arguments.retry_timeout_seconds
             ),
         ),
-        **arguments.loader_keywords,
+        **keywords,
     )
 
 
-def consume_batches(loader, arguments, recorder):
+def consume_batches(loader, arguments, recorder, wait_start_times):
     """Iterate without a barrier, with at most one pending checkpoint."""
     suspension, pending_saves = threading.Event(), []
     signal.signal(signal.SIGUSR1, lambda *_: suspension.set())
@@ -117,6 +123,7 @@ def consume_batches(loader, arguments, recorder):
         time.sleep(arguments.step_seconds)
         while suspension.is_set():
             time.sleep(0.02)
+        wait_start_times.append(time.monotonic())
         if batch.step % 4 == 3:
             record_pending_save()
             pending_saves.append(loader.save_checkpoint())
@@ -132,10 +139,12 @@ def run_worker(arguments_path, record_directory):
     recorder = records.Recorder(record_directory, f"{arguments.launch_name}.{process_index:04}")
     try:
         with create_loader(arguments, process_index, int(os.environ["WORLD_SIZE"])) as loader:
+            wait_start_times = [time.monotonic()]
             try:
-                consume_batches(loader, arguments, recorder)
+                consume_batches(loader, arguments, recorder, wait_start_times)
             except Exception as error:  # Record its time before `close` waits.
-                recorder.write_record(records.Closed(type(error).__name__, str(error)))
+                seconds = time.monotonic() - wait_start_times[-1]
+                recorder.write_record(records.Closed(type(error).__name__, str(error), seconds))
                 raise
     except Exception as error:
         recorder.write_record(records.Closed(type(error).__name__, str(error)))

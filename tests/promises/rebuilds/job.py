@@ -47,6 +47,8 @@ class Job:
             eos_token_id = corpus.SEPARATOR_TOKEN_ID
             options["token_files"] = exactstream.TokenFileOptions(eos_token_id=eos_token_id)
         options |= choose([{}, {"always_copy": True}, {"prefer_in_place": True}])
+        if "always_copy" in options and "token_files" not in options:
+            options["columns"] = choose([None, ["text"]])
         print(options, [(f.path, f.keys[0], len(f.keys)) for f in sorted(self.corpus.files)])
         options["paths"] = [file.path for file in self.corpus.files]
         summary = exactstream.build_index(self.data_location, self.index_location, **options)

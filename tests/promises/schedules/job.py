@@ -113,8 +113,7 @@ class Job:
             != skip.arguments.omit_entries_after(next_number)
             or checks.has_early_weights(step, number)
             for number, step in steps.items()
-            for key, skip in step.skips.items()
-            if key >= start
+            for skip in step.skips.values()
         )
 
     def roll_back(self):

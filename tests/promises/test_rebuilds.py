@@ -1,0 +1,27 @@
+"""Samples of `tests.promises.rebuilds`, and proof that its checks can fail."""
+
+import pytest
+
+from exactstream.index.moved_rows import MoveSearch
+from tests.promises.rebuilds.job import Job, check_job
+
+
+@pytest.mark.parametrize("seed", range(1, 4))
+def test_rebuilds_keep_subsets_and_exclusions(seed, tmp_path):
+    assert check_job(seed, tmp_path)["refused_files"]
+
+
+def test_server_without_etags_keeps_subsets_and_exclusions(tmp_path):
+    assert check_job(5, tmp_path, build_count=2)["rows"]
+
+
+@pytest.mark.parametrize("violation_name", ["subset_leak", "excluded_row_delivered"])
+def test_unnoticed_moves_violate_the_promises(tmp_path, monkeypatch, violation_name):
+    monkeypatch.setattr(MoveSearch, "find_moves", lambda *_: [])
+    job = Job(1, tmp_path, url=None)
+    check_build = job.check_subsets if violation_name == "subset_leak" else job.check_exclusions
+    with pytest.raises(AssertionError, match=violation_name):
+        for _ in range(20):
+            job.build_index()
+            check_build()
+            job.corpus.move_rows()
