@@ -107,10 +107,10 @@ def remove_copies(
                 urls, store_prefixes[checkpoint_store] = _redact_store(checkpoint_store, scope)
                 redacted_urls += urls
         original_files, warnings = scope.find_original_files()
-        if targets := scope.list_move_targets():
+        if targets := scope.list_related_paths():
             warnings.append(
-                f"the rows may have moved to {len(targets)} other file(s), such as {targets[:10]}, "
-                "which keep them; take those down too"
+                f"the rows may have moved to or from {len(targets)} other file(s), such as "
+                f"{targets[:10]}, which keep them; take those down too"
             )
         report = TakedownReport(
             names,

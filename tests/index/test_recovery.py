@@ -8,7 +8,7 @@ import pytest
 from exactstream import remove_copies
 from exactstream.errors import DataError
 from exactstream.index import open_index
-from exactstream.index.layout import BACKUP_NAME, ROOT_NAME
+from exactstream.index.layout import BACKUP_NAME, ROOT_NAME, TOMBSTONES_NAME
 from exactstream.storage.posix import PosixStore
 from tests.index.test_file_identity import (
     assert_inherited,
@@ -93,6 +93,21 @@ def test_lost_identities_are_refused_and_the_remedy_uses_intact_objects(tmp_path
         assert_inherited(file, old_files[path])
     with pytest.raises(DataError, match="takedown has erased"):
         open_index(tmp_path / "index").read_row(erased_row_id)
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+def test_takedown_survives_damage_to_its_list(tmp_path, damage):
+    write_rows(tmp_path / "data/a.jsonl.zst", 200)
+    rebuild_index(tmp_path, always_copy=True)
+    remove_copies(tmp_path / "index", row_ids=[7])
+    DAMAGES[damage](tmp_path / "index" / TOMBSTONES_NAME)
+    rebuild_index(tmp_path, always_copy=True, block_bytes=500)
+    with pytest.raises(DataError, match="takedown has erased"):
+        open_index(tmp_path / "index").read_row(7)
+    flip_byte(tmp_path / f"index/{TOMBSTONES_NAME}-backup")
+    with pytest.raises(DataError, match="repeat all takedowns"):
+        rebuild_index(tmp_path, always_copy=True, block_bytes=600)
+    assert not list(tmp_path.glob("index/sidecars/*"))
 
 
 @pytest.mark.parametrize("interrupted_name", [BACKUP_NAME, "/files", ROOT_NAME])

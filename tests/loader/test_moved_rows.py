@@ -215,6 +215,29 @@ def test_takedown_after_a_move_names_the_files_that_keep_the_rows():
     assert not remove_copies("index", paths=["a.jsonl", *MOVES["split"]]).warnings
 
 
+@pytest.mark.parametrize("move", ["merged after", "appended", "split", "shuffled", "other columns"])
+@pytest.mark.parametrize("named_build", [0, 1])
+def test_takedown_of_a_moved_row_erases_it_in_both_builds_or_names_the_file(move, named_build):
+    fingerprints = [rebuild_index(always_copy=True).fingerprint]
+    write_files({"a.jsonl": []} | MOVES[move])
+    fingerprints.append(rebuild_index(always_copy=True).fingerprint)
+    files = {"b.jsonl": B, "c.jsonl": C} | MOVES[move]
+    texts = [row.get("text") or row["content"] for path in sorted(files) for row in files[path]]
+    row_ids = [901, texts.index(A[901]["text"])]
+    arguments = {"row_ids": [row_ids[named_build]], "fingerprint": fingerprints[named_build]}
+    for _ in range(2):
+        report = remove_copies("index", **arguments)
+        if move == "other columns":
+            (warning,) = report.warnings
+            assert ["['x.parquet']", "['a.jsonl']"][named_build] in warning
+            continue
+        assert not report.warnings
+        for fingerprint, row_id in zip(fingerprints, row_ids, strict=True):
+            assert report.excluded_row_ids[fingerprint] == [row_id]
+            with pytest.raises(DataError, match="takedown has erased"):
+                open_index("index").find_build(fingerprint).read_row(row_id)
+
+
 @pytest.mark.parametrize("extension", ["mds", "tar", "bin"])
 def test_rows_are_found_in_sample_and_token_formats(extension):
     texts, path = [row["text"].encode() for row in A[:300]], Path(f"data/x.{extension}")

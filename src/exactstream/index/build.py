@@ -28,6 +28,7 @@ from exactstream.index.recovery import restore_tables
 from exactstream.index.scan import TaskInputs, compute_key
 from exactstream.index.selection import IgnoredFile, SelectionRequest
 from exactstream.index.shuffled.groups import find_kept_files
+from exactstream.index.shuffled.tombstones import read_tombstones
 from exactstream.index.takedown import inherit_tombstones
 from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.validation import (
@@ -191,6 +192,7 @@ def build_index(
         previous = find_previous_build(
             index_store, previous_index, storage_options, allow_damaged_index
         )
+        read_tombstones(index_store)  # Reports their damage before the scan stages erased rows.
         if rank == 0:
             restore_tables(index_store)
         if previous_index is not None and rank == 0:

@@ -25,7 +25,7 @@ TAKEDOWN_LOCK_NAME = "exactstream-takedown-lock"
 INDEX_OBJECT_PATH = re.compile(
     rf"(^|/)({ROOT_NAME}|(tables|sidecars|scans)/[0-9a-f]{{32}}(/files|/root|/blocks-\d+)?"
     rf"|{COPY_DIRECTORY}/[0-9a-f]{{32}}/(\d+(\.blocks)?|files)|samples/[0-9a-f]{{16}}"
-    rf"|{BACKUP_NAME}|{TOMBSTONES_NAME}|{TAKEDOWN_LOCK_NAME})\Z"
+    rf"|{BACKUP_NAME}|{TOMBSTONES_NAME}(-backup)?|{TAKEDOWN_LOCK_NAME})\Z"
 )
 
 _MAGIC = b"XSIX"

@@ -12,7 +12,7 @@ from xxhash import xxh3_64_hexdigest, xxh3_128_intdigest
 from exactstream.errors import ConfigurationError, StorageError
 from exactstream.formats.base import IntArray
 from exactstream.index import layout
-from exactstream.index.file_table import IndexedFile, follow_moves, read_file_table
+from exactstream.index.file_table import IndexedFile, RowMove, follow_moves, read_file_table
 from exactstream.index.reader import Index, open_index
 from exactstream.index.shuffled.objects import GroupManifest, read_group_manifests
 from exactstream.index.shuffled.tombstones import Tombstones, locate_file_rows, read_tombstones
@@ -71,14 +71,22 @@ class TakedownScope:
         rows = {b.fingerprint: locate_file_rows(b.list_files(), self.single_rows) for b in builds}
         return {key: _list_values(ranges) for key, ranges in rows.items() if ranges.row_count}
 
-    def list_move_targets(self) -> list[str]:
-        """Return the paths of the unerased files to which a build found the rows moved."""
+    def list_related_paths(self) -> list[str]:
+        """Return the files that may keep the rows, which a build found moved to or from them."""
         if not self.builds:
             return []
-        table = read_file_table(self.builds[0].index_store, self.builds[0].fingerprint)
-        moves = (move for move in table.moves if move.has_evidence)
-        target_ids = follow_moves(self.tombstones, moves).difference(self.tombstones)
-        return sorted({f.path for f in table.files + table.absent_files if f.file_id in target_ids})
+
+        def count_rows(file_ids: Sequence[int]) -> int:
+            return sum(self.tombstones[i].row_count for i in file_ids if i in self.tombstones)
+
+        file_ids, store = set[int](), self.builds[0].index_store
+        for moves in _read_move_series(self.builds[0]):
+            for move in moves:
+                if count_rows(move.target_ids) < count_rows(move.origin_ids):
+                    file_ids.update(move.target_ids, follow_moves(move.target_ids, moves))
+        erased_counts = {key: rows.row_count for key, rows in read_tombstones(store).items()}
+        files = (f for build in self.builds for f in build.list_files() if f.file_id in file_ids)
+        return sorted({f.path for f in files if erased_counts.get(f.file_id, 0) < f.row_count})
 
     def find_original_files(self) -> tuple[list[OriginalFile], list[str]]:
         """Return the data files that have their indexed sizes, and a warning per failed store."""
@@ -96,6 +104,13 @@ class TakedownScope:
             is_whole = (rows := self.tombstones[file.file_id]).row_count >= file.row_count
             results.append(OriginalFile(location, None if is_whole else _list_values(rows)))
         return results, list(warnings.values())
+
+
+def _read_move_series(build: Index) -> tuple[list[RowMove], list[RowMove]]:
+    """Return the moves that have evidence, and those that would undo them."""
+    table = read_file_table(build.index_store, build.fingerprint)
+    moves = [move for move in table.moves if move.has_evidence]
+    return moves, [RowMove(move.target_ids, move.origin_ids) for move in reversed(moves)]
 
 
 def _list_values(ranges: RowRanges) -> list[int]:
@@ -155,7 +170,7 @@ def select_scope(
         remedy = "pass the fingerprint of the job's build. The first one is the latest"
         rows = identify_rows(candidates, row_ids, remedy)
         all_files = {*stored_files, *(file for build in builds for file in build.list_files())}
-        rows |= _find_moved_rows(store, manifests, rows, all_files)
+        rows |= _find_moved_rows(builds[0], manifests, rows, all_files)
         for file in (file for file in all_files if file.file_id in rows):
             row_indices[file.path] |= rows[file.file_id]
         _check_no_published_sidecars(builds, row_indices, sidecars)
@@ -200,17 +215,21 @@ def identify_rows(builds: Sequence[Index], row_ids: IntArray, remedy: str) -> _F
 
 
 def _find_moved_rows(
-    store: Store,
+    latest_build: Index,
     manifests: Sequence[GroupManifest],
     rows: _FileRows,
     files: Collection[IndexedFile],
 ) -> _FileRows:
-    """Find `rows` by their content in the copies of edited versions of their files.
+    """Find `rows` by their content in the copies of edited, merged or split versions of files.
 
     A repeated takedown no longer has that content, so those versions' tombstones count too.
     """
     paths = {file.path for file in files if file.file_id in rows}
-    versions = [file for file in files if file.path in paths]
+    related_ids = {
+        i for moves in _read_move_series(latest_build) for i in follow_moves(rows, moves)
+    }
+    versions = [file for file in files if file.path in paths or file.file_id in related_ids]
+    store = latest_build.index_store
     if not (others := _select_all_rows([f for f in versions if f.file_id not in rows])):
         return {}
     digests = {

@@ -25,6 +25,7 @@ from exactstream.storage.temporary_file import open_temporary_file
 Tombstones = Mapping[int, RowRanges]
 """By file ID, the indices of the file's erased rows."""
 
+_LIST_NAMES = (layout.TOMBSTONES_NAME, f"{layout.TOMBSTONES_NAME}-backup")
 _DOWNLOAD_CHUNK_BYTES = 8 << 20
 
 
@@ -56,19 +57,22 @@ def locate_file_rows(files: Sequence[IndexedFile], rows: Tombstones) -> RowRange
 
 def read_tombstones(store: Store) -> dict[int, RowRanges]:
     """Return the rows that no copy in `store` may hold."""
-    try:
-        data = store.read_object(layout.TOMBSTONES_NAME)
-    except FileNotFoundError:
-        return {}
-    path = f"{store.location}/{layout.TOMBSTONES_NAME}"
-    try:
-        encoded_rows = layout.decode_object(data, dict[int, bytes], path)
-    except DataError as error:
+    damage = None
+    for name in _LIST_NAMES:
+        try:
+            encoded_rows = layout.decode_object(store.read_object(name), dict[int, bytes], name)
+        except FileNotFoundError:
+            continue
+        except DataError as error:
+            damage = error
+        else:
+            return {file_id: RowRanges.decode(rows) for file_id, rows in encoded_rows.items()}
+    if damage:
         raise DataError(
-            f"{path}, the list of erased rows, is damaged; restore it, or delete it and repeat "
-            "all takedowns before the next build"
-        ) from error
-    return {file_id: RowRanges.decode(rows) for file_id, rows in encoded_rows.items()}
+            f"neither {' nor '.join(_LIST_NAMES)} in {store.location} is intact. They list the "
+            "erased rows; restore one, or delete both and repeat all takedowns before any build"
+        ) from damage
+    return {}
 
 
 def record_tombstones(store: Store, added: Tombstones) -> None:
@@ -77,7 +81,8 @@ def record_tombstones(store: Store, added: Tombstones) -> None:
     for file_id, rows in added.items():
         tombstones[file_id] = RowRanges.from_union([rows, tombstones.get(file_id, rows)])
     encoded_rows = {file_id: rows.encode() for file_id, rows in tombstones.items()}
-    store.write_object(layout.TOMBSTONES_NAME, layout.encode_object(encoded_rows))
+    for name in reversed(_LIST_NAMES):
+        store.write_object(name, layout.encode_object(encoded_rows))
 
 
 class GroupObjects:
