@@ -127,7 +127,31 @@ class JoinedRows(SlicedRows):
         return list(chain.from_iterable(map(decode_json_lines, texts)))
 
 
+class SingleRows:
+    """Holds no block, and reads each row alone. It assumes that the index has a record per row."""
+
+    def __init__(self, row_count, decode_row):
+        self.decode_row, records = decode_row, []
+        for record in blocks[1].tolist():
+            descriptor, start = record[:2]
+            for line in BytesIO(read_block(record)):
+                records.append((descriptor, start, len(line), xxh3_64_intdigest(line) & 0xFFFFFFFF))
+                start += len(line)
+        self.records = np.array(records)
+
+    def open_blocks(self, records, counts, row_ids):
+        for descriptor, start, size, _ in records:
+            os.posix_fadvise(descriptor, start, size, os.POSIX_FADV_WILLNEED)
+
+    def take_rows(self, row_ids):
+        return list(map(self.decode_row, map(read_block, self.records[row_ids].tolist())))
+
+    def close_blocks(self, counts, row_ids):
+        pass
+
+
 DESIGNS = {
+    "single": (SingleRows, from_json),
     "decoded": (DecodedRows, from_json),
     "decoded-msgspec": (DecodedRows, decode_json),
     "sliced": (SlicedRows, from_json),
