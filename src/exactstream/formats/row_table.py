@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from exactstream.errors import ConfigurationError, DataError
 
 CODEC, ROW_ID, DATA = "codec", "row_id", "bytes 0"  # Keys of a `RowTable`.
-_GATHERED_BYTES = 32 << 10
+_GATHERED_BYTES = 64 << 10
 _MAX_OFFSET = (1 << 32) - 1
 
 ByteValues: TypeAlias = tuple[bytes, Any, int]
@@ -39,10 +39,11 @@ class RowTable(dict[str, NDArray[Any]]):
     def row_count(self) -> int:
         return len(self[CODEC])
 
-    def has_runs(self, key: str, lengths: Any) -> bool:
+    def has_runs(self, key: str, lengths: NDArray[np.int64]) -> bool:
         """Return whether each of these consecutive runs of rows shares one object under `key`."""
-        addresses = np.frombuffer(self[key].tobytes(), np.intp)  # This reads no object.
-        return np.array_equal(addresses, addresses[np.cumsum(lengths) - 1].repeat(lengths))
+        addresses = self[key].tobytes()  # This reads no object.
+        expected = np.frombuffer(addresses, np.intp).take(lengths.cumsum() - 1).repeat(lengths)
+        return addresses == expected.tobytes()
 
     def take_rows(self, indices: NDArray[np.int64]) -> "RowTable":
         return RowTable({key: values.take(indices, axis=0) for key, values in self.items()})
@@ -71,9 +72,9 @@ class RowTable(dict[str, NDArray[Any]]):
             ranges = self.get_ranges(key)
             ranges[:, 0], ranges[:, 1] = 0, list(map(len, self[key].flat))
 
-    def group_by_codec(self) -> Iterator[tuple[Any, NDArray[np.int64], "RowTable"]]:
+    def group_by_codec(self) -> Iterator[tuple[RowCodec, NDArray[np.int64], "RowTable"]]:
         """Yield each codec with the indices and the table of its rows."""
-        if self.row_count and self.has_runs(CODEC, self.row_count):
+        if self.row_count and self.has_runs(CODEC, np.array([self.row_count])):
             yield self[CODEC][0], np.arange(self.row_count), self
             return
         groups: dict[RowCodec, list[int]] = {}
@@ -83,11 +84,12 @@ class RowTable(dict[str, NDArray[Any]]):
             yield codec, (indices := np.array(group)), self.take_rows(indices)
 
     def decode_rows(self) -> DecodedRows:
+        groups = list(self.group_by_codec())
+        if len(groups) == 1:
+            return groups[0][0].decode_rows(self)
         rows, errors = np.empty(self.row_count, object), {}
-        for codec, indices, group in self.group_by_codec():
+        for codec, indices, group in groups:
             values, failed = codec.decode_rows(group)
-            if group is self:
-                return values, failed
             rows[indices] = create_object_array(values)
             errors.update({indices.item(index): error for index, error in failed.items()})
         return rows.tolist(), errors

@@ -153,7 +153,7 @@ class RowProcessor:
             is_decoded[offset] &= key not in self._divided_rows
             self._divided_rows.setdefault(key, None)
         offsets = is_decoded.nonzero()[0]
-        if not self._settings.packing:
+        if not self._settings.packing and len(offsets) > len(task.counts):
             offsets = (order := task.list_delivery_order())[is_decoded[order]]
         started = _StartedTask(task, offsets, stored_tokens=stored_tokens)
         rows, errors = task.rows.take_rows(offsets).decode_rows()

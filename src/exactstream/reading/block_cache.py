@@ -42,7 +42,7 @@ class BlockCache:
 
     def __init__(self) -> None:
         self.states = self.keys = self.planned_counts = self.lane_row_counts = EMPTY_INTEGERS
-        self.stored_sizes = self.open_sizes = self._held_sizes = EMPTY_INTEGERS
+        self.open_sizes = self._held_sizes = EMPTY_INTEGERS
         self.last_queue_ids = self.expiry_indices = self._unread_counts = EMPTY_INTEGERS
         self.blocks: Any = np.empty(0, object)
         self._row_counts = self._row_sizes = EMPTY_INTEGERS  # A size is that of a mean row.
@@ -132,19 +132,22 @@ class BlockCache:
 
     def request_blocks(self, entry_ids: IntArray) -> int:
         """Reserve the memory for reading absent blocks, and return it."""
-        self._set_state(entry_ids, REQUESTED, sizes := self.stored_sizes[entry_ids])
+        sizes = np.array([block.stored_byte_count for block in self.blocks[entry_ids]])
+        self._set_state(entry_ids, REQUESTED, sizes)
         return int(sizes.sum())
 
     def store_blocks(self, entry_ids: IntArray, payloads: list[Payload]) -> None:
         self._payloads[entry_ids] = create_object_array(payloads)
-        self._set_state(entry_ids, STORED, self.stored_sizes[entry_ids])
+        self._set_state(entry_ids, STORED, self._held_sizes[entry_ids])
 
     def require_rows(self, entry_ids: IntArray, row_indices: IntArray) -> None:
         """Make an open block absent if one of these planned rows was freed when it was taken.
 
         A rebalance, a tail or the next epoch can plan a row again.
         """
-        offsets = ((self.states == OPEN) & (self._is_separated > 0))[entry_ids].nonzero()[0]
+        if not self._is_separated.any():
+            return
+        offsets = (self.states[entry_ids] == OPEN).nonzero()[0]
         offsets = offsets[self._store.find_released(entry_ids[offsets], row_indices[offsets])]
         if len(entry_ids := entry_ids[offsets]):
             self._store.remove_entries(entry_ids := np.unique(entry_ids))
@@ -248,7 +251,6 @@ class BlockCache:
         entry_ids = np.array(id_list)
         self.states[entry_ids], self.keys[entry_ids] = ABSENT, keys
         self.blocks[entry_ids] = create_object_array(blocks)
-        self.stored_sizes[entry_ids] = [block.stored_byte_count for block in blocks]
         self._row_counts[entry_ids] = row_counts = np.array([block.row_count for block in blocks])
         sizes = [block.decoded_byte_count for block in blocks]
         self.open_sizes[entry_ids] = OPEN_ROW_OVERHEAD_BYTES * row_counts + sizes
@@ -257,7 +259,7 @@ class BlockCache:
             for key, entry_id in zip(key_list, id_list, strict=True):
                 if count := self._extracted_counts.pop(key, 0):
                     self._unread_counts[entry_id] = count
-                    self.reread_byte_count += self.stored_sizes.item(entry_id)
+                    self.reread_byte_count += self.blocks[entry_id].stored_byte_count
         return entry_ids
 
     def _grow_arrays(self, added_count: int) -> None:
