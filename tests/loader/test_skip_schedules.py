@@ -161,6 +161,14 @@ def test_a_schedule_that_repeats_the_changes_of_the_branch_keeps_all_steps(
     assert steps == {step: ids for step, ids in original.items() if not 30 <= step < 33}
 
 
+def test_a_batch_size_after_the_end_leaves_a_skip_cancellable(arguments):
+    original = roll_back_finished_job(arguments, range(35, 37))
+    arguments["global_batch_size"] = {0: 16, 40: 8}
+    _, checkpoint = run_steps(arguments, 33)
+    skip_steps(arguments, checkpoint, range(0))
+    assert run_steps(arguments)[0] == {step: original[step] for step in (35, 36)}
+
+
 @pytest.fixture
 def deferred_skip(arguments):
     """Return the original steps, and a checkpoint at step 5 of a run that omits steps 20 to 22."""

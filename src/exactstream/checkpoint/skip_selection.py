@@ -62,7 +62,8 @@ def _find_withheld_step(
         )
         withheld_steps = (other.withheld_step for other in own_skips ^ defining_skips)
         differing_steps += [step for step in withheld_steps if step in steps]
-        if (step := find_differing_step(run.settings, settings, state, steps)) is not None:
+        step = find_differing_step(run.settings, settings, state, steps, definition.stop)
+        if step is not None:
             differing_steps.append(step)
     if not differing_steps:
         return None

@@ -1,6 +1,7 @@
 """Finds the first step in which two `JobSettings` can have different rows."""
 
 from bisect import bisect_left
+from functools import partial
 
 from exactstream.order.changes import compute_step_period, count_built_items
 from exactstream.order.defaults import choose_lane_counts
@@ -9,16 +10,18 @@ from exactstream.order.state import Changes, JobSettings, JobState, T, get_sched
 
 
 def find_differing_step(
-    first: JobSettings, second: JobSettings, state: JobState, steps: range
+    first: JobSettings, second: JobSettings, state: JobState, steps: range, batch_stop_step: int
 ) -> int | None:
     """Return the first of `steps` at which the orders of two runs from `steps.start` can differ.
 
     `state` has the sources of their checkpoint. The result is None if their steps are equal.
+    Batch sizes from `batch_stop_step` on are ignored, because only weights can apply early.
     """
 
     def has_difference(last_step: int) -> bool:
         compared = range(steps.start, last_step + 1)
-        return _describe_order(first, state, compared) != _describe_order(second, state, compared)
+        describe = partial(_describe_order, state, compared, min(compared.stop, batch_stop_step))
+        return describe(first) != describe(second)
 
     if _have_other_lane_counts(first, second, state):
         return steps.start
@@ -46,7 +49,9 @@ def find_step_after_round(settings: JobSettings, state: JobState, step: int) -> 
     return step
 
 
-def _describe_order(settings: JobSettings, state: JobState, steps: range) -> object:
+def _describe_order(
+    state: JobState, steps: range, batch_stop_step: int, settings: JobSettings
+) -> object:
     """Return the values that may change at a resume and that affect the rows of `steps`."""
     requested = {source.name: source for source in settings.sources}
     saved = state.phase.settings_by_name
@@ -59,9 +64,10 @@ def _describe_order(settings: JobSettings, state: JobState, steps: range) -> obj
             sources[name] = [*values, weights, source.epoch_count, source.ends_job]
         elif name in saved:
             sources[name] = values
+    batch_steps = range(steps.start, batch_stop_step)
     return (
         sources,
-        _select_steps(settings.global_batch_size, settings.batch_size_changes, steps),
+        _select_steps(settings.global_batch_size, settings.batch_size_changes, batch_steps),
         compute_step_period(settings, state.split_count, state.phase.order_version, steps.start),
         (settings.is_mixture, settings.drop_last, settings.packing, settings.transform_version),
     )
