@@ -54,7 +54,7 @@ def alter_branch(branch, bad_rows, violation_name):
     ],
 )
 def test_altered_launch_violates_the_promises(tmp_path, violation_name):
-    job = Job(2, tmp_path)
+    job = Job(3, tmp_path)
     branch, bad_rows = job.record_launch()
     job.branch = copy.deepcopy(branch)
     alter_branch(branch, bad_rows, violation_name)
