@@ -43,7 +43,7 @@ class RowTable(dict[str, NDArray[Any]]):
         """Return whether each of these consecutive runs of rows shares one object under `key`."""
         addresses = self[key].tobytes()  # This reads no object.
         expected = np.frombuffer(addresses, np.intp).take(lengths.cumsum() - 1).repeat(lengths)
-        return addresses == expected.tobytes()
+        return addresses == bytes(expected.data)
 
     def take_rows(self, indices: NDArray[np.int64]) -> "RowTable":
         return RowTable({key: values.take(indices, axis=0) for key, values in self.items()})

@@ -14,6 +14,7 @@ from exactstream.reading.row_store import OPEN_ROW_OVERHEAD_BYTES
 # and delays planner events less. See journal/row-path.md.
 _MAX_TASK_ROW_COUNT = 16_384
 _MAX_TASK_BYTES = 16 << 20
+_MAX_PLAIN_TASK_BYTES = 32 << 20  # If the decoded rows are the results, the budget covers them.
 _MAX_TASK_SECONDS = 0.25
 
 
@@ -32,6 +33,8 @@ class PrefetchLimits:
         self.has_high_latency = False
         self._plan = plan
         self._prefetch_rows = prefetch_rows
+        is_plain = not (has_transform or plan.packing)
+        self._max_task_bytes = _MAX_PLAIN_TASK_BYTES if is_plain else _MAX_TASK_BYTES
         self._row_seconds = self._result_bytes = 0.0
         self._estimate_time = -math.inf
         # By source: its rows, blocks, stored bytes and decoded bytes.
@@ -84,7 +87,7 @@ class PrefetchLimits:
         limit = min(
             self.task_row_count + row_count,
             _MAX_TASK_ROW_COUNT,
-            _MAX_TASK_BYTES / max(self._open_row_bytes, self._result_bytes),
+            self._max_task_bytes / max(self._open_row_bytes, self._result_bytes),
             _MAX_TASK_SECONDS / max(self._row_seconds, 1e-9),
         )
         self.task_row_count = max(1, int(limit))
