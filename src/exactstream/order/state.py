@@ -291,12 +291,6 @@ class Exclusions(Struct, frozen=True):
 BlockRecords = dict[str, dict[int, list[int]]]  # By source name and split ID.
 
 
-class ResumeBlocks(Struct, frozen=True):
-    """A pipeline's latest `JobState.resume_blocks` for the splits of its rank."""
-
-    blocks: BlockRecords
-
-
 class OmittedSteps(Struct, frozen=True, order=True, array_like=True):
     """Skipped steps that hold no items, because up to `row_count` rows are withheld instead."""
 

@@ -12,14 +12,14 @@ import xxhash
 from exactstream.errors import ConfigurationError, describe_error
 from exactstream.options import LoaderOptions
 from exactstream.order.events import SequencerEvent
-from exactstream.order.state import JobState, ResumeBlocks
+from exactstream.order.state import JobState
 from exactstream.order.steps import Step
 from exactstream.pipeline.child_pool import log_fallback
 from exactstream.pipeline.client import PipelineClient
 from exactstream.pipeline.handle import PipelineHandle, start_pipeline_process
 from exactstream.pipeline.replicas import share_pipeline_process
 from exactstream.pipeline.settings import PipelineSettings
-from exactstream.pipeline.step_queue import StepQueue
+from exactstream.pipeline.step_queue import ResumeBlocks, StepQueue
 from exactstream.pipeline.trainer_pool import TrainerPool
 from exactstream.transform.call_monitor import CallMonitor
 from exactstream.transform.caller import TransformCaller, is_plain_callable

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
+from itertools import islice
 from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple, Protocol
 
@@ -17,12 +18,17 @@ import numpy as np
 
 from exactstream.order.events import PlannerEvent, ProbeRequest, SequencerEvent, TransformNotice
 from exactstream.order.packing import PackedSequences
-from exactstream.order.state import JobState, ResumeBlocks
+from exactstream.order.state import JobState
 from exactstream.order.steps import SOURCE_INDEX, Step, StepBoundary
 from exactstream.pipeline.row_processor import RowProcessor
 from exactstream.pipeline.scheduler import Scheduler
 from exactstream.pipeline.settings import PipelineSettings
-from exactstream.pipeline.step_queue import PipelineStatus, PrefetchedStep
+from exactstream.pipeline.step_queue import (
+    REFILL_SHARE,
+    PipelineStatus,
+    PrefetchedStep,
+    ResumeBlocks,
+)
 from exactstream.reading.memory import release_free_memory
 from exactstream.reading.read_queue import ReadRequest
 from exactstream.storage.retry import find_blocking_read, timeout_handler
@@ -115,7 +121,7 @@ class Pipeline:
         self.consumed_step_count = self._released_step_count = self._released_item_count = 0
         self._token_counts: list[float] = []
         self._event_count = 0
-        self._resume_block_interval = math.inf  # In steps.
+        self._resume_block_step_count = -1  # The released steps at their last update.
         self._status_time = 0.0
         self._thread = threading.Thread(target=self._run, name="exactstream-prefetch", daemon=True)
 
@@ -207,11 +213,7 @@ class Pipeline:
             self._released_item_count += item_count
         now = time.monotonic()
         scheduler.advance_rounds(self._released_step_count, self._released_item_count, now)
-        if resume_blocks := scheduler.take_resume_blocks(self.boundary):
-            self._send_event(resume_blocks)
-            self._resume_block_interval = (
-                scheduler.next_resume_step_count - self._released_step_count
-            )
+        self._send_resume_blocks()
         self._output_steps()
         has_capacity = processor.has_capacity and not self._probes.is_blocking
         task = scheduler.take_task() if has_capacity else None
@@ -276,13 +278,26 @@ class Pipeline:
             )
             self._step_count += 1
 
+    def _send_resume_blocks(self) -> None:
+        """Cover every checkpoint that the consumer can save before the next refill."""
+        released_count, steps = self._released_step_count, self._unreleased_steps
+        is_started = self._scheduler.sequencer.builder.step_count > 0
+        if not is_started or self._resume_block_step_count == released_count:
+            return
+        self._resume_block_step_count = released_count
+        ahead_count = math.ceil(REFILL_SHARE * min(len(steps), released_count))
+        boundaries = [self.boundary, *(boundary for boundary, _ in islice(steps, ahead_count))]
+        for step_count, boundary in enumerate(boundaries, released_count):
+            if resume_blocks := self._scheduler.take_resume_blocks(boundary, step_count):
+                self._send_event(resume_blocks)
+
     def _choose_release_interval(self) -> int:
-        """Return the most steps after which the resume blocks or `prefetch_rows` need an update."""
-        settings, step_count = self.settings, min(self._resume_block_interval, sys.maxsize)
-        if settings.prefetch_rows:
-            row_count = settings.job.get_batch_size(self.boundary.step) / settings.world_size
-            step_count = min(step_count, _MAX_UNRELEASED_SHARE * settings.prefetch_rows / row_count)
-        return math.ceil(step_count)
+        """Return the most steps after which `prefetch_rows` needs a refill."""
+        settings = self.settings
+        if not settings.prefetch_rows:
+            return sys.maxsize
+        row_count = settings.job.get_batch_size(self.boundary.step) / settings.world_size
+        return math.ceil(_MAX_UNRELEASED_SHARE * settings.prefetch_rows / row_count)
 
     def _publish_status(self, buffered_item_count: int, buffered_byte_count: float) -> None:
         status = PipelineStatus(

@@ -13,11 +13,11 @@ from exactstream.order.events import PhaseChange, PlannerEvent, SequencerEvent
 from exactstream.order.queues import CURSOR
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.shuffle import IntArray
-from exactstream.order.state import BadRow, JobState, ResumeBlocks
+from exactstream.order.state import BadRow, JobState
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.progress import ProgressFilter
 from exactstream.pipeline.settings import PipelineSettings
-from exactstream.pipeline.step_queue import REQUIRED_STEP_COUNT
+from exactstream.pipeline.step_queue import REQUIRED_STEP_COUNT, ResumeBlocks
 from exactstream.reading.block_cache import EXTRACTED, OPEN
 from exactstream.reading.limits import PrefetchLimits
 from exactstream.reading.memory import compute_stored_limit
@@ -194,20 +194,18 @@ class Scheduler:
         )
         return self.read_policy.take_requests(demand, now)
 
-    def take_resume_blocks(self, boundary: StepBoundary) -> ResumeBlocks | None:
-        """Return the blocks that a resume from the consumer's `boundary` needs, if they are due."""
+    def take_resume_blocks(self, boundary: StepBoundary, taken_count: int) -> ResumeBlocks | None:
+        """Return the blocks that a resume needs at `boundary`, after `taken_count` steps."""
         depth, is_started = self._depth, self.sequencer.builder.step_count > 0
-        if (
-            not (self._limits.has_high_latency and is_started)
-            or depth.step_count < self.next_resume_step_count
-        ):
+        is_due = taken_count >= self.next_resume_step_count
+        if not (self._limits.has_high_latency and is_started and is_due):
             return None
         step_count = max(FIRST_STEP_COUNT, _RESUME_BLOCK_SECONDS * depth.steps_per_second)
         step_count = min(step_count, self._limits.count_read_ahead_steps())
-        self.next_resume_step_count = depth.step_count + step_count / _RESUME_BLOCK_UPDATE_COUNT
+        self.next_resume_step_count = taken_count + step_count / _RESUME_BLOCK_UPDATE_COUNT
         cursors = boundary.cursors.values[:, CURSOR]
         blocks = self._plan.describe_next_blocks(cursors, step_count * self._get_batch_size())
-        return ResumeBlocks(blocks) if blocks else None
+        return ResumeBlocks(boundary.step, blocks) if blocks else None
 
     def finish_read(self, request: ReadRequest, result: Any) -> None:
         """Store a page, or a list with the content of each block, or handle a read's exception."""

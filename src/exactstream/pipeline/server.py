@@ -24,12 +24,12 @@ from exactstream.order.events import (
     ProbeRequest,
     SequencerEvent,
 )
-from exactstream.order.state import JobState, ResumeBlocks
+from exactstream.order.state import JobState
 from exactstream.pipeline.child_pool import ChildPool
 from exactstream.pipeline.pipeline import Pipeline
 from exactstream.pipeline.records import encode_end, encode_step
 from exactstream.pipeline.settings import PipelineSettings
-from exactstream.pipeline.step_queue import PipelineStatus, PrefetchedStep
+from exactstream.pipeline.step_queue import PipelineStatus, PrefetchedStep, ResumeBlocks
 from exactstream.reading.statistics import sum_statistics
 from exactstream.storage import StorageOptions
 from exactstream.transform.call_monitor import CallTable

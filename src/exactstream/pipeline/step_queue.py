@@ -10,12 +10,12 @@ from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple
 
 from exactstream.order.events import PlannerEvent, ProbeRequest
-from exactstream.order.state import JobSettings, JobState, get_next_step
+from exactstream.order.state import BlockRecords, JobSettings, JobState, get_next_step
 from exactstream.order.steps import Step, StepBoundary, compute_release_round
 from exactstream.pipeline.refill_timer import RefillTimer
 
 REQUIRED_STEP_COUNT = 2  # Built whatever the limits, so that no rank can block another.
-_REFILL_SHARE = 1 / 5  # The pipeline is woken after this fraction of the queued steps is taken.
+REFILL_SHARE = 1 / 5  # The pipeline is woken after this fraction of the queued steps is taken.
 
 
 class PrefetchedStep(NamedTuple):
@@ -28,6 +28,13 @@ class PrefetchedStep(NamedTuple):
     total_item_count: int = 0
     total_byte_count: int = 0
     total_token_counts: Sequence[float] = ()
+
+
+class ResumeBlocks(NamedTuple):
+    """The `JobState.resume_blocks` of a rank's splits, for checkpoints from `step` on."""
+
+    step: int
+    blocks: BlockRecords
 
 
 class PipelineStatus(NamedTuple):
@@ -213,7 +220,7 @@ class StepQueue(ABC):
         spare_count = (
             max(status.step_count, self._added_step_count) - taken_count - REQUIRED_STEP_COUNT
         )
-        interval = min(_REFILL_SHARE * min(spare_count, taken_count), status.max_release_interval)
+        interval = min(REFILL_SHARE * min(spare_count, taken_count), status.max_release_interval)
         interval = max(1, math.ceil(interval))
         return taken_count + interval, taken_count + min(2 * interval, spare_count)
 

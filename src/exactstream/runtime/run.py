@@ -13,7 +13,8 @@ from exactstream.coordination.transport.network import NetworkThread, RestartReq
 from exactstream.errors import DataError, LaunchError, TooManyBadRowsError
 from exactstream.metrics import Stall, ThreadTimer
 from exactstream.order.events import PlannerEvent, SequencerEvent
-from exactstream.order.state import JobSettings, JobState, ResumeBlocks
+from exactstream.order.state import JobSettings, JobState
+from exactstream.pipeline.step_queue import ResumeBlocks
 from exactstream.runtime.configuration import warn_about_balance
 from exactstream.runtime.delivery import StepDelivery
 from exactstream.runtime.late_arrival import LateArrivalCheck
@@ -178,7 +179,7 @@ class Run:
 
     def _send_event(self, generation: int, event: SequencerEvent | ResumeBlocks) -> None:
         if isinstance(event, ResumeBlocks):
-            self.saver.resume_blocks = event.blocks
+            self.saver.resume_blocks.append(event)
         else:
             self._network.call_soon(self._network.session.send_event, generation, event)
 
@@ -187,6 +188,7 @@ class Run:
     def start_prefetch(self, state: JobState, generation: int, job: JobSettings | None) -> None:
         if self.split_count:
             self.delivery.step_queue.close()
+            self.saver.resume_blocks.clear()
         send_event = partial(self._send_event, generation)
         pipeline, session = self._resources.pipeline, self._network.session
         self._has_earlier_settings = job is not None

@@ -20,12 +20,14 @@ from exactstream.errors import (
     ConfigurationError,
     format_message,
 )
-from exactstream.order.state import BadRow, BlockRecords
+from exactstream.order.state import BadRow
 from exactstream.order.steps import Step, StepBoundary
+from exactstream.pipeline.step_queue import ResumeBlocks
 from exactstream.threads import DaemonThreadPool, disable_wakeup_preemption
 
 _MAX_CONSECUTIVE_FAILURES = 3
 _MAX_PENDING_COUNT = 16  # The most commits that can precede the checkpoint of a preemption.
+_RESUME_BLOCKS_COUNT = 32  # A pipeline sends up to 12 ahead of the consumer.
 
 logger = logging.getLogger(__name__)
 
@@ -70,7 +72,7 @@ class CheckpointSaver:
         self.saved_count = 0
         self.failed_count = 0
         self.last_latency_seconds: float | None = None
-        self.resume_blocks: BlockRecords = {}
+        self.resume_blocks: deque[ResumeBlocks] = deque(maxlen=_RESUME_BLOCKS_COUNT)
         self._send_report = send_report
         self._commit_after_seconds = commit_after_seconds
         self._bad_rows: deque[tuple[int, list[BadRow]]] = deque()
@@ -185,7 +187,7 @@ class CheckpointSaver:
             self.finish_checkpoint(request.key, failure)
 
     def _create_report(self, request: _SaveRequest) -> CursorReport:
-        boundary = request.boundary
+        boundary, entries = request.boundary, self.resume_blocks.copy()
         return CursorReport(
             request.key,
             boundary.slot,
@@ -195,7 +197,7 @@ class CheckpointSaver:
             request.metadata_json,
             self._wait_for_dependency(request.commit_after) if request.commit_after else None,
             boundary.filtered_row_counts,
-            self.resume_blocks,
+            next((e.blocks for e in reversed(entries) if e.step <= boundary.step), {}),
         )
 
     def _wait_for_dependency(self, commit_after: Future[Any]) -> str | None:

@@ -19,7 +19,7 @@ from exactstream.reading.source_rows import describe_row
 from exactstream.threads import DaemonThreadPool
 from exactstream.transform.caller import RowKeys
 
-_RECORD_BYTES = 256 << 10  # Only the pages that are written take memory.
+_RECORD_BYTES = 2 << 20  # For 16 bytes per row of a task. Only written pages take memory.
 _HEADER_BYTES = 32
 _ROW_INDEX, _TASK_NUMBER, _KEY_BYTES, _TOTAL_NANOSECONDS = range(4)
 _SLOW_CALL_SECONDS = 1.0
