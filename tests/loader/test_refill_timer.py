@@ -3,6 +3,7 @@
 import math
 import threading
 import time
+import weakref
 from itertools import islice
 from types import SimpleNamespace
 
@@ -40,21 +41,16 @@ def test_timer_is_armed_only_for_a_usable_prediction(
 def test_irregular_consumer_gets_all_rows_and_its_batches_are_freed(
     arguments, transform, prefetch_rows
 ):
-    class Collated:
-        def __init__(self, rows):
-            pass
-
-        def __del__(self):
-            freeing_threads.append(threading.get_ident())
-
-    freeing_threads, row_ids = [], []
+    row_ids = []
     arguments |= {"transform": transform, "prefetch_rows": prefetch_rows, "epoch_count": 8}
-    with Loader(**arguments, collate=Collated) as loader:
+    with Loader(**arguments, collate=lambda _: threading.Event()) as loader:
         batches = iter(loader)
         for step_count, step_seconds in [(30, 0.005), (2, 0.3), (60, 0), (100, 0.003)]:
             for batch in islice(batches, step_count):
                 row_ids += batch.row_ids
+                get_collated = weakref.ref(batch.collated)
+                del batch
                 time.sleep(step_seconds)
-        wait_until(lambda: len(freeing_threads) > 140, 10)
+                wait_until(lambda get=get_collated: get() is None, 10)
         row_ids += [row_id for batch in batches for row_id in batch.row_ids]
     assert sorted(row_ids) == sorted(8 * [row_id for row_id in range(600) if row_id % 50])

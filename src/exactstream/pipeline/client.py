@@ -65,11 +65,10 @@ class PipelineClient(StepQueue):
         sequencer = Sequencer(
             settings.job, state, settings.rank, settings.world_size, lambda _: None
         )
-        super().__init__(settings.job, state, sequencer.start, collate_step)
+        super().__init__(settings, state, sequencer.start, collate_step)
         self.send_event = send_event
         self.fail_run = fail_run
         self._handle = handle
-        self._settings = settings
         self._definitions = definitions
         self._monitor = monitor
         self._pool = pool
@@ -161,7 +160,6 @@ class PipelineClient(StepQueue):
                 self.end_steps(None)
                 return False
             replace_missing_results(entry.step, self._settings, self._pool)
-            _ = entry.step.items  # Otherwise `next()` creates the packed sequences.
             self._record_sizes.append(len(record))
             byte_count += len(record)
             self.add_step(entry)

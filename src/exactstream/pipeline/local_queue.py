@@ -16,7 +16,7 @@ class LocalStepQueue(StepQueue):
     def __init__(
         self, pipeline: Pipeline, state: JobState, collate_step: Callable[[Step], Any] | None
     ) -> None:
-        super().__init__(pipeline.settings.job, state, pipeline.boundary, collate_step)
+        super().__init__(pipeline.settings, state, pipeline.boundary, collate_step)
         self._pipeline = pipeline
         self._status = PipelineStatus()
         pipeline.start(self)

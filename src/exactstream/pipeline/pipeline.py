@@ -2,7 +2,6 @@
 
 import logging
 import math
-import sys
 import threading
 import time
 from collections import deque
@@ -28,6 +27,7 @@ from exactstream.pipeline.step_queue import (
     PipelineStatus,
     PrefetchedStep,
     ResumeBlocks,
+    StepTotals,
 )
 from exactstream.reading.memory import release_free_memory
 from exactstream.reading.read_queue import ReadRequest
@@ -38,7 +38,6 @@ from exactstream.transform.executor import TransformPool
 from exactstream.transform.probe_queue import ProbeQueue
 
 _STATUS_SECONDS = 0.05  # The interval of status updates while the thread is busy.
-_MAX_UNRELEASED_SHARE = 1 / 256  # The fraction of `prefetch_rows` consumed between two refills.
 _CLOSE_SECONDS = 0.5  # How long `close` waits for the thread to release its memory.
 
 logger = logging.getLogger(__name__)
@@ -270,12 +269,10 @@ class Pipeline:
             self._byte_count += byte_count
             if self.settings.job.packing:
                 self._token_counts = (_count_tokens(step) + (self._token_counts or 0)).tolist()
-            totals = (self._item_count, self._byte_count, self._token_counts)
-            self._output.add_step(
-                PrefetchedStep(
-                    step, None, byte_count, item_count, sequencer.assembled_round, *totals
-                )
+            totals = StepTotals(
+                sequencer.assembled_round, self._item_count, self._byte_count, self._token_counts
             )
+            self._output.add_step(PrefetchedStep(step, None, byte_count, item_count, totals))
             self._step_count += 1
 
     def _send_resume_blocks(self) -> None:
@@ -291,14 +288,6 @@ class Pipeline:
             if resume_blocks := self._scheduler.take_resume_blocks(boundary, step_count):
                 self._send_event(resume_blocks)
 
-    def _choose_release_interval(self) -> int:
-        """Return the most steps after which `prefetch_rows` needs a refill."""
-        settings = self.settings
-        if not settings.prefetch_rows:
-            return sys.maxsize
-        row_count = settings.job.get_batch_size(self.boundary.step) / settings.world_size
-        return math.ceil(_MAX_UNRELEASED_SHARE * settings.prefetch_rows / row_count)
-
     def _publish_status(self, buffered_item_count: int, buffered_byte_count: float) -> None:
         status = PipelineStatus(
             step_count=self._step_count,
@@ -307,6 +296,5 @@ class Pipeline:
             byte_count=self._byte_count + int(buffered_byte_count),
             reread_byte_count=self._scheduler.cache.reread_byte_count,
             waiting_event_count=self._event_count + 1 if self._is_waiting_for_planner else 0,
-            max_release_interval=self._choose_release_interval(),
         )
         self._output.set_status(status)

@@ -15,14 +15,12 @@ class RefillTimer:
     Attributes:
         due_step_count: The taken steps at which the next refill is due.
         wake_step_count: The taken steps at which the consumer must wake that thread.
-        is_armed: Whether that thread is going to wake by itself.
         step_seconds: The recent mean time between two taken steps, or infinity if it is unknown.
     """
 
     def __init__(self) -> None:
         self.due_step_count = self._max_step_count = 1
         self.wake_step_count = 1.0
-        self.is_armed = False
         self.step_seconds = math.inf
         self._step_count, self._take_time = 0, 0.0
 
@@ -41,10 +39,10 @@ class RefillTimer:
         """Return when to wake, or infinity if the consumer has to wake the thread."""
         step_count = self.due_step_count - self._step_count + _REFILL_PHASE
         wake_time = self._take_time + step_count * self.step_seconds
-        self.is_armed = (
+        is_armed = (
             self._max_step_count > self.due_step_count
             and self.step_seconds >= _MIN_STEP_SECONDS
             and time.monotonic() < wake_time < math.inf
         )
-        self.wake_step_count = self._max_step_count if self.is_armed else self.due_step_count
-        return wake_time if self.is_armed else math.inf
+        self.wake_step_count = self._max_step_count if is_armed else self.due_step_count
+        return wake_time if is_armed else math.inf

@@ -1,6 +1,5 @@
 """The consumer's end of a pipeline."""
 
-import dataclasses
 import math
 import time
 import weakref
@@ -10,12 +9,23 @@ from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple
 
 from exactstream.order.events import PlannerEvent, ProbeRequest
-from exactstream.order.state import BlockRecords, JobSettings, JobState, get_next_step
+from exactstream.order.state import BlockRecords, JobState, get_next_step
 from exactstream.order.steps import Step, StepBoundary, compute_release_round
 from exactstream.pipeline.refill_timer import RefillTimer
+from exactstream.pipeline.settings import PipelineSettings
 
 REQUIRED_STEP_COUNT = 2  # Built whatever the limits, so that no rank can block another.
 REFILL_SHARE = 1 / 5  # The pipeline is woken after this fraction of the queued steps is taken.
+_MAX_UNRELEASED_SHARE = 1 / 256  # The fraction of `prefetch_rows` consumed between two refills.
+
+
+class StepTotals(NamedTuple):
+    """A pipeline's counters when it had built a step."""
+
+    assembled_round: int = 0
+    item_count: int = 0
+    byte_count: int = 0
+    token_counts: Sequence[float] = ()  # By source index, without padding.
 
 
 class PrefetchedStep(NamedTuple):
@@ -23,11 +33,7 @@ class PrefetchedStep(NamedTuple):
     collated: Any
     byte_count: int
     item_count: int = 0
-    assembled_round: int = 0  # Of the sequencer, when it built the step.
-    # The totals of the run's steps up to this one. Tokens are by source index, without padding.
-    total_item_count: int = 0
-    total_byte_count: int = 0
-    total_token_counts: Sequence[float] = ()
+    totals: StepTotals = StepTotals()
 
 
 class ResumeBlocks(NamedTuple):
@@ -45,7 +51,6 @@ class PipelineStatus(NamedTuple):
         released_step_count: The last `Pipeline.consumed_step_count` that it has applied.
         item_count, byte_count: Those of all built steps, plus those in memory but in no step.
         waiting_event_count: 0, or during a wait for other ranks, 1 plus the handled planner events.
-        max_release_interval: The most steps between two updates of that count.
         is_waiting_for_replica: Whether the slowest replica keeps it from reading on. Only a
             pipeline process sets this field and the following ones.
     """
@@ -56,7 +61,6 @@ class PipelineStatus(NamedTuple):
     byte_count: int = 0
     reread_byte_count: int = 0
     waiting_event_count: int = 0
-    max_release_interval: int = 0
     is_waiting_for_replica: int = 0
     cpu_nanoseconds: int = 0
     bytes_read: int = 0
@@ -73,21 +77,20 @@ class StepQueue(ABC):
 
     def __init__(
         self,
-        job: JobSettings,
+        settings: PipelineSettings,
         state: JobState,
         boundary: StepBoundary,
         collate_step: Callable[[Step], Any] | None,
     ) -> None:
-        self._start_boundary = boundary
-        self._job = job
+        self.boundary = boundary  # The cursors after the last step that was taken.
+        self._source_names = [source.settings.name for source in state.phase.sources]
+        self._settings = settings
         self._collate_step = collate_step
         self._split_count, self._omitted_steps = state.split_count, state.omitted_steps
         self._entries: SimpleQueue[PrefetchedStep | BaseException | None] = SimpleQueue()
         self._get_open_entries = weakref.ref(self._entries)  # Steps can arrive after `close`.
         self._added_step_count = self._event_count = 0
-        # The number of taken steps, and the time and entry of the last. Read all three at once.
-        self._taken: tuple[int, float, PrefetchedStep | None] = (0, 0.0, None)
-        self._retired_entries: list[PrefetchedStep | None] = []
+        self._taken = (0, 0.0, StepTotals())  # The step count, and the last's time and totals.
         self._wait_start_time = math.inf  # Of the consumer's wait for its next step.
         self._read_error: Exception | None = None
         self._timer = RefillTimer()
@@ -98,28 +101,19 @@ class StepQueue(ABC):
         return status.waiting_event_count > self._event_count or bool(status.is_waiting_for_replica)
 
     @property
-    def boundary(self) -> StepBoundary:
-        """The cursors after the last step that was taken."""
-        return entry.step.boundary if (entry := self._taken[2]) else self._start_boundary
-
-    @property
     def step_count(self) -> int:
-        return max(self.get_status().step_count, self._added_step_count) - self._taken[0]
+        return self._count_built_steps() - self._taken[0]
 
     def measure_prefetch(self) -> tuple[int, int]:
         """Return the items that are in memory and not yet taken, and their bytes."""
-        entry, status = self._taken[2], self.get_status()
-        item_count = status.item_count - (entry.total_item_count if entry else 0)
-        byte_count = status.byte_count - (entry.total_byte_count if entry else 0)
+        totals, status = self._taken[2], self.get_status()
+        item_count = status.item_count - totals.item_count
+        byte_count = status.byte_count - totals.byte_count
         return max(0, item_count), max(0, byte_count)
 
     def get_token_counts(self) -> dict[str, int]:
         """Return the tokens of the taken steps by source name, without padding."""
-        if not (entry := self._taken[2]):
-            return {}
-        return dict(
-            zip(entry.step.all_source_names, map(int, entry.total_token_counts), strict=False)
-        )
+        return dict(zip(self._source_names, map(int, self._taken[2].token_counts), strict=False))
 
     def add_step(self, entry: PrefetchedStep) -> None:
         _ = entry.step.items  # Otherwise `next()` creates the packed sequences.
@@ -158,13 +152,11 @@ class StepQueue(ABC):
             if entry is None:
                 return None
             raise entry
-        step_count, _, previous_entry = self._taken
-        self._taken, timer = (step_count + 1, time.monotonic(), entry), self._timer
-        if step_count + 1 >= timer.wake_step_count:
-            timer.wake_step_count, timer.is_armed = math.inf, False
+        self.boundary = entry.step.boundary
+        self._taken = (step_count := self._taken[0] + 1, time.monotonic(), entry.totals)
+        if step_count >= self._timer.wake_step_count:
+            self._timer.wake_step_count = math.inf
             self.wake_refill_thread()
-        elif timer.is_armed:  # The refill frees the previous batch's rows, instead of the consumer.
-            self._retired_entries.append(previous_entry)
         return entry
 
     def get_required_round(self) -> int:
@@ -172,8 +164,8 @@ class StepQueue(ABC):
         boundary = self.boundary._replace(
             step=get_next_step(self._omitted_steps, self.boundary.step)
         )
-        stop_round = compute_release_round(self._job, self._split_count, boundary)
-        return min(stop_round, entry.assembled_round) if (entry := self._taken[2]) else 0
+        stop_round = compute_release_round(self._settings.job, self._split_count, boundary)
+        return min(stop_round, self._taken[2].assembled_round)
 
     def handle_event(self, event: PlannerEvent) -> None:
         self._event_count += not isinstance(event, ProbeRequest)
@@ -181,11 +173,7 @@ class StepQueue(ABC):
 
     def close(self) -> None:
         """Stop the pipeline and free the queued steps."""
-        self._entries, self._retired_entries = SimpleQueue(), []
-        step_count, take_time, entry = self._taken
-        if entry:
-            step = dataclasses.replace(entry.step, rows=[], _sequences=None)
-            self._taken = (step_count, take_time, entry._replace(step=step, collated=None))
+        self._entries = SimpleQueue()
 
     @abstractmethod
     def get_status(self) -> PipelineStatus: ...
@@ -204,9 +192,11 @@ class StepQueue(ABC):
     @abstractmethod
     def wake_refill_thread(self) -> None: ...
 
+    def _count_built_steps(self) -> int:
+        return max(self.get_status().step_count, self._added_step_count)
+
     def _start_refill(self) -> int:
-        """Free the steps that the consumer has finished with. Return how many it has taken."""
-        self._retired_entries.clear()
+        """Pass the consumer's progress to the timer, and return how many steps it has taken."""
         step_count, take_time, _ = self._taken
         self._timer.record_steps(step_count, take_time)
         return step_count
@@ -216,11 +206,12 @@ class StepQueue(ABC):
 
         Early intervals are short, because the pipeline's depth grows with the consumed steps.
         """
-        status = self.get_status()
-        spare_count = (
-            max(status.step_count, self._added_step_count) - taken_count - REQUIRED_STEP_COUNT
-        )
-        interval = min(REFILL_SHARE * min(spare_count, taken_count), status.max_release_interval)
+        settings = self._settings
+        spare_count = self._count_built_steps() - taken_count - REQUIRED_STEP_COUNT
+        interval = REFILL_SHARE * min(spare_count, taken_count)
+        if settings.prefetch_rows:
+            row_count = settings.job.get_batch_size(self.boundary.step) / settings.world_size
+            interval = min(interval, _MAX_UNRELEASED_SHARE * settings.prefetch_rows / row_count)
         interval = max(1, math.ceil(interval))
         return taken_count + interval, taken_count + min(2 * interval, spare_count)
 

@@ -19,7 +19,7 @@ from exactstream.reading.source_rows import describe_row
 from exactstream.threads import DaemonThreadPool
 from exactstream.transform.caller import RowKeys
 
-_RECORD_BYTES = 2 << 20  # For 16 bytes per row of a task. Only written pages take memory.
+_RECORD_BYTES = 1 << 20  # For 16 bytes per row of a task. Only written pages take memory.
 _HEADER_BYTES = 32
 _ROW_INDEX, _TASK_NUMBER, _KEY_BYTES, _TOTAL_NANOSECONDS = range(4)
 _SLOW_CALL_SECONDS = 1.0
@@ -38,7 +38,7 @@ def describe_task_row(indexes: Mapping[str, Index], keys: RowKeys | None, row_in
 
 
 class CallRecord:
-    """The current call of one thread, which alone calls `start_task` and `finish_task`.
+    """The current call of one task.
 
     Attributes:
         progress: `progress[0]` is the index of the task's row that is being transformed.
