@@ -6,7 +6,7 @@ import pytest
 
 from exactstream import Loader, iterate_bad_rows
 from exactstream.errors import StorageError, TransformError
-from exactstream.storage.posix import PosixStore
+from exactstream.storage.posix import SequentialReader
 from tests.support.loader_jobs import create_corpus, wait_until
 
 ROW_COUNT = 24
@@ -52,14 +52,15 @@ def test_checkpoint_excludes_prefetched_rows(arguments):
 
 
 def test_read_error_makes_no_row_bad(arguments, monkeypatch):
-    read_range, errors, row_ids = PosixStore.read_range, [StorageError("read timed out")], []
+    read_range = SequentialReader.read_range
+    errors, row_ids = [StorageError("read timed out")], []
 
     def read_or_fail(store, name, *bounds, **keywords):
         if name.endswith("shard-007.jsonl") and errors:
             raise errors.pop()
         return read_range(store, name, *bounds, **keywords)
 
-    monkeypatch.setattr(PosixStore, "read_range", read_or_fail)
+    monkeypatch.setattr(SequentialReader, "read_range", read_or_fail)
     with suppress(StorageError):
         consume_with_checkpoints(arguments, row_ids)
     assert not errors
