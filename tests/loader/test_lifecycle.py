@@ -136,8 +136,8 @@ def test_transform_calls_stay_within_prefetch_rows(tmp_path):
 
 @pytest.mark.parametrize(
     ("prefetch_rows", "max_bytes", "row_counts"),
-    # Blocks fill about 13/16 of max_bytes. The rest is for results and the next task.
-    [(1000, 2**30, range(990, 1009)), (20_000, 12_650_000, range(990, 1266))],
+    # Blocks fill about 2/3 of max_bytes. The rest is for results, the next task and fragmentation.
+    [(1000, 2**30, range(990, 1009)), (20_000, 15_800_000, range(990, 1266))],
 )
 def test_prefetch_fills_up_to_its_limits(tmp_path, prefetch_rows, max_bytes, row_counts):
     with Loader(
