@@ -17,6 +17,13 @@ Task = TypeVar("Task")
 Result = TypeVar("Result")
 ReportProgress = Callable[[int], object]
 
+# glibc keeps one heap for all threads, and reuses it for the next task without page faults.
+_ENVIRONMENT = {
+    "MALLOC_ARENA_MAX": "1",
+    "MALLOC_MMAP_THRESHOLD_": str(16 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(128 << 20),
+}
+
 
 def map_in_processes(
     run_task: Callable[[Task, ReportProgress], Result],
@@ -48,7 +55,7 @@ def map_in_processes(
 
     with selectors.DefaultSelector() as selector, ExitStack() as processes:
         for _ in range(process_count):
-            process = ChildProcess(f"{__name__}:serve_tasks", {"MALLOC_ARENA_MAX": "1"})
+            process = ChildProcess(f"{__name__}:serve_tasks", _ENVIRONMENT)
             link = processes.enter_context(closing(process)).link
             link.send_message("set_function", run_task)
             selector.register(link.socket, selectors.EVENT_READ, link)
