@@ -5,6 +5,7 @@ import os
 import random
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from itertools import count
 
@@ -134,6 +135,29 @@ def test_outage_of_a_local_disk_raises_no_error(arguments, monkeypatch):
         time.sleep(3 * RETRY_TIMEOUT_SECONDS)
     with loader:
         assert sorted(row["id"] for row in list_rows(loader)) == [i for i in range(600) if i % 50]
+
+
+def test_waiting_consumer_gets_the_error_of_a_local_read_ahead(tmp_path, monkeypatch):
+    """The prefetch thread retries a read that no step needed when it started."""
+    read_range = os.pread
+
+    def fail_late_reads(descriptor, size, offset):
+        if offset + size > 300_000:
+            raise OSError(errno.EIO, "injected")
+        return read_range(descriptor, size, offset)
+
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data/rows.jsonl").write_text(f'{{"text": "{"a" * 500}"}}\n' * 1000)
+    build_index(tmp_path / "data", tmp_path / "index", block_bytes=4096)
+    monkeypatch.setattr(os, "pread", fail_late_reads)
+    options = LoaderOptions(storage=StorageOptions(retry_timeout_seconds=RETRY_TIMEOUT_SECONDS))
+    arguments = {"global_batch_size": 8, "split_count": 1, "shuffle": False, "prefetch_rows": 1000}
+    with (
+        ThreadPoolExecutor() as executor,
+        Loader(tmp_path / "index", **arguments, options=options) as loader,
+        pytest.raises(StorageError, match="injected"),
+    ):
+        executor.submit(list_rows, loader).result(30)
 
 
 @pytest.mark.parametrize("queued_step_count", [0, 3])

@@ -237,6 +237,7 @@ class Pipeline:
                 future = self._read_threads.submit_task(partial(self._run_read, read))
                 future.add_done_callback(partial(self._report_read, request))
             else:
+                request.priority.mark_blocking()  # No step is built until this read returns.
                 scheduler.finish_read(request, read())
                 has_finished = True
                 if time.monotonic() > now + _STATUS_SECONDS:
