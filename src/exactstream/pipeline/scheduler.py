@@ -196,9 +196,8 @@ class Scheduler:
 
     def take_resume_blocks(self, boundary: StepBoundary, taken_count: int) -> ResumeBlocks | None:
         """Return the blocks that a resume needs at `boundary`, after `taken_count` steps."""
-        depth, is_started = self._depth, self.sequencer.builder.step_count > 0
-        is_due = taken_count >= self.next_resume_step_count
-        if not (self._limits.has_high_latency and is_started and is_due):
+        depth, is_due = self._depth, taken_count >= self.next_resume_step_count
+        if not (self._limits.has_high_latency and is_due):
             return None
         step_count = max(FIRST_STEP_COUNT, _RESUME_BLOCK_SECONDS * depth.steps_per_second)
         step_count = min(step_count, self._limits.count_read_ahead_steps())

@@ -14,7 +14,7 @@ from exactstream.options import TransformOptions
 from exactstream.order.steps import Step
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.reading.source_rows import SourceRow
-from exactstream.threads import DaemonThreadPool, map_requests
+from exactstream.threads import map_requests
 from exactstream.transform.call_monitor import describe_task_row
 from exactstream.transform.caller import TransformCaller, TransformResult, TransformTask
 from exactstream.transform.digests import compute_value_digest
@@ -32,7 +32,6 @@ class TrainerPool(TransformPool):
     def __init__(self, caller: TransformCaller, options: TransformOptions) -> None:
         thread_options = replace(options, thread_count=options.thread_count or 1, process_count=0)
         super().__init__(caller, thread_options)
-        self._threads = DaemonThreadPool(self.size, "transform", shrinks=True)
         self._original_caller = caller
         self._process_count = options.process_count
         self._isolation_lock = threading.Lock()

@@ -38,7 +38,7 @@ def describe_task_row(indexes: Mapping[str, Index], keys: RowKeys | None, row_in
 
 
 class CallRecord:
-    """The current call of one task.
+    """The current call of one thread, which alone calls `start_task` and `finish_task`.
 
     Attributes:
         progress: `progress[0]` is the index of the task's row that is being transformed.

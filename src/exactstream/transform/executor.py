@@ -1,5 +1,6 @@
 """Runs transform tasks in the calling thread, in a thread pool or in child processes."""
 
+import threading
 from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
@@ -41,7 +42,8 @@ class TransformPool:
         self.needs_samples = False
         self.calls = calls or CallTable(options)
         self._threads = DaemonThreadPool(self.size, "transform")
-        self._free_records = self.calls.records.copy()
+        self._unused_records = iter(self.calls.records)
+        self._thread_records: dict[int, CallRecord] = {}
         self._processes: dict[CallRecord, TransformProcess] = {}
 
     def submit_task(self, task: TransformTask) -> Future[TransformResult]:
@@ -65,13 +67,15 @@ class TransformPool:
         self.calls.close()
 
     def _run_in_this_thread(self, task: TransformTask) -> TransformResult:
-        record = self._free_records.pop()
+        thread_id = threading.get_ident() if self.size else 0
+        if (record := self._thread_records.get(thread_id)) is None:
+            record = self._thread_records[thread_id] = next(self._unused_records)
+            if isinstance(self.caller, bytes):
+                process = TransformProcess(self.caller, self.calls.memory, record.offset)
+                self._processes[record] = process
         record.start_task(task.row_keys)
         try:
             if isinstance(self.caller, bytes):
-                if record not in self._processes:
-                    process = TransformProcess(self.caller, self.calls.memory, record.offset)
-                    self._processes[record] = process
                 return self._processes[record].transform_rows(task)
             return self.caller.transform_rows(task, record.progress)
         except TransformError as error:
@@ -81,4 +85,3 @@ class TransformPool:
             raise TransformError(f"{error}, at {rows}") from None
         finally:
             record.finish_task()
-            self._free_records.append(record)
