@@ -133,3 +133,20 @@ def test_an_error_in_a_skipped_step_does_not_consume_the_batch_before_it(argumen
         with pytest.raises(TransformError):
             next(loader)
         assert loader.save_checkpoint().result().step == 4
+
+
+@pytest.mark.parametrize("empty_run_versions", [["v1"], ["v2"], ["v2", "v1"]])
+@pytest.mark.parametrize("first_step_count", [2, None])
+def test_the_replay_needs_no_transform_of_a_run_without_rows(
+    arguments, first_step_count, empty_run_versions
+):
+    arguments |= {"transform": len, "accepted_transform_versions": ["v1", "v2"]}
+    _, checkpoint = run_steps(arguments, first_step_count, transform_version="v1")
+    expired = [run_steps(arguments, 0, transform_version=v)[1] for v in empty_run_versions]
+    arguments |= {"transform_version": "v3", "epoch_count": 2}
+    original, _ = run_steps(arguments)
+    for entry in expired:
+        (arguments["checkpoint_location"] / "manifests" / entry.checkpoint_id).unlink()
+    step = checkpoint.step + 1
+    skip_steps(arguments, checkpoint, range(step, step + 1))
+    assert list_row_ids(run_steps(arguments)[0]) == list_row_ids(original, [step])

@@ -4,12 +4,14 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from exactstream.checkpoint.records import Skip
 from exactstream.checkpoint.skips import SkippedSource, SkipResolution, SkipStore
 from exactstream.errors import ConfigurationError
 from exactstream.order.changes import find_weight_step
-from exactstream.order.state import JobSettings, JobState
+from exactstream.order.schedule_base import compute_shares
+from exactstream.order.state import JobSettings, JobState, get_job_epoch
 from exactstream.order.step_rows import decode_fragments, encode_fragments, list_positions
 
 
@@ -24,6 +26,9 @@ class ReplayTask(Struct, frozen=True):
     start_step: int
     stop_step: int
     stop_epoch: int = 0
+
+    def is_complete_at(self, step: int, epoch: int) -> bool:
+        return (step, epoch) >= (self.stop_step, self.stop_epoch)
 
 
 class ReplayResult(NamedTuple):
@@ -57,17 +62,23 @@ class SkipResolver:
         """
         (run, *later_runs), start, stop = self._runs, self._definition.start, self._definition.stop
         state = self._skip_store.resume_state(run, self._saved_settings, self._state)
+        task = ReplayTask(None if run.settings == settings else run.settings, start, stop)
+        if later_runs:
+            next_run = later_runs[0]
+            task = replace(task, stop_step=next_run.step, stop_epoch=next_run.previous_stop_epoch)
+            epoch = get_job_epoch(run.settings, state.phase)
+            has_ended = not compute_shares(state.phase.sources)
+            if has_ended or task.is_complete_at(state.step, epoch):
+                # The run consumed no row, so its sources and its transform are not needed.
+                self.add_result(ReplayResult(replace(state, has_ended=has_ended), []))
+                return self.create_task(settings)
         if missing := _find_missing_argument(run.settings, settings, state):
             raise ConfigurationError(
                 f"the first run after a rollback finds the rows of skip_steps {start}:{stop} by "
                 f"replaying them, which needs {missing}. Start the job once with that, and make "
                 "the change at the next start; or run `exactstream rollback --cancel-skips`"
             )
-        run_settings = None if run.settings == settings else run.settings
-        if not later_runs:
-            return state, ReplayTask(run_settings, start, stop)
-        next_run = later_runs[0]
-        return state, ReplayTask(run_settings, start, next_run.step, next_run.previous_stop_epoch)
+        return state, task
 
     def add_result(self, result: ReplayResult) -> None:
         self._state, self._saved_settings = result.state, self._runs.pop(0).settings

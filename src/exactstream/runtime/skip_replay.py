@@ -63,8 +63,7 @@ class SkipReplay:
 
     @property
     def needs_step(self) -> bool:
-        boundary, task = self._boundary, self._task
-        return (boundary.step, boundary.epoch) < (task.stop_step, task.stop_epoch)
+        return not self._task.is_complete_at(self._boundary.step, self._boundary.epoch)
 
     def add_step(self, entry: PrefetchedStep) -> None:
         self._boundary = entry.step.boundary
