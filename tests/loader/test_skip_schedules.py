@@ -109,6 +109,21 @@ def test_a_weight_after_the_round_of_the_skips_changes_no_earlier_step(
     assert list_row_ids(steps) == list_row_ids(original, range(4, 8))
 
 
+@pytest.mark.parametrize("order_version", [2, 3])
+@pytest.mark.parametrize("stop_step", [19, 20, 21])
+def test_a_batch_size_that_moves_a_weight_out_of_the_round_delivers_no_skipped_row(
+    arguments, indexes, monkeypatch, order_version, stop_step
+):
+    """In order version 2, the weight postpones the rebalance at step 18 if it is in that round."""
+    monkeypatch.setattr("exactstream.order.resume.ORDER_VERSION", order_version)
+    code = Source(indexes["code"], {0: 1, stop_step + 1: 3})
+    mixture = {"web": Source(indexes["web"]), "code": code}
+    arguments |= {"index_location": mixture, "global_batch_size": 4, "split_count": 24}
+    original = roll_back_finished_job(arguments, skipped_steps := range(17, stop_step))
+    steps, _ = run_steps(arguments, global_batch_size={0: 4, stop_step: 24})
+    assert list_row_ids(steps) == list_row_ids(original, skipped_steps)
+
+
 @pytest.mark.parametrize("entry_step", [7, 20])
 def test_a_new_weight_that_applies_early_delivers_no_skipped_row(arguments, indexes, entry_step):
     """The source "chat" ends in step 3, and the next weights apply there."""

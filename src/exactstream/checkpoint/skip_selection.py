@@ -53,6 +53,8 @@ def _find_withheld_step(
     sources = tuple(s for s in phase.sources if s.settings.name not in definition.added_names)
     state = replace(definition.state, phase=replace(phase, sources=sources))
     run_stops = [run.previous_stop_step or stop_step for run in definition.runs[1:]]
+    # Before order version 3, later batch sizes decide which weights are in the skip's last round.
+    batch_stop_step = definition.stop if phase.order_version >= 3 else stop_step
     differing_steps = []
     for run, run_stop in zip(definition.runs, [*run_stops, stop_step], strict=True):
         steps = range(run.step, run_stop)
@@ -62,7 +64,7 @@ def _find_withheld_step(
         )
         withheld_steps = (other.withheld_step for other in own_skips ^ defining_skips)
         differing_steps += [step for step in withheld_steps if step in steps]
-        step = find_differing_step(run.settings, settings, state, steps, definition.stop)
+        step = find_differing_step(run.settings, settings, state, steps, batch_stop_step)
         if step is not None:
             differing_steps.append(step)
     if not differing_steps:

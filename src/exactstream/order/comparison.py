@@ -15,7 +15,7 @@ def find_differing_step(
     """Return the first of `steps` at which the orders of two runs from `steps.start` can differ.
 
     `state` has the sources of their checkpoint. The result is None if their steps are equal.
-    Batch sizes from `batch_stop_step` on are ignored, because only weights can apply early.
+    Batch sizes from `batch_stop_step` on are ignored.
     """
 
     def has_difference(last_step: int) -> bool:

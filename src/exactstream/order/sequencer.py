@@ -384,9 +384,7 @@ class Sequencer:
             if is_replaced:
                 self._set_token_ranges(index, change.token_ranges.get(index, {}))
             self.source_epochs[index] = phase.sources[index].epoch
-        if (
-            phase.deferred_skips != old_phase.deferred_skips
-        ):  # The buffer withholds rows on arrival.
+        if phase.deferred_skips != old_phase.deferred_skips:  # Only `add_rows` withholds rows.
             self.buffer.withheld_rows = self._select_withheld_rows()
             self.buffer.truncate_queues(np.arange(len(self.queues)), self.queues.cursors[:, CURSOR])
             replaced_sources = list(range(len(phase.sources)))
