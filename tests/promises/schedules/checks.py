@@ -110,7 +110,8 @@ def check_rows(job, branch, bad_rows):
             allowed_stages = [[row.failure_stage]] + [[]] * (not is_required)
         else:
             allowed_stages = [[]] + [["dropped"]] * (bool(versions) and can_change > is_complete)
-            if is_required and not (is_complete or stages[key] or key[1:] in dropped):
+            is_dropped = key[1:] in dropped or key[1:] in branch.superseded_rows
+            if is_required and not (is_complete or stages[key] or is_dropped):
                 yield "gap", context
         if stages[key] not in allowed_stages:
             yield "bad_row_list", f"{context}, listed as {stages[key]}"
@@ -125,17 +126,20 @@ def has_early_weights(step, number):
 
 def check_step_equality(job, old, new, first_number):
     """Up to the first step with other settings, a launch repeats the previous launch."""
-    arguments = None
     for number in range(first_number, max(old.next_number, new.next_number)):
         old_step, new_step = old.steps.get(number), new.steps.get(number)
         next_step = next((step for n, step in old.steps.items() if n >= number), None)
-        arguments, skips = next_step[:2] if next_step else (job.previous_arguments, old.skips)
-        if arguments.omit_entries_after(number) != job.arguments.omit_entries_after(number):
-            return
-        if skips.keys() - new.skips.keys():
-            return
+        runs = [(next_step or old.steps[max(old.steps)])[:2]]
+        if not next_step:  # Any run since the last step may have ended the job.
+            runs += [run[1:] for run in old.runs if run[0] >= old.next_number]
+        for arguments, skips in runs:
+            if arguments.omit_entries_after(number) != job.arguments.omit_entries_after(number):
+                return
+            if skips.keys() - new.skips.keys():
+                return
         steps = filter(None, [old_step, new_step, old.skips.get(number)])
-        if arguments != job.arguments and any(has_early_weights(step, number) for step in steps):
+        has_changed = any(arguments != job.arguments for _, arguments, _ in old.runs)
+        if has_changed and any(has_early_weights(step, number) for step in steps):
             return
         if number not in new.skips:
             job.counts["compared_steps"] += 1

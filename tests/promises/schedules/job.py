@@ -28,9 +28,12 @@ class Job:
             }
             for name in names
         }
+        if ending_name in names and seed % 4 == 0:
+            self.source_keywords["a"]["epoch_count"] = None
         self.loader_keywords = {
             "checkpoint_location": directory / "checkpoints",
             "seed": seed,
+            "shuffle": seed % 7 != 6,
             "split_count": choose([1, 4, 6, 12, 24]),
             "drop_last": len(names) == 1 and choose([False, True]),
             "max_bad_row_fraction": 0.9,
@@ -40,7 +43,7 @@ class Job:
         if len(names) > 1:
             schedules |= {name: {0: choose([1, 3]), UNREACHED_STEP: 1} for name in names}
         length = choose([None, None, *SEQUENCE_LENGTHS])
-        self.arguments = self.previous_arguments = Arguments(schedules, length, VERSIONS[0])
+        self.arguments = Arguments(schedules, length, VERSIONS[0])
         self.parent = self.branch = Branch({}, {}, [])
         self.saved_branches = {}
 
@@ -60,7 +63,7 @@ class Job:
 
     def iterate_rows(self):
         for name, rows in self.rows.items():
-            for epoch in range(self.source_keywords[name]["epoch_count"]):
+            for epoch in range(self.source_keywords[name]["epoch_count"] or 1):
                 yield from (((name, epoch, row_id), row) for row_id, row in enumerate(rows))
 
     def record_launch(self):
@@ -104,16 +107,16 @@ class Job:
 
     def can_cancel_skips(self):
         """Return whether no changed setting has taken effect since the pending skips were made."""
-        steps, skips, _, start, _ = self.parent
-        next_number = next(number for number in itertools.count(start) if number not in skips)
-        if next_number > start and steps[max(steps)].is_last_in_epoch:
-            return False  # That batch has already reported the epoch's end.
-        return not any(
-            step.arguments.omit_entries_after(next_number)
-            != skip.arguments.omit_entries_after(next_number)
-            or checks.has_early_weights(step, number)
-            for number, step in steps.items()
-            for skip in step.skips.values()
+        parent = self.parent
+        stop = next(n for n in itertools.count(parent.next_number) if n not in parent.skips)
+        return not (
+            parent.has_skipped_epoch_end()
+            or any(checks.has_early_weights(step, n) for n, step in parent.steps.items())
+            or any(
+                arguments.omit_entries_after(stop) != skip.arguments.omit_entries_after(stop)
+                for _, arguments, skips in parent.runs
+                for skip in skips.values()
+            )
         )
 
     def roll_back(self):
@@ -152,7 +155,10 @@ class Job:
                 if not start <= number < UNREACHED_STEP or generator.random() < 0.7
             }
             if generator.random() < 0.8:
-                values = (0, 0.5, 1, 3) if name else BATCH_SIZES
+                is_endless = self.source_keywords.get("a", {}).get("epoch_count", 1) is None
+                values = (
+                    (2 if is_endless and name == "b" else 0, 0.5, 1, 3) if name else BATCH_SIZES
+                )
                 schedule[start + generator.randrange(10)] = generator.choice(values)
             schedules = arguments.schedules | {name: dict(sorted(schedule.items()))}
             arguments = arguments._replace(schedules=schedules)
@@ -169,7 +175,7 @@ def check_job(seed, directory, launch_count=10):
         branch, bad_rows = job.record_launch()
         violations = dict(reversed(list(job.check_launch(branch, bad_rows))))
         assert not violations, violations
-        job.branch, job.previous_arguments = branch, job.arguments
+        job.branch = branch
         job.roll_back()
         job.change_arguments()
     return job.counts

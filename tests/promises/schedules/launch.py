@@ -10,6 +10,7 @@ from tests.promises import client, corpus
 from tests.promises.program_checks import get_scheduled_value
 
 VERSIONS = ("0", "1", "2")
+MAX_STEP_COUNT = 3000
 
 
 class Arguments(NamedTuple):
@@ -46,6 +47,11 @@ class Branch(NamedTuple):
     dropped_rows: list  # `(epoch, row ID)`, as often as `dropped_row_ids` reported it.
     next_number: int = 0
     checkpoint_ids: tuple = ()
+    runs: tuple = ()  # The first step, arguments and skips of each, even if it had no step.
+    superseded_rows: frozenset = frozenset()  # Dropped from an epoch that a resume may end again.
+
+    def has_skipped_epoch_end(self):
+        return self.next_number in self.skips and self.steps[max(self.steps)].is_last_in_epoch
 
 
 def tokenize_row(version, row):
@@ -102,6 +108,7 @@ def run_rank(job, barrier, saved_numbers, rank):
     try:
         with create_loader(job, rank, barrier.parties) as loader:
             for batch in loader:
+                assert batch.step < MAX_STEP_COUNT, "the job does not end"
                 record = client.describe_batch(batch)
                 for item, name in zip(record.items, batch.source_names, strict=True):
                     item.source = name
@@ -125,6 +132,11 @@ def run_launch(job, parent, world_size, saved_numbers):
     It saves after the steps in `saved_numbers`, and at the end if that includes None.
     """
     barrier = threading.Barrier(world_size)
+    if parent.has_skipped_epoch_end() and parent.runs[-1][1] != job.arguments:
+        epoch = parent.steps[max(parent.steps)].items[0].epoch
+        rows = parent.superseded_rows | {row for row in parent.dropped_rows if row[0] >= epoch}
+        dropped = [row for row in parent.dropped_rows if row[0] < epoch]
+        parent = parent._replace(dropped_rows=dropped, superseded_rows=rows)
     with ThreadPoolExecutor(world_size) as pool:
         futures = [pool.submit(run_rank, job, barrier, saved_numbers, r) for r in range(world_size)]
     if errors := [future.exception() for future in futures if future.exception()]:
@@ -145,5 +157,8 @@ def run_launch(job, parent, world_size, saved_numbers):
         ids += (checkpoint.checkpoint_id,) if checkpoint else ()
         dropped = parent.dropped_rows + list({row for _, rows in snapshots for row in rows})
         earlier_steps = {number: step for number, step in steps.items() if number < stop}
-        branches[checkpoint and ids[-1]] = Branch(earlier_steps, parent.skips, dropped, stop, ids)
+        runs = (*parent.runs, (parent.next_number, job.arguments, parent.skips))
+        branches[checkpoint and ids[-1]] = Branch(
+            earlier_steps, parent.skips, dropped, stop, ids, runs, parent.superseded_rows
+        )
     return branches
