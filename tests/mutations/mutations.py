@@ -104,9 +104,7 @@ MUTATIONS = [
         "treat_read_error_as_bad_row",
         "index/fetch.py",
         "except (FileNotFoundError, ObjectChangedError):",
-        "except OSError:\n"
-        "                            payload = [b'unreadable']\n"
-        "                            break",
+        "except OSError:\n            return [b'unreadable']",
         f"{_LOADER_TESTS}::test_read_error_makes_no_row_bad",
         "rows were lost or repeated",
     ),

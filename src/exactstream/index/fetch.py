@@ -51,33 +51,21 @@ class ExtentFetcher:
             is_concurrent=self.has_high_latency,
             max_thread_count=_MAX_CONCURRENT_READS,
         )
-        # Copies let each block release its memory alone.
-        buffers = dict(zip(extents, map(bytes, chain(*payloads)), strict=True))
+        buffers = dict(zip(extents, chain(*payloads), strict=True))
         return [[buffers[extent] for extent in selection] for selection in selections]
 
     def read_missing_payloads(self, blocks: PendingBlocks, decoder: BlockDecoder) -> FetchedBlocks:
         """Read each payload that is None just before its use, so that it is in the CPU cache."""
+        is_local = not self.has_high_latency
         with (
             closing(SequentialReader(self._data_store)) as data_reader,
             closing(SequentialReader(self._index_store)) as index_reader,
         ):
             for block, payload in blocks:
-                if payload is None:
-                    file, payload = block.file, []
-                    for extent in decoder.select_extents(block):
-                        start, stop = extent.start, extent.stop
-                        try:
-                            if extent.is_in_sidecar:
-                                data = index_reader.read_range(file.sidecar_name, start, stop)
-                            else:
-                                data = data_reader.read_range(file.path, start, stop, file.size)
-                        except (FileNotFoundError, ObjectChangedError):
-                            data = b""
-                        if not _matches_checksum(data, extent):
-                            (payload,) = self.fetch_blocks([block], decoder)  # It names the cause.
-                            break
-                        payload.append(data)
-                yield block, payload
+                if payload is None and is_local:
+                    extents = decoder.select_extents(block)
+                    payload = _read_extents(block.file, extents, data_reader, index_reader)
+                yield block, payload or self.fetch_blocks([block], decoder)[0]
 
     def _read_range(self, file: FileRecord, start: int, stop: int, is_in_sidecar: bool) -> bytes:
         try:
@@ -104,9 +92,8 @@ class ExtentFetcher:
         start, stop = first_extent.start, extents[-1].stop
         for _ in range(_READ_ATTEMPT_COUNT):
             data = self._read_range(file, start, stop, first_extent.is_in_sidecar)
-            view, payload = memoryview(data), list[Buffer]([data])
-            if len(extents) > 1:
-                payload = [view[extent.start - start : extent.stop - start] for extent in extents]
+            # Copies let each block release its memory alone. A slice of all bytes makes none.
+            payload = [data[extent.start - start : extent.stop - start] for extent in extents]
             if all(map(_matches_checksum, payload, extents)):
                 return payload
         remedy = "; delete it and build the index again" * first_extent.is_in_sidecar
@@ -123,6 +110,28 @@ def describe_exclusion(index_store: Store, path: str) -> str:
         "To continue without this file, resume with "
         f"Source({index_store.location!r}, excluded_paths=[{path!r}])"
     )
+
+
+def _read_extents(
+    file: FileRecord,
+    extents: Sequence[Extent],
+    data_reader: SequentialReader,
+    index_reader: SequentialReader,
+) -> Payload | None:
+    """Read each extent alone. Return None if one has changed; `fetch_blocks` names the cause."""
+    payload = []
+    for extent in extents:
+        try:
+            if extent.is_in_sidecar:
+                data = index_reader.read_range(file.sidecar_name, extent.start, extent.stop)
+            else:
+                data = data_reader.read_range(file.path, extent.start, extent.stop, file.size)
+        except (FileNotFoundError, ObjectChangedError):
+            return None
+        if not _matches_checksum(data, extent):
+            return None
+        payload.append(data)
+    return payload
 
 
 def _matches_checksum(data: Buffer, extent: Extent) -> bool:
