@@ -5,7 +5,6 @@ import socket
 import sys
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing
-from pathlib import Path
 from types import ModuleType
 
 import pytest
@@ -13,7 +12,6 @@ from msgspec.structs import replace
 
 from exactstream import Loader
 from exactstream.checkpoint.run_log import RunLog
-from exactstream.coordination import run_start
 from exactstream.coordination.transport import address as address_module
 from exactstream.coordination.transport import lookup as lookup_module
 from exactstream.coordination.transport.address import Address, create_address
@@ -104,26 +102,7 @@ def test_launch_starts_although_a_dead_one_had_a_later_clock(arguments):
     assert run_ranks(2, lambda loader: next(loader).step, **arguments) == [0, 0]
 
 
-@pytest.mark.parametrize("has_late_worker", [False, True])
-def test_large_job_prefetches_before_its_start_record_only_if_a_worker_is_late(
-    arguments, has_late_worker, monkeypatch
-):
-    def record_prefetch(*call_arguments):
-        had_start_record.append(any(Path(arguments["checkpoint_location"]).glob("log/0*")))
-        start_prefetch(*call_arguments)
-
-    had_start_record, start_prefetch = [], Run.start_prefetch
-    monkeypatch.setattr(Run, "start_prefetch", record_prefetch)
-    monkeypatch.setattr(run_start, "_MAX_UNDELAYED_WORKER_COUNT", 1)
-    monkeypatch.setattr(run_start, "_PREFETCH_DELAY_SECONDS", 0.1 if has_late_worker else 600)
-    first = Loader(**arguments, rank=0, world_size=2)
-    wait_until(lambda: had_start_record or not has_late_worker)
-    second = Loader(**arguments, rank=1, world_size=2)
-    with first, second:
-        assert had_start_record[0] != has_late_worker
-
-
-def test_late_worker_of_a_large_job_prefetches_during_the_start_record(arguments, monkeypatch):
+def test_workers_prefetch_before_and_during_the_start_record(arguments, monkeypatch):
     def record_prefetch(run, *call_arguments):
         prefetching_runs.add(run)
         start_prefetch(run, *call_arguments)
@@ -135,8 +114,6 @@ def test_late_worker_of_a_large_job_prefetches_during_the_start_record(arguments
     prefetching_runs, start_prefetch, start_run = set(), Run.start_prefetch, RunLog.start_run
     monkeypatch.setattr(Run, "start_prefetch", record_prefetch)
     monkeypatch.setattr(RunLog, "start_run", start_run_after_prefetch)
-    monkeypatch.setattr(run_start, "_MAX_UNDELAYED_WORKER_COUNT", 1)
-    monkeypatch.setattr(run_start, "_PREFETCH_DELAY_SECONDS", 0.1)
     first = Loader(**arguments, rank=0, world_size=2)
     wait_until(lambda: prefetching_runs)
     second = Loader(**arguments, rank=1, world_size=2)

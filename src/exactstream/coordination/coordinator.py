@@ -149,7 +149,6 @@ class Coordinator:
     def check_timers(self, now: float) -> None:
         self.membership.remove_idle_connections(now - get_idle_timeout_seconds(self._timeouts))
         self._awaited = None
-        self._start.allow_prefetch(now)
         if self.error or self._is_shut_down or not (self._collector and self._departures):
             return
         self._collector.check_timeouts(now)
@@ -241,7 +240,7 @@ class Coordinator:
 
     def _handle_message(self, member: Member, message: Message, now: float) -> None:
         if isinstance(message, Join):
-            self._handle_join(member, message, now)
+            self._handle_join(member, message)
         elif isinstance(message, Heartbeat):
             self._handle_heartbeat(member, message, now)
         elif isinstance(message, Reconnection) and member.channel.connection:
@@ -276,7 +275,7 @@ class Coordinator:
             raise CoordinationError(f"{name} sent an unexpected {type(message).__name__} message")
         self._advance_run()
 
-    def _handle_join(self, member: Member, join: Join, now: float) -> None:
+    def _handle_join(self, member: Member, join: Join) -> None:
         if join.settings.constructor_error:
             self._abort_launch(member.worker, join.settings.constructor_error)
         elif join.settings != self._settings:
@@ -284,7 +283,7 @@ class Coordinator:
             difference = describe_difference(self._settings, join.settings, name)
             self.abort_run(ConfigurationError(difference))
         if not self.error:
-            self._start.add_member(member, now)
+            self._start.add_member(member)
         member.channel.resend_messages()
         self._stop_collector.query_worker(member.worker)
         if self.error:

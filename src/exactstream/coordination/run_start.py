@@ -10,11 +10,6 @@ from exactstream.coordination.membership import Member, Membership
 from exactstream.coordination.messages import Assignment, HeartbeatReply, RunSettings
 from exactstream.order.resume import create_initial_state
 
-# The first reads of a large job saturate the store, and the start record would queue behind them.
-# Its workers therefore start to prefetch only when the run starts, or after this long a wait.
-_PREFETCH_DELAY_SECONDS = 1.0
-_MAX_UNDELAYED_WORKER_COUNT = 64
-
 
 class RunStart:
     """Sends each worker its cursors, and appends the start record once all have joined.
@@ -42,7 +37,6 @@ class RunStart:
         self._handle_start = handle_start
         self._abort_run = abort_run
         self._blocker: str | None = None
-        self._prefetch_times: dict[int, float] = {}  # Of the workers that must not prefetch yet.
         self._resume_point: ResumePoint | None = None
         self._run_number: int | None = None
 
@@ -57,26 +51,12 @@ class RunStart:
         self._blocker = description
         self._append_start_record()
 
-    def add_member(self, member: Member, now: float) -> None:
+    def add_member(self, member: Member) -> None:
         """Answer a worker that has joined or reconnected."""
-        worker_count = self._settings.worker_count
-        absent_count = worker_count - len(self._membership.members)
-        # A few late workers cannot saturate the store, and all others are waiting for them.
-        is_late = absent_count + len(self._prefetch_times) < _MAX_UNDELAYED_WORKER_COUNT
-        if self._run_number is None and worker_count > _MAX_UNDELAYED_WORKER_COUNT and not is_late:
-            self._prefetch_times[member.worker] = now + _PREFETCH_DELAY_SECONDS
         if self._resume_point is None:  # Any answer stops the worker's search for an address.
             member.channel.send_unnumbered(HeartbeatReply("the checkpoint location"))
         self._send_assignment(member)
         self._append_start_record()
-
-    def allow_prefetch(self, now: float) -> None:
-        if self._membership.is_fixed:  # The start record is being written.
-            return
-        for worker in [w for w, time in self._prefetch_times.items() if time <= now]:
-            del self._prefetch_times[worker]
-            if member := self._membership.members.get(worker):
-                self._send_assignment(member)
 
     def describe_awaited(self) -> str:
         absent = self._settings.describe_workers(self._membership.list_absent_workers())
@@ -88,7 +68,7 @@ class RunStart:
         return Assignment(point.entry, state, self._run_number, point.replay)
 
     def _send_assignment(self, member: Member) -> None:
-        if (point := self._resume_point) and member.worker not in self._prefetch_times:
+        if point := self._resume_point:
             member.channel.send_unnumbered(self.create_assignment(point, member.worker))
 
     def _send_assignments(self) -> None:
@@ -118,7 +98,6 @@ class RunStart:
 
     def _start_run(self, point: ResumePoint) -> None:
         self._membership.is_fixed = True
-        self._prefetch_times.clear()
         self._resume_point = point
         run_log = self._run_log if self._settings.saves_checkpoints else None
         self._run_number = run_log.run_number if run_log else 0

@@ -17,6 +17,8 @@ from exactstream.ipc.local_leader import check_peer_user, elect_leader
 from exactstream.threads import DaemonThreadPool
 
 _MAX_INTERVAL_SECONDS = 0.4
+# An address that appears between two polls is that of a coordinator that is still starting.
+_NEW_ADDRESS_SECONDS = 3.0
 # A leader is slow while its machine's workers import, and while their first reads load the store.
 _REPLY_SECONDS = 10.0
 
@@ -50,7 +52,7 @@ class AddressLookup:
         """Return the last result if its token is not `known_token`, and else the next result."""
         if self._address is None or self._address.token == known_token:
             if self._read_task is None or self._read_task.done():
-                self._read_task = asyncio.create_task(self._read_address())
+                self._read_task = asyncio.create_task(self._read_address(bool(self._read_task)))
             await asyncio.shield(self._read_task)
         return self._address
 
@@ -59,12 +61,15 @@ class AddressLookup:
         if self._read_task:
             self._read_task.cancel()
 
-    async def _read_address(self) -> None:
+    async def _read_address(self, is_repeated: bool) -> None:
         await asyncio.sleep(self._next_read_time - time.monotonic())
+        previous_address, seconds = self._address, self._backoff.take_interval()
         try:
             self._address = await asyncio.wrap_future(self._thread.submit_task(self._find_address))
+            if is_repeated and self._address not in (None, previous_address):
+                seconds = _NEW_ADDRESS_SECONDS
         finally:
-            self._next_read_time = time.monotonic() + self._backoff.take_interval()
+            self._next_read_time = time.monotonic() + seconds
 
 
 class SharedAddressLookup(AddressLookup):
