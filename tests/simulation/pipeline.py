@@ -54,6 +54,9 @@ class SimulatedSource:
         self.segment_row_offsets = np.array([*starts[:: self.blocks_per_segment], row_count])
         self.segment_row_counts = np.diff(self.segment_row_offsets)
 
+    def merge_page_reads(self, max_byte_count):
+        return 0
+
     def read_page(self, page_id):
         count = self.blocks_per_segment * self.segments_per_page
         blocks = [

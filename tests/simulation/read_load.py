@@ -36,7 +36,7 @@ _PAGE_BYTES = 4096
 _BLOCK_ROW_COUNTS = np.random.default_rng(0).integers(1, 34, 4600)  # Of each segment.
 _BLOCK_OFFSETS = _BLOCK_ROW_COUNTS.cumsum() - _BLOCK_ROW_COUNTS
 _SEQUENCE_LENGTH = 4096
-_TOKEN_IDS = np.zeros(1 << 17, np.uint16)
+_TOKEN_IDS = np.zeros(1 << 17, np.int32)
 _MEAN_ROW_SEQUENCE_COUNT = 1.7  # As in the reference job. Row lengths are log-normal.
 _COMMIT_REQUEST_COUNT = 2  # In sequence: the manifest, then the log record.
 
@@ -66,6 +66,9 @@ class SimulatedCopy:
             stored_byte_count=_BLOCK_BYTES,
             decoded_byte_count=3 * _BLOCK_BYTES,
         )
+
+    def merge_page_reads(self, max_byte_count):
+        return 0
 
     def read_page(self, page_id, start=0, stop=None):
         return SimpleNamespace(
@@ -177,6 +180,7 @@ class SimulatedRank:
             self._hedges.record_answer(start_time, clock.time)
             answers.append(error)
             if len(answers) == 1:
+                self._hedges.remove_request(pending)
                 handle_answer(error)
 
         def poll_hedge():

@@ -21,6 +21,7 @@ from exactstream import (
 from exactstream.errors import DataError
 from exactstream.index import publish, row_id_lists
 from exactstream.index.layout import ROOT_NAME
+from exactstream.reading import planner
 from exactstream.runtime.shared_roots import read_shared_roots
 from exactstream.storage import open_store
 from tests.conftest import set_environment
@@ -82,6 +83,23 @@ def test_one_request_reads_several_blocks_of_a_lane(url, monkeypatch, prefer_in_
     assert sorted(row_ids) == list(range(2048))
     assert metrics.request_count < len(lines) / 4096 / 2
     assert metrics.bytes_read < 1.1 * len(lines)
+
+
+@pytest.mark.parametrize(("bytes_per_lane", "is_merged"), [(128 << 10, True), (1, False)])
+def test_one_request_reads_all_pages_if_the_lanes_need_many(
+    bucket, fault_proxy, monkeypatch, bytes_per_lane, is_merged
+):
+    monkeypatch.setattr(publish, "_MAX_INLINE_TABLE_BYTES", 0)
+    monkeypatch.setattr(planner, "_TABLE_BYTES_PER_LANE", bytes_per_lane)
+    lines = "".join(json.dumps({"id": i, "text": "x" * 1000}) + "\n" for i in range(4096))
+    open_store(bucket.url).write_object("data/rows.jsonl", lines.encode())
+    build_index(f"{bucket.url}/data", f"{bucket.url}/index", block_bytes=2048, prefer_in_place=True)
+    fault_proxy.clear_requests()
+    options = LoaderOptions(storage=StorageOptions(hedge_requests=False))
+    with Loader(f"{bucket.url}/index", global_batch_size=64, options=options) as loader:
+        assert sorted(row["id"] for batch in loader for row in batch.rows) == list(range(4096))
+    request_count = sum("/blocks-" in request.path for request in fault_proxy.get_requests())
+    assert request_count == 1 if is_merged else request_count > 1
 
 
 def take_one_step(loader):

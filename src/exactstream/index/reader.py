@@ -175,6 +175,7 @@ class Index:
         self._open_data_store = open_data_store
         self._replaced_indexes: dict[str, Index] = {}
         self._replaced_indexes_lock = threading.Lock()
+        self._table_byte_count, self._table_lock = 0, threading.Lock()
         page_length = max(1, root.blocks_per_segment * root.segments_per_page)
         self._pages = deque[tuple[int, LoadedPage]]((), _CACHED_PAGE_BLOCK_COUNT // page_length)
         self._decoders = Decoders(read_options)
@@ -290,6 +291,15 @@ class Index:
         )
         index.set_subset(self.selection.subset_bounds)
         return index
+
+    def merge_page_reads(self, max_byte_count: float) -> int:
+        """Have one read fetch all pages, if they fit `max_byte_count`. Return their bytes, or 0."""
+        root = self._root
+        byte_count = self._page_offsets.item(-1) * root.page_alignment
+        if root.inline_table or len(root.table_first_pages) > 1 or byte_count > max_byte_count:
+            return 0
+        self._table_byte_count = byte_count
+        return byte_count
 
     def read_page(self, page_number: int) -> LoadedPage:
         """Return the block records of `segments_per_page` segments, with at most one read.
@@ -444,6 +454,10 @@ class Index:
         name = layout.get_table_name(root.fingerprint, table_number)
         path = f"{self.location}/{name}"
         try:
+            with self._table_lock:
+                if self._table_byte_count and not self._inline_table:
+                    table = self.index_store.read_range(name, 0, self._table_byte_count)
+                    self._inline_table = table
             data = self._inline_table[start:stop] or self.index_store.read_range(name, start, stop)
         except (FileNotFoundError, ObjectChangedError) as error:
             raise layout.create_damage_error(path, "it is missing or truncated") from error

@@ -28,6 +28,7 @@ from exactstream.reading.read_queue import ReadQueue
 ENTRY_ID, ROW_INDEX, STORED_POSITION = range(3)  # The fields of a planned row.
 EXCLUDED_ROW_INDEX = -1  # Such a row's entry has no block, so nothing is read for it.
 TOKEN_BYTES = 4  # The memory of a token ID, and about the text of a token.
+_TABLE_BYTES_PER_LANE = 128 << 10  # They cost a store less than a request for the lane's page.
 _MAX_LOCATED_ROW_COUNT = 1 << 15  # At once, which limits the temporary arrays.
 
 
@@ -225,6 +226,10 @@ class RowPlan:
             records = self._resume_blocks.get(self.sequencer.source_names[index], {}).values()
             blocks = source.copy_reader.decode_records(records) if source.copy_reader else {}
             self._block_tables[index] = BlockTable(source, blocks)
+            if source.has_high_latency:
+                lane_count, max_bytes = self._get_page_limits(index)
+                max_bytes = min(max_bytes / 2, lane_count * _TABLE_BYTES_PER_LANE)
+                self.page_byte_count += source.merge_page_reads(max_bytes)
         return self._block_tables[index]
 
     def _queue_pages(self, queue_ids: IntArray, is_demanded: bool = True) -> None:
