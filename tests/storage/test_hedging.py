@@ -141,12 +141,22 @@ def test_overwrite_is_never_hedged(store, fault_proxy, executor):
 
 def test_only_a_later_or_simultaneous_request_starts_the_delay():
     policy = HedgePolicy()
-    requests = [policy.add_request(now) for now in (99, 100.01, 100.5)]
-    for now in (101, 101.1):
-        policy.record_answer(start_time=100, now=now)
-    delays = [policy.reserve_hedge(request, 1 << 20, now=101.1) for request in requests]
-    assert delays == pytest.approx([0.2, 0.2, 5])
-    assert policy.reserve_hedge(requests[0], 4 << 20, now=101.1) == pytest.approx(0.5)
+    requests = [policy.add_request(now) for now in (99.9, 100.01, 100.1)]
+    policy.record_answer(start_time=100, now=100.02)
+    delays = [policy.reserve_hedge(request, 1 << 20, now=100.1) for request in requests]
+    assert delays == pytest.approx([0.12, 0.23, 1])
+    assert policy.reserve_hedge(requests[0], 4 << 20, now=100.1) == pytest.approx(0.42)
+
+
+@pytest.mark.parametrize(
+    ("latencies", "expected_seconds"), [([1], 1.5), ([0.75, 0.8, 1], 1), ([1, 1], 0.3)]
+)
+def test_hedge_delay_grows_with_the_spread_of_later_answers(latencies, expected_seconds):
+    policy = HedgePolicy()
+    request = policy.add_request(now=100)
+    for latency in latencies:
+        policy.record_answer(start_time=100, now=100 + latency)
+    assert policy.reserve_hedge(request, 0, now=101) == pytest.approx(expected_seconds)
 
 
 def test_store_without_answers_gets_one_hedge_in_each_interval():

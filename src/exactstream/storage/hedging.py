@@ -1,7 +1,7 @@
 """Hedged requests: a blocking request is sent a second time, and the first answer is used.
 
-An overloaded store answers slowly but in order, and a hedge would only add load. A request is
-therefore hedged once a later one has been answered. See journal/hedged-requests.md.
+In an overloaded store all requests are slow, and a hedge would only add load. A request is
+therefore hedged once it is much slower than later ones. See journal/hedged-requests.md.
 """
 
 import math
@@ -20,12 +20,15 @@ from exactstream.storage.priority import current_priority
 from exactstream.storage.retry import Result, TransientError
 from exactstream.threads import DaemonThreadPool
 
-# The time from the answer to a later request until the hedge.
-HEDGE_DELAY_SECONDS = 0.3
+# A request is hedged when it has outlasted all later ones by this many mean intervals between their
+# answers, within these bounds. A store that answers in random order then gets few hedges.
+_ANSWER_INTERVAL_COUNT = 8
+HEDGE_DELAY_SECONDS, _MAX_HEDGE_DELAY_SECONDS = 0.3, 1.5
 # Requests that start within this time count as later than each other. Otherwise the last of a
 # step's concurrent requests would have no later one.
 SIMULTANEOUS_START_SECONDS = 0.05
-# While a store answers nothing, a client hedges one request in each such interval.
+# While a store answers nothing, a client hedges one request in each such interval. After a quick
+# answer, the interval is `_ANSWER_INTERVAL_COUNT` times its latency, and at least a fifth of this.
 NO_ANSWER_INTERVAL_SECONDS = 5.0
 WAIT_AFTER_FAILURE_SECONDS = 1.0
 # Below HEDGE_DELAY_SECONDS, so that a waiting thread sees its hedge time before that has passed.
@@ -34,10 +37,12 @@ POLL_INTERVAL_SECONDS = 0.2
 
 @dataclass(eq=False)
 class PendingRequest:
-    """Monotonic times: when a request was sent, and when a later one was first answered."""
+    """When a request was sent, and the count and the latencies of the answers to later ones."""
 
     start_time: float
-    later_answer_time: float = math.inf
+    answer_count: int = 0
+    min_seconds: float = math.inf
+    max_seconds: float = 0.0
 
 
 class HedgePolicy:
@@ -45,13 +50,14 @@ class HedgePolicy:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._requests: set[PendingRequest] = set()  # Those without a `later_answer_time`.
+        self._requests: set[PendingRequest] = set()
         self._interval_start_time = 0.0  # The last answer, or the last hedge for lack of one.
+        self._last_latency_seconds = math.inf  # Until such a hedge.
 
     def add_request(self, now: float, *, is_write: bool = False) -> PendingRequest:
         """A write needs no later answer: only one process of a job writes, so it adds no burst."""
         if is_write:
-            return PendingRequest(now, now)
+            return PendingRequest(now, answer_count=1)
         with self._lock:
             self._requests.add(request := PendingRequest(now))
         return request
@@ -64,21 +70,29 @@ class HedgePolicy:
         """Record the answer to a request that was sent at `start_time`."""
         max_start_time = start_time + SIMULTANEOUS_START_SECONDS
         with self._lock:
-            self._interval_start_time = now
-            for request in [item for item in self._requests if item.start_time < max_start_time]:
-                request.later_answer_time = now
-                self._requests.remove(request)
+            self._interval_start_time, self._last_latency_seconds = now, now - start_time
+            for request in self._requests:
+                if request.start_time < max_start_time:
+                    request.answer_count += 1
+                    request.min_seconds = min(request.min_seconds, now - start_time)
+                    request.max_seconds = max(request.max_seconds, now - start_time)
 
     def reserve_hedge(self, request: PendingRequest, byte_count: int, now: float) -> float:
         """Return 0 if the caller must hedge `request` now, or else the seconds until it may."""
-        if request.later_answer_time < math.inf:
-            delay_seconds = HEDGE_DELAY_SECONDS * max(1, byte_count / BYTES_PER_LATENCY)
-            return max(0.0, request.later_answer_time + delay_seconds - now)
+        if request.answer_count:
+            seconds = request.max_seconds
+            if request.answer_count > 1:
+                seconds = (seconds - request.min_seconds) / (request.answer_count - 1)
+            seconds = min(_ANSWER_INTERVAL_COUNT * seconds, _MAX_HEDGE_DELAY_SECONDS)
+            seconds = max(seconds, HEDGE_DELAY_SECONDS * max(1, byte_count / BYTES_PER_LATENCY))
+            return max(0.0, request.start_time + request.max_seconds + seconds - now)
         with self._lock:
             elapsed_seconds = now - max(request.start_time, self._interval_start_time)
-            if elapsed_seconds < NO_ANSWER_INTERVAL_SECONDS:
-                return NO_ANSWER_INTERVAL_SECONDS - elapsed_seconds
-            self._interval_start_time = now
+            seconds = _ANSWER_INTERVAL_COUNT * self._last_latency_seconds
+            seconds = min(max(seconds, NO_ANSWER_INTERVAL_SECONDS / 5), NO_ANSWER_INTERVAL_SECONDS)
+            if elapsed_seconds < seconds:
+                return seconds - elapsed_seconds
+            self._interval_start_time, self._last_latency_seconds = now, math.inf
             return 0.0
 
 
