@@ -81,3 +81,18 @@ def test_workers_with_two_splits_do_not_overload_a_slowed_store(monkeypatch):
     job.store.bytes_per_second /= 5
     job.run_until_step(70)
     assert sum(job.waits[1:]) == 0
+
+
+@pytest.mark.parametrize("world_size", [96, 256])
+def test_store_that_answers_in_random_order_gets_few_hedges(world_size):
+    job = SimulatedJob(world_size, SPLIT_COUNT)
+    job.store.is_ordered = False
+    job.run_until_step(1)
+    assert len(job.store.request_times) <= 1.25 * SPLIT_COUNT
+
+
+def test_packed_ranks_keep_their_pace_while_they_wait_for_a_confirmation(monkeypatch):
+    monkeypatch.setattr(read_policy, "_MIN_FILL_BYTES_PER_SECOND", 16 << 20)
+    job = SimulatedJob(96, SPLIT_COUNT, is_packed=True)
+    job.run_until_step(45)
+    assert sum(job.waits[1:]) == 0

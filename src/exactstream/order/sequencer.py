@@ -130,6 +130,12 @@ class Sequencer:
         stop_slot = self.assembled_slot + max(0, missing_count)
         return stop_slot + -stop_slot % self.split_count
 
+    def count_unconfirmed_slots(self) -> int:
+        """Count the ready slots that need no further row from this rank to be confirmed."""
+        if self._summary_request or len(self._unchecked_ids):
+            return 0
+        return max(0, self.ready_round * self.split_count - self.assembled_slot)
+
     def get_demands(self, stop_slot: int) -> IntArray:
         """Return how many more results each queue needs to fill its slots before `stop_slot`.
 

@@ -168,8 +168,8 @@ class Scheduler:
 
     def take_reads(self, now: float) -> Iterator[ReadRequest]:
         """Yield the reads to start now, the most urgent first."""
-        plan, depth = self._plan, self._depth
-        queued_step_count = self.sequencer.builder.step_count - depth.step_count
+        plan, depth, sequencer = self._plan, self._depth, self.sequencer
+        queued_step_count = sequencer.builder.step_count - depth.step_count
         demanded_deadline = plan.demand_deadline if self._has_untaken_demands else -1
         result_count = (self._result_item - self._consumed_item_count) * self._rank_share
         memory, batch_size = self._limits.memory, self._get_batch_size()
@@ -177,10 +177,12 @@ class Scheduler:
         stored_bytes = compute_stored_limit(
             plan.budget_bytes, open_bytes + plan.page_byte_count + result_count * self.item_bytes
         )
+        # Steps that wait only for other ranks make none of this rank's reads urgent.
+        ready_step_count = queued_step_count + sequencer.count_unconfirmed_slots() // batch_size
         demand = ReadDemand(
             consumed_item_count=self._consumed_item_count,
             demanded_deadline=demanded_deadline,
-            required_deadline=demanded_deadline if queued_step_count <= REQUIRED_STEP_COUNT else -1,
+            required_deadline=demanded_deadline if ready_step_count <= REQUIRED_STEP_COUNT else -1,
             batch_size=batch_size,
             items_per_second=depth.steps_per_second * batch_size,
             item_bytes=self._limits.stored_item_bytes,
@@ -189,7 +191,7 @@ class Scheduler:
             unopened_bytes=max(0, open_bytes - self.cache.byte_counts[[OPEN, EXTRACTED]].sum()),
             stored_bytes_per_lane=stored_bytes / max(1, plan.lane_counts.sum()),
             is_read_ahead_allowed=self._limits.is_read_ahead_allowed,
-            is_starved=self._has_untaken_demands and not queued_step_count,
+            is_starved=self._has_untaken_demands and not ready_step_count,
             has_high_latency=self._limits.has_high_latency,
         )
         return self.read_policy.take_requests(demand, now)
@@ -277,4 +279,8 @@ class Scheduler:
             extra_counts = plan.row_rates * (_PLANNED_ROW_COUNT / self._limits.row_rate)
             extra_counts = np.minimum(extra_counts + _MIN_PLANNED_QUEUE_ROWS, 16 * step_count)
             counts = demands + extra_counts.astype(np.int64) * (plan.row_rates > 0)
+        elif self._limits.has_high_latency and self._settings.prefetch_rows is None:
+            # A segment can end in the next steps. Its successor is read with the first requests.
+            extra_counts = plan.row_rates * (2 * REQUIRED_STEP_COUNT * self._get_batch_size())
+            counts = demands + extra_counts.astype(np.int64) * (plan.reads.lane_counts == 1)
         plan.extend_queues(min_counts, counts, demands)

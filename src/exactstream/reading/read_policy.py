@@ -78,7 +78,7 @@ class ReadPolicy:
         self._running: dict[ReadRequest, bool] = {}  # Whether the rank has starved throughout.
         self._failed: list[tuple[int, ReadRequest]] = []  # With the consumed items at that time.
         self._consumed_item_count = 0
-        self._read_ahead_time: float | None = None
+        self._read_ahead_time, self._was_empty = -math.inf, True
 
     def take_requests(self, demand: ReadDemand, now: float) -> Iterator[ReadRequest]:
         """Yield the requests to start now. Call `finish_request` or `fail_request` for each."""
@@ -118,6 +118,7 @@ class ReadPolicy:
         self, demand: ReadDemand, urgent_deadline: float, now: float
     ) -> ReadRequest | None:
         if (deadline := self._reads.get_next_deadline()) == math.inf:
+            self._was_empty = True
             return None
         if not self._has_memory(demand, deadline):
             return None
@@ -130,7 +131,8 @@ class ReadPolicy:
             return None
         rate = _FILL_FACTOR * demand.items_per_second * demand.item_bytes
         rate = max(rate, _MIN_FILL_BYTES_PER_SECOND / self._world_size)
-        if self._read_ahead_time is None:  # Stagger the ranks' first requests.
+        was_empty, self._was_empty = self._was_empty, False
+        if was_empty and now > self._read_ahead_time:  # Ranks plan at the same step, so stagger.
             seconds = 2 * _MIN_CHARGED_BYTES / rate  # For a page and its first blocks.
             self._read_ahead_time = now + self._rank / self._world_size * seconds
         if now < self._read_ahead_time:
