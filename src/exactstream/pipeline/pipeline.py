@@ -32,7 +32,7 @@ from exactstream.pipeline.step_queue import (
 from exactstream.reading.memory import release_free_memory
 from exactstream.reading.read_queue import ReadRequest
 from exactstream.storage.retry import find_blocking_read, timeout_handler
-from exactstream.threads import DaemonThreadPool, disable_wakeup_preemption
+from exactstream.threads import DaemonThreadPool
 from exactstream.transform.bad_rows import BadRowRecorder
 from exactstream.transform.executor import TransformPool
 from exactstream.transform.probe_queue import ProbeQueue
@@ -149,7 +149,6 @@ class Pipeline:
             self._thread.join(_CLOSE_SECONDS)
 
     def _run(self) -> None:
-        disable_wakeup_preemption()
         timeout_handler.set(self._output.report_read_timeout)
         self._produce_steps()
         while not self._is_closed:  # Checkpoints of the queued steps can still need probes.
