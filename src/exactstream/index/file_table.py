@@ -71,6 +71,11 @@ class RowMove(msgspec.Struct, array_like=True, frozen=True, gc=False):
     has_evidence: bool = True
 
 
+def reverse_moves(moves: Sequence[RowMove]) -> list[RowMove]:
+    """Return the series that undoes `moves`."""
+    return [RowMove(move.target_ids, move.origin_ids, move.has_evidence) for move in moves[::-1]]
+
+
 def follow_moves(file_ids: Iterable[int], moves: Iterable[RowMove]) -> set[int]:
     """Return the IDs of the files to which a series of `moves` may take rows of `file_ids`."""
     reached_ids, target_ids = set(file_ids), set[int]()

@@ -115,9 +115,8 @@ class _AbsentSample(NamedTuple):
         if self.stride == 1:
             return [targets]
         if len(targets) - (counts >= min_count).sum() >= _MIN_MATCH_COUNT:
-            return [
-                new_row_counts.nonzero()[0]
-            ]  # The rows are scattered too thinly for the sample.
+            # The rows are scattered too thinly for the sample.
+            return [new_row_counts.nonzero()[0]]
         max_row_count = _MIN_SAMPLED_STRIDE_COUNT * self.stride
         if (missing_row_count := self.row_count - new_row_counts[targets].sum()) >= 0:
             max_row_count = min(max_row_count, missing_row_count)

@@ -14,11 +14,11 @@ from exactstream.errors import DataError
 from exactstream.formats.registry import find_format_by_extension, remove_extension
 from exactstream.index.file_table import (
     IndexedFile,
-    RowMove,
     ScanOptions,
     compute_file_offsets,
     decode_file_table,
     follow_moves,
+    reverse_moves,
 )
 from exactstream.index.reader import Index
 from exactstream.index.subsets import select_subset
@@ -100,11 +100,8 @@ class FileMatcher:
     def __init__(self, old: BuildFiles, new: BuildFiles, *, is_same_corpus: bool = False) -> None:
         self.old, self.new, self._is_same_corpus = old, new, is_same_corpus
         shared_moves = set(old.moves).intersection(new.moves)
-        self.move_steps = [
-            RowMove(move.target_ids, move.origin_ids, move.has_evidence)
-            for move in reversed(old.moves)
-            if move not in shared_moves
-        ] + [move for move in new.moves if move not in shared_moves]
+        self.move_steps = reverse_moves([move for move in old.moves if move not in shared_moves])
+        self.move_steps += [move for move in new.moves if move not in shared_moves]
         self.matches: dict[int, int] = {}
         self._unmatched = {index: file for index, file in enumerate(new.files) if file.row_count}
         self.undecided_files: dict[int, IndexedFile] = {}

@@ -12,7 +12,13 @@ from xxhash import xxh3_64_hexdigest, xxh3_128_intdigest
 from exactstream.errors import ConfigurationError, StorageError
 from exactstream.formats.base import IntArray
 from exactstream.index import layout
-from exactstream.index.file_table import IndexedFile, RowMove, follow_moves, read_file_table
+from exactstream.index.file_table import (
+    IndexedFile,
+    RowMove,
+    follow_moves,
+    read_file_table,
+    reverse_moves,
+)
 from exactstream.index.reader import Index, open_index
 from exactstream.index.shuffled.objects import GroupManifest, read_group_manifests
 from exactstream.index.shuffled.tombstones import Tombstones, locate_file_rows, read_tombstones
@@ -110,7 +116,7 @@ def _read_move_series(build: Index) -> tuple[list[RowMove], list[RowMove]]:
     """Return the moves that have evidence, and those that would undo them."""
     table = read_file_table(build.index_store, build.fingerprint)
     moves = [move for move in table.moves if move.has_evidence]
-    return moves, [RowMove(move.target_ids, move.origin_ids) for move in reversed(moves)]
+    return moves, reverse_moves(moves)
 
 
 def _list_values(ranges: RowRanges) -> list[int]:
