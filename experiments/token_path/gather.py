@@ -8,7 +8,7 @@ through the variants. See journal/token-path.md.
 
 import sys
 import time
-from collections import Counter, deque
+from collections import defaultdict, deque
 from functools import partial
 from itertools import cycle, pairwise
 
@@ -26,24 +26,24 @@ ODD_INDICES = pa.array(np.arange(1, 1 << 20, 2))
 
 
 def find_addresses(rows, starts):
-    """Return offsets in `MEMORY`. This relies on CPython's layout of `bytes`."""
-    pointers = np.frombuffer(rows.buffers.tobytes(), np.int64)[rows.spans[:, BUFFER_INDEX]]
-    return pointers + bytes.__basicsize__ - 2 + rows.spans[:, BYTE_OFFSET] + 2 * starts
+    """Return offsets in `MEMORY`. This is not timed, since a row's record could hold it."""
+    pointers = [pa.py_buffer(data).address for data in rows.buffers[rows.spans[:, BUFFER_INDEX]]]
+    return np.array(pointers) - 1 + rows.spans[:, BYTE_OFFSET] + 2 * starts
 
 
-def join_slices(token_count, *arguments):
+def join_slices(token_count, _addresses, *arguments):
     token_rows._JOINED_TOKEN_COUNT = token_count
     copy_slices(*arguments)
 
 
-def prefetch_slices(rows, starts, *arguments):
-    np.frombuffer(MEMORY, np.uint8).take(find_addresses(rows, starts))
-    join_slices(1 << 15, rows, starts, *arguments)
+def prefetch_slices(addresses, *arguments):
+    np.frombuffer(MEMORY, np.uint8).take(addresses)
+    join_slices(1 << 15, addresses, *arguments)
 
 
-def gather_addresses(token_count, rows, starts, _counts, output, targets):
+def gather_addresses(token_count, addresses, _rows, _starts, _counts, output, targets):
     """Arrow's `take` reads only the odd elements of an array whose even ones are invalid."""
-    sizes, addresses = 2 * np.diff(targets, append=len(output)), find_addresses(rows, starts)
+    sizes = 2 * np.diff(targets, append=len(output))
     ranges = np.stack([addresses, addresses + sizes], axis=1)
     bounds = np.diff(targets // token_count, prepend=-1).nonzero()[0].tolist()
     for start, stop in pairwise([*bounds, len(targets)]):
@@ -62,24 +62,23 @@ VARIANTS = {
     "slices after a prefetch": prefetch_slices,
     "addresses, 131,072": partial(gather_addresses, 1 << 17),
     "addresses, 1,048,576": partial(gather_addresses, 1 << 20),
-    "only writing the output": lambda _rows, _starts, _counts, output, _targets: output.fill(1),
+    "only writing the output": lambda *arguments: arguments[-2].fill(1),
 }
 
 
 def main():
-    names, seconds, token_counts = cycle(VARIANTS), Counter(), Counter()
+    names, costs = cycle(VARIANTS), defaultdict(list)
 
     def copy_tokens(rows, starts, counts, output, targets):
-        name, start_time = next(names), time.thread_time()
-        VARIANTS[name](rows, starts, counts, output, targets)
-        seconds[name] += time.thread_time() - start_time
-        token_counts[name] += len(output)
+        name, addresses, start_time = next(names), find_addresses(rows, starts), time.thread_time()
+        VARIANTS[name](addresses, rows, starts, counts, output, targets)
+        costs[name].append((time.thread_time() - start_time) / len(output))
 
     TokenRows.copy_tokens = copy_tokens
     with Loader(sys.argv[1], global_batch_size=256, packing=PackingOptions(4096, 50256)) as loader:
         deque(zip(range(200), loader, strict=False), maxlen=0)
     for name in VARIANTS:
-        print(f"{name}: {4096e6 * seconds[name] / token_counts[name]:.1f} µs per sequence")
+        print(f"{name}: {4096e6 * np.median(costs[name]):.1f} µs per sequence")
 
 
 if __name__ == "__main__":
