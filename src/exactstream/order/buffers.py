@@ -144,7 +144,7 @@ class ResultBuffer:
                 item_indices = item_indices[_is_listed(records[passed, STATUS])]
                 bad_rows = list(zip(item_indices.tolist(), self._pop_bad_rows(passed), strict=True))
                 bad_rows.sort(key=lambda entry: entry[0])
-        self._queues.cursors.view("V24").put(queue_ids, cursors.view("V24"))
+        self._queues.cursors.view("V32").put(queue_ids, cursors.view("V32"))
         self._unit_counts -= unit_offsets[new_starts] - unit_offsets[old_starts]
         self._table.remove_first_records(slice(None), new_starts - old_starts)
         self._compact_rows()
@@ -173,7 +173,7 @@ class ResultBuffer:
         cannot, and an incomplete sequence requests as many rows again.
         """
         lengths, table = self._merge_rows()[:, LENGTH], self._table
-        cursors, token_offsets, bad_counts = self._queues.cursors[queue_ids].T
+        cursors, token_offsets, _, bad_counts = self._queues.cursors[queue_ids].T
         starts, counts = table.starts[queue_ids], table.counts[queue_ids]
         unit_offsets, bad_offsets = compute_offsets(lengths), self._count_bad_records()
         unit_counts = self.count_units()[queue_ids]
@@ -246,13 +246,11 @@ class ResultBuffer:
             self._table.merge_records()
         return self._table.records
 
-    def _compact_rows(self) -> IntArray:
-        """Release removed records and their values. Return the other values' previous indices."""
+    def _compact_rows(self) -> None:
+        """Release removed records and their values."""
         self._table.merge_records()
-        indices = self._table.records[:, VALUE_INDEX].copy()
-        self._table.records[:, VALUE_INDEX] = np.arange(len(indices))
-        self._values = self._values.take(indices)
-        return indices
+        indices = self._table.records[:, VALUE_INDEX]
+        self._values, indices[:] = self._values.take(indices), np.arange(len(indices))
 
     def _count_bad_records(self) -> IntArray:
         return compute_offsets(self._table.records[:, STATUS].clip(0, 1))

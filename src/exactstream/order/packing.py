@@ -59,20 +59,15 @@ class PackedSequences:
     Attributes:
         token_ids: A row per sequence, with an extra column for `PackedSequence.next_token_id`.
         fragment_offsets: Each sequence's first row of `fragments`, followed by their number.
-        fragments: The row ID, the offset in that row, the end in the sequence, the row's length.
-        checksums: Each fragment's row checksum or `DeferredChecksum`. A whole row can have 0.
+        fragments: The row ID, the offset in that row, the end in the sequence, the row's length,
+            and its token checksum. That can be 0 if the fragment is the whole row.
         fields: Each sequence's other fields, with that column. It is empty if no row has any.
     """
 
     token_ids: TokenArray
     fragment_offsets: IntArray
     fragments: IntArray
-    checksums: NDArray[Any]
     fields: Sequence[SequenceFields] = ()
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        tables = (self.fragment_offsets, self.fragments, self.checksums.astype(np.int64))
-        return PackedSequences, (self.token_ids, *tables, self.fields)
 
     def __len__(self) -> int:
         return len(self.token_ids)
@@ -80,13 +75,9 @@ class PackedSequences:
     def __getitem__(self, selection: slice) -> "PackedSequences":
         start, stop, _ = selection.indices(len(self))
         offsets = self.fragment_offsets[start : stop + 1]
-        part = slice(offsets[0], offsets[-1])
-        tables = (offsets - offsets[0], self.fragments[part], self.checksums[part])
-        return PackedSequences(self.token_ids[start:stop], *tables, self.fields[start:stop])
-
-    @property
-    def last_checksums(self) -> NDArray[Any]:
-        return self.checksums.take(self.fragment_offsets[1:] - 1)
+        fragments = self.fragments[offsets[0] : offsets[-1]]
+        fields = self.fields[start:stop]
+        return PackedSequences(self.token_ids[start:stop], offsets - offsets[0], fragments, fields)
 
     def list_fields(self) -> Sequence[SequenceFields]:
         return self.fields or [{} for _ in range(len(self))]
@@ -172,7 +163,6 @@ def concatenate_sequences(parts: Sequence[PackedSequences]) -> PackedSequences:
         np.concatenate([part.token_ids for part in parts]),
         compute_offsets(np.concatenate([np.diff(part.fragment_offsets) for part in parts])),
         np.concatenate([part.fragments for part in parts]),
-        np.concatenate([part.checksums for part in parts]),
         [fields for part in parts for fields in part.list_fields()] if has_fields else (),
     )
 
@@ -185,7 +175,7 @@ class Fragments(NamedTuple):
     row_ids: IntArray
     token_offsets: IntArray
     lengths: IntArray  # The separator counts as a row's last token.
-    checksums: NDArray[Any]
+    checksums: IntArray
     spans: IntArray  # The `TokenRows.spans` of the whole rows.
 
 
@@ -210,12 +200,12 @@ def build_sequences(
     for index in (sequence_ends < packing.sequence_length).nonzero()[0].tolist():
         token_ids[index, sequence_ends[index] :] = packing.padding_token_id
     token_ids[~has_next_token[offsets[1:] - 1], -1] = _NO_TOKEN_ID
-    table = np.stack([fragments.row_ids, starts, ends, row_lengths], axis=1)
+    table = np.stack([fragments.row_ids, starts, ends, row_lengths, fragments.checksums], axis=1)
     fields = []
     if rows.has_fields:
         parts = np.stack([fragments.row_ids, starts, ends + has_next_token], axis=1).tolist()
         fields = [
-            build_fields(list(map(rows.get_row, range(start, stop))), parts[start:stop], tokens)
+            build_fields(list(rows.iterate_rows(slice(start, stop))), parts[start:stop], tokens)
             for tokens, (start, stop) in zip(token_ids, pairwise(offsets.tolist()), strict=True)
         ]
-    return PackedSequences(token_ids, offsets, table, fragments.checksums, fields)
+    return PackedSequences(token_ids, offsets, table, fields)

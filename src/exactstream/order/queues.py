@@ -2,10 +2,9 @@
 
 from collections.abc import Sequence
 from itertools import chain
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from exactstream.order.ragged import EMPTY_INTEGERS, expand_ranges, extend_array
 from exactstream.order.shuffle import IntArray, compute_offsets
@@ -13,7 +12,7 @@ from exactstream.order.splits import Ranges
 from exactstream.order.state import SourceCursors
 
 # The columns of a cursor matrix. The last counts the bad rows passed in this run and pass.
-CURSOR, TOKEN_OFFSET, BAD_ROW_COUNT = range(3)
+CURSOR, TOKEN_OFFSET, TOKEN_CHECKSUM, BAD_ROW_COUNT = range(4)
 
 
 class CursorSnapshot(NamedTuple):
@@ -22,35 +21,21 @@ class CursorSnapshot(NamedTuple):
     shape: tuple[int, int]  # The numbers of sources and of owned splits.
     cells: IntArray  # Each queue's flat index in a matrix of that shape.
     values: IntArray  # A cursor matrix, with a row per queue.
-    token_checksums: NDArray[Any]  # See `QueueTable`.
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return CursorSnapshot, (self.shape, self.cells, self.values, self.compute_checksums())
 
     def list_cursors(self) -> list[SourceCursors]:
         """Return each source's cursors for all owned splits, as a checkpoint stores them."""
-        dense = np.zeros((3, self.shape[0] * self.shape[1]), np.int64)
-        dense[:, self.cells] = [*self.values.T[:BAD_ROW_COUNT], self.compute_checksums()]
+        dense = np.zeros((BAD_ROW_COUNT, self.shape[0] * self.shape[1]), np.int64)
+        dense[:, self.cells] = self.values[:, :BAD_ROW_COUNT].T
         return [
-            SourceCursors(*(v if v[-1].any() else v[:-1]).tolist())
-            for v in dense.reshape(3, *self.shape).swapaxes(0, 1)
+            SourceCursors(*(v if v[TOKEN_CHECKSUM].any() else v[:TOKEN_CHECKSUM]).tolist())
+            for v in dense.reshape(BAD_ROW_COUNT, *self.shape).swapaxes(0, 1)
         ]
 
-    def advance_cursors(
-        self, queue_ids: IntArray, values: IntArray, checksums: NDArray[Any] | None = None
-    ) -> "CursorSnapshot":
-        """Return a snapshot in which each of `queue_ids` has its last `values` and `checksums`."""
-        advanced, token_checksums = self.values.copy(), self.token_checksums
-        advanced.view("V24").put(queue_ids, values.view("V24"))
-        if checksums is not None:
-            (token_checksums := token_checksums.copy()).put(queue_ids, checksums)
-        return CursorSnapshot(self.shape, self.cells, advanced, token_checksums)
-
-    def compute_checksums(self) -> IntArray:
-        checksums = np.zeros(len(self.values), np.int64)
-        queue_ids = self.values[:, TOKEN_OFFSET].nonzero()[0]
-        checksums[queue_ids] = self.token_checksums[queue_ids]
-        return checksums
+    def advance_cursors(self, queue_ids: IntArray, values: IntArray) -> "CursorSnapshot":
+        """Return a snapshot in which each of `queue_ids` has its last row of `values`."""
+        advanced = self.values.copy()
+        advanced.view("V32").put(queue_ids, values.view("V32"))
+        return CursorSnapshot(self.shape, self.cells, advanced)
 
 
 class QueueTable:
@@ -62,14 +47,12 @@ class QueueTable:
         source_indices: The source of each queue.
         lengths: The number of positions, consumed or not.
         cursors: The cursor matrix after the last assembled round.
-        token_checksums: With a token offset, the row's checksum or `DeferredChecksum`.
     """
 
     def __init__(self, source_count: int, column_count: int) -> None:
         """A *column* is an index into the rank's split IDs."""
         self.source_indices = self.lengths = self._cells = EMPTY_INTEGERS
-        self.cursors: IntArray = np.zeros((0, 3), np.int64)
-        self.token_checksums: NDArray[Any] = np.zeros(0, object)
+        self.cursors: IntArray = np.zeros((0, 4), np.int64)
         self._shape = (source_count, column_count)
         self._queue_ids = np.full(self._shape, -1, np.int32)
         self._ranges: list[Ranges] = []
@@ -92,7 +75,6 @@ class QueueTable:
             self.source_indices = self._cells // self._shape[1]
             self.lengths = extend_array(self.lengths, queue_count)
             self.cursors = extend_array(self.cursors, queue_count)
-            self.token_checksums = extend_array(self.token_checksums, queue_count)
             self._queue_offsets = extend_array(self._queue_offsets, queue_count)
 
     def find_queue_ids(self, source_indices: IntArray | int, columns: IntArray) -> IntArray:
@@ -130,9 +112,7 @@ class QueueTable:
         return np.array(list(chain.from_iterable(tables)), np.int64).reshape(-1, 2).T
 
     def create_snapshot(self) -> CursorSnapshot:
-        return CursorSnapshot(
-            self._shape, self._cells, self.cursors.copy(), self.token_checksums.copy()
-        )
+        return CursorSnapshot(self._shape, self._cells, self.cursors.copy())
 
     def _append_ranges(self, queue_ids: IntArray, tables: Sequence[Ranges]) -> None:
         bounds = np.fromiter(chain.from_iterable(chain.from_iterable(tables)), np.int64)

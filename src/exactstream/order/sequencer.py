@@ -94,10 +94,9 @@ class Sequencer:
         for index, (table, saved) in enumerate(zip(state.split_tables, state.cursors, strict=True)):
             queue_ids, columns = self._set_table(index, table)
             self._set_token_ranges(index, state.token_ranges.get(index, {}))
-            fields = (saved.cursors, saved.token_offsets, saved.list_token_checksums())
-            arrays = (*self.queues.cursors.T[:BAD_ROW_COUNT], self.queues.token_checksums)
-            for array, values in zip(arrays, fields, strict=True):
-                array[queue_ids] = [values[column] for column in columns]
+            fields = (saved.cursors, saved.token_offsets, saved.token_checksums)
+            for field, values in enumerate(filter(None, fields)):
+                self.queues.cursors[queue_ids, field] = [values[column] for column in columns]
         self._start_phase(self.schedule.tail_counts)
         epoch, cursors = get_job_epoch(settings, state.phase), self.queues.create_snapshot()
         self.start = StepBoundary(state.step, epoch, state.slot, cursors, 0)

@@ -28,8 +28,7 @@ def describe_step(step: Step) -> Iterator[tuple[str, IntArray]]:
     if not isinstance(step.rows, list):
         offsets = step.rows.fragment_offsets
         _, split_ids, sources, epochs = step.ids.repeat(np.diff(offsets), axis=1)
-        row_ids, starts, ends, row_lengths = step.rows.fragments.T
-        checksums = step.rows.checksums.astype(np.int64)
+        row_ids, starts, ends, row_lengths, checksums = step.rows.fragments.T
         sequence_offsets = np.roll(ends, 1)
         sequence_offsets[offsets[:-1]] = 0
         stops = starts + ends - sequence_offsets

@@ -294,12 +294,11 @@ class StepBuilder:
             self._cursors = changes.start
         if stop > start:
             parts.append((rounds.rows[: stop - start], rounds.ids[:, start:stop]))
-            checksums = None
             if isinstance(rounds.rows, list):
                 del rounds.rows[: stop - start]
             else:
-                rounds.rows, checksums = rounds.rows[stop - start :], parts[-1][0].last_checksums
+                rounds.rows = rounds.rows[stop - start :]
             self._cursors = self._cursors.advance_cursors(
-                changes.queue_ids[start:stop], changes.values[start:stop], checksums
+                changes.queue_ids[start:stop], changes.values[start:stop]
             )
         return slots

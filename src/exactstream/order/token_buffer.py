@@ -4,7 +4,6 @@ from itertools import starmap
 from typing import Any, cast
 
 import numpy as np
-from numpy.typing import NDArray
 
 from exactstream.order.buffers import (
     EXCLUDED,
@@ -18,7 +17,7 @@ from exactstream.order.buffers import (
     TakenItems,
 )
 from exactstream.order.packing import Fragments, PackedSequences, build_sequences
-from exactstream.order.queues import TOKEN_OFFSET, QueueTable
+from exactstream.order.queues import TOKEN_CHECKSUM, TOKEN_OFFSET, QueueTable
 from exactstream.order.ragged import expand_ranges
 from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.order.state import PackingSettings
@@ -29,8 +28,10 @@ from exactstream.order.withheld import WithheldRowTable
 
 # The further fields of a record, after the row's `TokenRows.spans`. `LENGTH` excludes withheld
 # tokens. It includes the padding that ends the previous sequence if the row must start one.
+# The checksum is 0 until it is needed.
 _SPAN = slice(VALUE_INDEX, VALUE_INDEX + TOKEN_COUNT + 1)
-_TOKEN_COUNT, _FIRST_TOKEN, _PADDING, _WITHHELD_COUNT = range(_SPAN.stop - 1, _SPAN.stop + 3)
+_TOKEN_COUNT = VALUE_INDEX + TOKEN_COUNT
+_FIRST_TOKEN, _CHECKSUM, _PADDING, _WITHHELD_COUNT = range(_SPAN.stop, _SPAN.stop + 4)
 
 
 class TokenBuffer(ResultBuffer):
@@ -50,7 +51,6 @@ class TokenBuffer(ResultBuffer):
         self.item_length = packing.sequence_length
         self._packing = packing
         self._separator_length = int(packing.separator_token_id is not None)
-        self._checksums: NDArray[Any] = np.zeros(0, object)  # By value; 0 until it is needed.
 
     def count_units(self) -> IntArray:
         return self._unit_counts - self._queues.cursors[:, TOKEN_OFFSET]
@@ -67,13 +67,11 @@ class TokenBuffer(ResultBuffer):
         parts = self._find_parts(results.queue_ids, results.counts)
         if self.withheld_rows:
             self._withhold_tokens(results, records, parts)
-        checksums = self._apply_parts(results, records, parts)
-        self._checksums = np.concatenate([self._checksums, checksums])
+        self._apply_parts(results, records, parts)
         if not self._packing.split_documents:
             held_counts = self.count_units()[results.queue_ids]
-            part_offsets = set(checksums.nonzero()[0].tolist())
             records[:, _PADDING] = compute_padding(
-                records[:, LENGTH], results.counts, held_counts, part_offsets, self.item_length
+                records[:, LENGTH], results.counts, held_counts, parts, self.item_length
             )
             records[:, LENGTH] += records[:, _PADDING]
         self._append_records(results, records, tokens.buffers)
@@ -90,20 +88,19 @@ class TokenBuffer(ResultBuffer):
 
     def _describe_rows(self, queue_ids: IntArray) -> list[list[list[int]]]:
         table, records = self._table, self._table.records
-        self._add_checksums(expand_ranges(table.starts[queue_ids], table.counts[queue_ids]))
+        self._compute_checksums(expand_ranges(table.starts[queue_ids], table.counts[queue_ids]))
         is_dropped = (records[:, STATUS] < FILTERED) & (records[:, _WITHHELD_COUNT] == 0)
         is_good = (records[:, STATUS] == 0) | is_dropped
         token_counts = records[:, _TOKEN_COUNT] - records[:, _WITHHELD_COUNT]
         lengths = self._group_by_queue((token_counts + self._separator_length) * is_good, queue_ids)
-        row_checksums = self._checksums[records[:, VALUE_INDEX]].astype(np.int64)
-        checksums = self._group_by_queue(row_checksums * is_good, queue_ids)
-        first_checksums = self._queues.create_snapshot().compute_checksums()[queue_ids].tolist()
+        checksums = self._group_by_queue(records[:, _CHECKSUM] * is_good, queue_ids)
+        first_checksums = self._queues.cursors[queue_ids, TOKEN_CHECKSUM].tolist()
         return [lengths, [[c, *rest] for c, rest in zip(first_checksums, checksums, strict=True)]]
 
     def _create_items(
         self, queue_ids: IntArray, starts: IntArray, unit_offsets: IntArray, cursors: IntArray
     ) -> tuple[PackedSequences, IntArray, IntArray]:
-        """This also sets the token offsets of `cursors`, and the queues' token checksums."""
+        """This also sets the token fields of `cursors`."""
         records, packing = self._table.records, self._packing
         starts = starts + cursors[:, TOKEN_OFFSET]
         queue_stops = (self._table.starts + self._table.counts)[queue_ids]
@@ -119,17 +116,17 @@ class TokenBuffer(ResultBuffer):
             row_starts, part_stops = row_starts[has_tokens], part_stops[has_tokens]
         is_partial = unit_offsets[stops] > ends
         stops -= is_partial
-        cursors[:, TOKEN_OFFSET] = ends - unit_offsets[stops]
+        cursors[:, TOKEN_OFFSET], cursors[:, TOKEN_CHECKSUM] = ends - unit_offsets[stops], 0
         if not packing.split_documents:
             cursors[is_partial, TOKEN_OFFSET] -= records[stops[is_partial], _PADDING]
+            is_partial = cursors[:, TOKEN_OFFSET] > 0
+        cursors[is_partial, TOKEN_CHECKSUM] = self._compute_checksums(stops[is_partial])
         if (is_padded := ends - starts < self.item_length).any():  # It consumes empty rows too.
             good_rows = (records[:, STATUS] == 0).nonzero()[0]
             stops[is_padded] = good_rows[good_rows.searchsorted(queue_stops[is_padded]) - 1] + 1
         sequence_starts = starts[sequences]
         part_starts = np.maximum(row_starts, sequence_starts)
         selected, lengths = records.take(rows, axis=0), part_stops - part_starts
-        token_counts = selected[:, _TOKEN_COUNT]
-        self._add_checksums(rows[lengths < token_counts + self._separator_length])
         token_offsets = selected[:, _FIRST_TOKEN] + part_starts - row_starts
         fragments = Fragments(
             sequences,
@@ -137,25 +134,22 @@ class TokenBuffer(ResultBuffer):
             selected[:, ROW_ID],
             token_offsets,
             lengths,
-            self._checksums.take(selected[:, VALUE_INDEX]),
+            selected[:, _CHECKSUM],
             selected[:, _SPAN],
         )
         if self.withheld_rows and selected[:, _WITHHELD_COUNT].any():
             sources = self._queues.source_indices[queue_ids[sequences]]
             fragments = self.withheld_rows.expand_fragments(sources, fragments)
         packed = build_sequences(self._values, fragments, packing)
-        self._queues.token_checksums.put(queue_ids, packed.last_checksums)
         return packed, packed.fragments[packed.fragment_offsets[:-1], 0], stops
 
-    def _add_checksums(self, rows: IntArray) -> None:
-        records = self._table.records.take(np.bincount(rows).nonzero()[0], axis=0)
-        records = records[~self._checksums[records[:, VALUE_INDEX]].astype(bool)]
-        tokens = TokenRows(self._values, records[:, _SPAN])
-        self._checksums[records[:, VALUE_INDEX]] = tokens.create_checksums(records[:, ROW_ID])
-
-    def _compact_rows(self) -> IntArray:
-        self._checksums = self._checksums.take(indices := super()._compact_rows())
-        return indices
+    def _compute_checksums(self, rows: IntArray) -> IntArray:
+        records = self._table.records
+        missing = np.bincount(rows[records[rows, _CHECKSUM] == 0]).nonzero()[0]
+        tokens = TokenRows(self._values, records[:, _SPAN]).iterate_rows(missing)
+        row_ids = records[missing, ROW_ID].tolist()
+        records[missing, _CHECKSUM] = list(map(compute_token_checksum, row_ids, tokens))
+        return records[:, _CHECKSUM].take(rows)
 
     def _find_parts(self, queue_ids: IntArray, counts: IntArray) -> dict[int, RowPart]:
         """Describe, by their offsets, the new rows that have a range or a token offset."""
@@ -164,14 +158,13 @@ class TokenBuffer(ResultBuffer):
             indices = expand_ranges(self.get_stop_indices()[queue_ids], counts)
             offsets, bounds = self.token_ranges.find_ranges(queue_ids.repeat(counts), indices)
             parts = dict(zip(offsets.tolist(), starmap(RowPart, bounds.tolist()), strict=True))
-        token_offsets = self._queues.cursors[queue_ids, TOKEN_OFFSET]
-        is_resumed = (token_offsets > 0) & (self._table.counts[queue_ids] == 0)
-        if is_resumed.any():
-            resumed = np.stack([compute_offsets(counts)[:-1], queue_ids, token_offsets], axis=1)
-            for offset, queue_id, token_offset in resumed[is_resumed].tolist():
-                parts[offset] = parts.get(offset, RowPart())._replace(
-                    checksum=int(self._queues.token_checksums[queue_id]), token_offset=token_offset
-                )
+        cursors = self._queues.cursors[queue_ids]
+        is_resumed = (cursors[:, TOKEN_OFFSET] > 0) & (self._table.counts[queue_ids] == 0)
+        offsets = compute_offsets(counts)[:-1][is_resumed]
+        for offset, fields in zip(offsets.tolist(), cursors[is_resumed].tolist(), strict=True):
+            parts[offset] = parts.get(offset, RowPart())._replace(
+                checksum=fields[TOKEN_CHECKSUM], token_offset=fields[TOKEN_OFFSET]
+            )
         return parts
 
     def _withhold_tokens(
@@ -183,7 +176,8 @@ class TokenBuffer(ResultBuffer):
         for offset, (starts, stops, checksums, row_lengths) in entries:
             if not (record := records[offset])[LENGTH]:
                 continue
-            checksum = compute_token_checksum(record.item(ROW_ID), tokens.get_row(offset))
+            checksum = compute_token_checksum(record.item(ROW_ID), *tokens.iterate_rows([offset]))
+            record[_CHECKSUM] = checksum
             part, counts = parts.get(offset), stops - starts
             if part and (is_own := checksums == part.resolve_checksum(checksum)).any():
                 length = int(row_lengths[is_own][0] - counts[is_own].sum())
@@ -199,26 +193,18 @@ class TokenBuffer(ResultBuffer):
 
     def _apply_parts(
         self, results: RowResults, records: IntArray, parts: dict[int, RowPart]
-    ) -> IntArray:
-        """Limit divided rows to their ranges, and drop the rest of a row that has changed.
-
-        Return the checksum of each row in `parts`, and 0 for the others.
-        """
-        tokens = cast(TokenRows, results.values)
-        sources = self._list_sources(results).tolist() if parts else []
-        known: dict[tuple[int, int], int] = {}  # A long row can have many parts.
-        checksums = np.zeros(len(records), np.int64)
-        for offset, part in parts.items():
-            if (key := (sources[offset], results.row_ids.item(offset))) not in known:
-                known[key] = compute_token_checksum(key[1], tokens.get_row(offset))
-            checksums[offset] = known[key]
-            self._apply_part(results, offset, records[offset], part, known[key])
-        return checksums
-
-    def _apply_part(
-        self, results: RowResults, offset: int, record: Any, part: RowPart, checksum: int
     ) -> None:
-        row_id, length, status, *_ = record.tolist()
+        """Limit divided rows to their ranges, and drop the rest of a row that has changed."""
+        tokens, sources = cast(TokenRows, results.values), self._list_sources(results)
+        checksums: dict[tuple[int, int], int] = {}  # A long row can have many parts.
+        for offset, part in parts.items():
+            if (key := (sources.item(offset), results.row_ids.item(offset))) not in checksums:
+                checksums[key] = compute_token_checksum(key[1], *tokens.iterate_rows([offset]))
+            records[offset, _CHECKSUM] = checksums[key]
+            self._apply_part(results, offset, records[offset], part)
+
+    def _apply_part(self, results: RowResults, offset: int, record: Any, part: RowPart) -> None:
+        row_id, length, status, checksum = record[[ROW_ID, LENGTH, STATUS, _CHECKSUM]].tolist()
         if not status and part.matches_row(length, checksum):
             record[_FIRST_TOKEN], record[LENGTH] = part.start, (part.stop or length) - part.start
             return

@@ -1,7 +1,7 @@
 """The token IDs of many rows, either as a transform returned them or as a block stores them."""
 
 from array import array
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from itertools import pairwise
 from operator import attrgetter, getitem
@@ -9,7 +9,6 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import xxhash
-from msgspec import Struct
 from numpy.typing import NDArray
 
 from exactstream.order.ragged import encode_runs
@@ -68,21 +67,6 @@ def compute_token_checksum(row_id: int, tokens: TokenArray) -> int:
     return xxhash.xxh3_64_intdigest(tokens.data, row_id) & 0xFFFFFFFF or 1
 
 
-class DeferredChecksum(Struct, gc=False):
-    """The token checksum of a stored row, which `int` computes. Only checkpoints and skips do."""
-
-    row_id: int
-    data: bytes  # A copy, so that a batch which the user keeps does not keep whole blocks.
-    type_code: int
-    value: int = 0
-
-    def __int__(self) -> int:
-        if not self.value:
-            tokens = np.frombuffer(self.data, _DTYPES[self.type_code])
-            self.value = compute_token_checksum(self.row_id, tokens.astype(np.int32, copy=False))
-        return self.value
-
-
 class TokenRows(NamedTuple):
     """Each row of `spans` refers to one of `buffers`, which nothing may modify.
 
@@ -119,26 +103,15 @@ class TokenRows(NamedTuple):
             self.buffers[indices], self.spans[indices] = self.from_arrays(values[indices].tolist())
             self.spans[indices, BUFFER_INDEX] = indices
 
-    def get_row(self, index: int) -> TokenArray:
-        """Return a row as a 32-bit or structured array, which may be a view."""
-        buffer_index, type_code, offset, count = self.spans[index].tolist()
-        tokens: TokenArray = self.buffers[buffer_index]
-        if type_code <= ARRAY_TYPE:
-            return tokens
-        return np.frombuffer(tokens, _DTYPES[type_code], count, offset).astype(np.int32, copy=False)
-
-    def create_checksums(self, row_ids: IntArray) -> NDArray[Any]:
-        """Return the checksum of each array, and the `DeferredChecksum` of each stored row."""
-        indices, types, starts, counts = self.spans.T
-        stops = starts + counts * ITEM_SIZES[types]
-        columns = (c.tolist() for c in (row_ids, self.buffers[indices], types, starts, stops))
-        checksums = [
-            DeferredChecksum(row_id, bytes(buffer[start:stop]), type_code)
-            if type_code > ARRAY_TYPE
-            else compute_token_checksum(row_id, buffer)
-            for row_id, buffer, type_code, start, stop in zip(*columns, strict=True)
-        ]
-        return np.fromiter(checksums, object, len(checksums))
+    def iterate_rows(self, selection: IntArray | list[int] | slice) -> Iterator[TokenArray]:
+        """Yield some rows as 32-bit or structured arrays."""
+        indices, *columns = self.spans[selection].T
+        columns = [column.tolist() for column in (self.buffers[indices], *columns)]
+        for tokens, type_code, offset, count in zip(*columns, strict=True):
+            if type_code <= ARRAY_TYPE:
+                yield tokens
+            else:
+                yield np.frombuffer(tokens, _DTYPES[type_code], count, offset).astype(_TOKEN_DTYPE)
 
     def copy_tokens(
         self, starts: IntArray, counts: IntArray, output: TokenArray, output_offsets: IntArray

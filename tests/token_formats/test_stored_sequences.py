@@ -1,4 +1,4 @@
-"""Token checksums and sequence attributes, which are created at their first use."""
+"""Checkpoints and copies of sequences that are packed from token files."""
 
 import copy
 import dataclasses
