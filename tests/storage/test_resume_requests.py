@@ -19,7 +19,7 @@ from exactstream import (
     list_checkpoints,
 )
 from exactstream.errors import DataError
-from exactstream.index import publish, row_id_lists
+from exactstream.index import open_index, publish, row_id_lists
 from exactstream.index.layout import ROOT_NAME
 from exactstream.reading import planner
 from exactstream.runtime.shared_roots import read_shared_roots
@@ -100,6 +100,18 @@ def test_one_request_reads_all_pages_if_the_lanes_need_many(
         assert sorted(row["id"] for batch in loader for row in batch.rows) == list(range(4096))
     request_count = sum("/blocks-" in request.path for request in fault_proxy.get_requests())
     assert request_count == 1 if is_merged else request_count > 1
+
+
+def test_corrupt_response_for_all_pages_is_not_kept(bucket, fault_proxy, monkeypatch):
+    monkeypatch.setattr(publish, "_MAX_INLINE_TABLE_BYTES", 0)
+    open_store(bucket.url).write_object("data/rows.jsonl", b'{"a": 1}\n')
+    build_index(f"{bucket.url}/data", f"{bucket.url}/index", prefer_in_place=True)
+    with open_index(f"{bucket.url}/index") as index:
+        assert index.merge_page_reads(1 << 20)
+        fault_proxy.set_faults(failure="corrupt_body", failure_count=1)
+        with pytest.raises(DataError, match="damaged"):
+            index.read_page(0)
+        assert index.read_row(0) == {"a": 1}
 
 
 def take_one_step(loader):

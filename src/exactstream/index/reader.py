@@ -16,7 +16,7 @@ from typing import Any, NamedTuple, Self
 import numpy as np
 import zstandard
 
-from exactstream.errors import ConfigurationError
+from exactstream.errors import ConfigurationError, DataError
 from exactstream.formats.base import Block, IntArray, Payload, ReadOptions
 from exactstream.formats.registry import Decoders
 from exactstream.formats.row_table import ROW_ID, OpenBlocks, RowTable
@@ -463,6 +463,11 @@ class Index:
             raise layout.create_damage_error(path, "it is missing or truncated") from error
         seed = layout.get_page_seed(root.fingerprint, page_number)
         first_row_id = self._page_positions.item(page_number)
-        page = LoadedPage(layout.decode_object(data, layout.IndexPage, path, seed), first_row_id)
+        try:
+            columns = layout.decode_object(data, layout.IndexPage, path, seed)
+        except DataError:
+            vars(self).pop("_inline_table", None)  # A repeated read then reaches the store.
+            raise
+        page = LoadedPage(columns, first_row_id)
         self._pages.append((page_number, page))
         return page
