@@ -91,3 +91,24 @@ requests/s, which need 8.8 s. *Tail* is 15 steps of 32 workers at 30 ms, with 1%
 
 Read-ahead and commits need no separate clients. Neither obstore's HTTP/1 pool nor the client's thread pool has a limit,
 and a test commits while 200 reads hang.
+
+## A store that answers in random order
+
+A distributed MinIO answers a burst in nearly random order, so a quick first answer made its client hedge all other reads.
+`python -m tests.simulation.read_load --unordered` reproduces that. These are first steps of 2,048 splits at 850 requests/s, where one
+request in 200 takes 5 s more. Each cell has the range of three seeds: seconds; requests per split.
+
+| A read is hedged when it has outlasted | 384 workers | 1,024 workers |
+|---|---|---|
+| The first later answer by 0.3 s (before) | 4.10-4.16; 1.72 | 3.46-3.73; 1.41-1.43 |
+| All later ones, by 8 times their latency over their count, within 0.3 to 1.5 s | 4.02-4.20; 1.09-1.10 | 3.44-4.07; 1.11 |
+| The same, up to 2 s | 4.63-4.76; 1.08-1.09 | 4.33-4.55; 1.06 |
+| **All later ones, by 8 mean intervals between their answers, within 0.3 to 1.5 s** | 4.30-4.38; 1.16 | Not run |
+| The same, by 16 intervals | 4.08-4.19; 1.07-1.08 | Not run |
+
+The second rule delays every hedge on a store that answers in order: 384 workers on the slow store took 4.53 s instead of 3.09.
+There, a client's answers arrive together, so the intervals tell the two kinds of store apart. With 16 intervals, one ordered
+run of three lost 0.6 to 0.8 s more than with 8. A worker with two splits has only one answer, and still waits the 1.5 s.
+
+A lone read on an idle store waited 5 s for its hedge, which is longer than the 4 s for which it is urgent. That failed a simulated
+test once the random draws had moved. The wait is now 8 times the client's last latency, within 1 to 5 s.

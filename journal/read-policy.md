@@ -54,3 +54,28 @@ requests limits nothing there, so read-ahead queued in the store. Simulated wait
 
 The factor is now 4, which fills two minutes of steps in 40 s. A store with less than four times the consumed bandwidth can still
 stall such a job while its queues fill. Feedback from latency would address that, but was the part of the old pacer that misbehaved.
+
+## A packed job's wait near its tenth step
+
+We had blamed the size of the first requests. The cause was feedback between ranks. A rank with at most two *confirmed* steps made all
+its demanded reads urgent, up to a minute ahead. One late rank holds back the confirmation of all, so all did that at once, and the
+late rank's read queued behind theirs. A rank now counts its own ready rounds. `read_load 384 42 --packed` waited 2.19 s with a peak of
+1,415 requests/s before, and 0 s with 350 after.
+
+Two smaller changes came with it, and were not timed alone. Ranks took turns only for their first read-ahead, so later groups started
+together, and a simulated commit queued for 0.35 s behind one. They now take turns whenever their queue was empty. And a split whose
+segment ended in its second step sent that read alone, after the first step. Sources with one lane now plan five steps at the start.
+
+## Pages of a source with 16 lanes
+
+Each worker needs most pages of a 45 GB index, and read them one by one. It now reads the whole table if that has at most 128 KiB per
+lane. At 40 TB it does not, but there few lanes share a page. `reference_job --launches lanes` with a version 2 index, on the slow store
+and 7 to 9 cores of a shared machine; one resume of 24 workers each:
+
+| | Page requests | Lost time, s | Over 49.8 s, the store's time for 32,768 lanes and 2,119 pages |
+|---|---|---|---|
+| 077578f | 23,463 | 67.9 | 1.36 |
+| 7c5f421 | 24 | 39.9 | 0.80 |
+
+The resumes began at steps 80 and 140. A ratio below 1 is possible because the store also works during the steps, and lanes in adjacent
+blocks share a request.

@@ -38,6 +38,12 @@ The first complete step came no sooner for it: after 12 to 36 s with immediate p
 without, including any 5 s delay. The fast ranks read most of the corpus while the slowest waited for its
 first rows. The delay can pay only where the first step needs few reads.
 
+With one read per split it did not pay either, and was removed. The store was idle while the slowest machine imported, and the first
+step needs the whole burst anyway. [The reference job](reference-job.md) has the launches before and after.
+
+A follower used to poll the store for good once its machine's poller had missed an acknowledgement of 0.5 s. It now waits 10 s, lists
+once and asks again. The poller pauses for 3 s after a new address has appeared, since that coordinator is still importing.
+
 ## Telling a live run from a dead one
 
 An open connection proves nothing after a power loss, and a lease in the store would make every relaunch
