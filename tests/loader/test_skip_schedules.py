@@ -280,3 +280,24 @@ def test_each_epoch_reports_its_dropped_rows_once(
     skip_steps(arguments, checkpoint, range(34, stop_step))
     skip_steps(arguments, checkpoint, range(107, 108))
     assert [entry for count in step_counts for entry in list_dropped_rows(count)] == expected
+
+
+@pytest.mark.parametrize("ranges", [[(20, 23)], [(21, 22), (19, 25)], [(22, 24), (22, 24)]])
+@pytest.mark.parametrize("batch_size", [16, {0: 16, 10: 12}, {0: 16, 10: 12, 15: 8}])
+def test_a_skip_repeated_at_an_earlier_checkpoint_stays_pending_before_the_entry(
+    arguments, ranges, batch_size
+):
+    _, ancestor = run_steps(arguments, 1)
+    original, checkpoint = run_steps(arguments, 1)
+    original |= run_steps(arguments)[0]
+    skip_steps(arguments, checkpoint, range(20, 23))
+    original |= run_steps(arguments, global_batch_size={0: 16, 10: 12})[0]
+    for bounds in ranges:
+        skip_steps(arguments, ancestor, range(*bounds))
+    arguments["global_batch_size"] = batch_size
+    steps, checkpoint = run_steps(arguments, 8)
+    assert steps == {step: original[step] for step in range(1, 9)}
+    expected = list_row_ids(original, range(*ranges[-1]))
+    assert list_row_ids(steps | run_steps(arguments)[0]) == expected
+    skip_steps(arguments, checkpoint, range(0))
+    assert list_row_ids(steps | run_steps(arguments)[0]) == list_row_ids(original)

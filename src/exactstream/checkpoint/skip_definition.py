@@ -63,7 +63,7 @@ def add_skipped_steps(
     exclusions = manifest.state.exclusions
     entry = upgrade_skips(skip_store, entry, manifest, exclusions, branch.runs[0].settings)
     for skip in branch.runs[-1].withheld_skips:
-        entry = _repeat_skip(skip_store, entry, skip, steps)
+        entry = _repeat_skip(skip_store, branch, entry, skip, steps)
     skips = list(entry.skips)
     branch_skips = [
         skip
@@ -107,14 +107,17 @@ def _list_undefined_steps(
 
 
 def _repeat_skip(
-    skip_store: SkipStore, entry: CheckpointEntry, skip: Skip, steps: range
+    skip_store: SkipStore, branch: Branch, entry: CheckpointEntry, skip: Skip, steps: range
 ) -> CheckpointEntry:
     """Add those of `steps` that a later run omitted. They still name the rows of its `skip`."""
     is_origin = skip_store.read_definition(skip).checkpoint_id == entry.checkpoint_id
     overlap = (max(skip.start, steps.start), min(skip.stop, steps.stop))
-    existing = [other for other in entry.skips if other.key == skip.key]
-    added = (
-        Skip(*bounds, skip.key, None if is_origin else entry.step, rollback_step=entry.step)
-        for bounds in _list_undefined_steps(entry.step, existing, [overlap])
-    )
-    return replace(entry, skips=(*entry.skips, *added))
+    row_key, skips = skip_store.read_row_key(skip), list(entry.skips)
+    existing = [other for other in skips if skip_store.read_row_key(other) == row_key]
+    for bounds in _list_undefined_steps(entry.step, existing, [overlap]):
+        added = Skip(*bounds, skip.key, rollback_step=entry.step)
+        if not is_origin:  # A run can only be compared with an order that starts at `entry`.
+            added = skip_store.add_definition(replace(branch.define_skip(*bounds), row_key=row_key))
+            skip_store.add_resolution(added, skip_store.read_resolution(skip))
+        skips.append(added)
+    return replace(entry, skips=tuple(skips))

@@ -53,6 +53,7 @@ class SkipDefinition(Struct, frozen=True):
         first_run_index: The run with which a replay starts.
         state, saved_settings: Those of the checkpoint that this run resumed.
         added_names: The sources of `state` that the rollback's checkpoint lacks.
+        row_key: If `runs` omitted these steps, the skip whose replay found their rows.
     """
 
     start: int
@@ -63,6 +64,7 @@ class SkipDefinition(Struct, frozen=True):
     state: JobState
     saved_settings: JobSettings
     added_names: tuple[str, ...] = ()
+    row_key: str | None = None
 
 
 class SkippedSource(Struct, frozen=True):
@@ -119,6 +121,9 @@ class SkipStore:
             self._definitions[key] = definition
         return self._definitions[key]
 
+    def read_row_key(self, skip: Skip) -> str:
+        return self.read_definition(skip).row_key or skip.key
+
     def find_resolution(self, skip: Skip) -> SkipResolution | None:
         """Return None if no run has replayed `skip` yet."""
         if (key := skip.key) not in self._resolutions:
@@ -163,7 +168,8 @@ class SkipStore:
         for skip in run.withheld_skips:
             fragments[skip] = dict(self.iterate_fragments(skip, self._list_remaining(skip, state)))
             for name in fragments[skip]:
-                _check_fingerprint(run.settings, self._read_sources(skip)[name].phase.settings)
+                source = self.read_resolution(skip).sources[name]
+                _check_fingerprint(run.settings, source.phase.settings)
             if not skip.is_omitted(state):
                 row_counts[skip.start, skip.stop] += sum(map(len, fragments[skip].values()))
                 deferred_skips.append(skip.to_deferred())
@@ -182,14 +188,14 @@ class SkipStore:
     ) -> Iterator[tuple[str, IntArray]]:
         """Yield those of `source_names` that the skip's resolution has, with their fragments."""
         for name in source_names:
-            if source := self._read_sources(skip).get(name):
+            if source := self.read_resolution(skip).sources.get(name):
                 matrix = step_rows.decode_fragments(source.fragments)
                 steps = matrix[:, step_rows.STEP]
                 yield name, matrix[(skip.start <= steps) & (steps < skip.stop)]
 
-    def _read_sources(self, skip: Skip) -> dict[str, SkippedSource]:
+    def read_resolution(self, skip: Skip) -> SkipResolution:
         if resolution := self.find_resolution(skip):
-            return resolution.sources
+            return resolution
         raise DamagedCheckpointError(
             f"{self.store.location}/{SKIPPED_ROW_DIRECTORY}/{skip.key} holds the rows of "
             f"skip_steps {skip.start}:{skip.stop} but is missing"
@@ -198,9 +204,10 @@ class SkipStore:
     def _list_remaining(self, skip: Skip, state: JobState) -> list[str]:
         """Return the sources that can have rows of `skip` ahead of the cursors of `state`."""
         indices = {source.settings.name: i for i, source in enumerate(state.phase.sources)}
+        sources = {} if skip.is_passed else self.read_resolution(skip).sources
         return [
             name
-            for name, source in ({} if skip.is_passed else self._read_sources(skip)).items()
+            for name, source in sources.items()
             if name not in indices or not source.is_passed(state, indices[name])
         ]
 
