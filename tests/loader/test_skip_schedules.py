@@ -177,9 +177,11 @@ def test_a_schedule_that_repeats_the_changes_of_the_branch_keeps_all_steps(
 
 
 def test_a_batch_size_after_the_end_leaves_a_skip_cancellable(arguments):
-    original = roll_back_finished_job(arguments, range(35, 37))
+    _, checkpoint = run_steps(arguments, 35)
+    original, _ = run_steps(arguments)
+    skip_steps(arguments, checkpoint, range(35, 37))
     arguments["global_batch_size"] = {0: 16, 40: 8}
-    _, checkpoint = run_steps(arguments, 33)
+    _, checkpoint = run_steps(arguments, 0)
     skip_steps(arguments, checkpoint, range(0))
     assert run_steps(arguments)[0] == {step: original[step] for step in (35, 36)}
 
@@ -301,3 +303,27 @@ def test_a_skip_repeated_at_an_earlier_checkpoint_stays_pending_before_the_entry
     assert list_row_ids(steps | run_steps(arguments)[0]) == expected
     skip_steps(arguments, checkpoint, range(0))
     assert list_row_ids(steps | run_steps(arguments)[0]) == list_row_ids(original)
+
+
+@pytest.mark.parametrize("passes_batch", [False, True])
+@pytest.mark.parametrize(
+    ("changes", "cancelled_steps"),
+    [({"global_batch_size": 3}, None), ({"drop_last": False}, None), ({}, range(0))],
+)
+def test_no_resume_continues_an_epoch_that_skipped_steps_have_ended(
+    arguments, changes, cancelled_steps, passes_batch
+):
+    arguments |= {"drop_last": True, "epoch_count": 2}
+    roll_back_finished_job(arguments, range(34, 36))
+    with Loader(**arguments) as loader:
+        last = next(batch for batch in loader if batch.is_last_in_epoch)
+        if passes_batch:
+            next(loader)
+        checkpoint = loader.save_checkpoint(after_batch=last if passes_batch else None).result()
+    assert last.step == 33 and last.dropped_row_ids
+    skip_steps(arguments, checkpoint, cancelled_steps)
+    with Loader(**arguments | changes) as loader:
+        first, *_ = loader
+        assert (first.step, first.epoch) == (36, 1)
+        assert 0 not in loader.dropped_row_ids
+        assert loader.save_checkpoint().result().bad_row_count == 2 * checkpoint.bad_row_count > 0

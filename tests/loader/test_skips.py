@@ -94,7 +94,10 @@ def test_the_last_delivered_batch_ends_the_epoch(arguments, world_size, skips, e
         for batch in loader:
             flags[batch.step] = batch.is_last_in_epoch
             if batch.step % 10 == 9 or batch.is_last_in_epoch:
-                assert loader.save_checkpoint().result().step == batch.step + 1
+                saved = loader.save_checkpoint().result()
+                epoch = batch.epoch + batch.is_last_in_epoch
+                step = 37 * epoch if batch.is_last_in_epoch else batch.step + 1
+                assert (saved.step, saved.epoch) == (step, epoch)
         return flags
 
     arguments["epoch_count"] = 2

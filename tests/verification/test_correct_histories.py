@@ -53,6 +53,21 @@ def test_skipped_steps_of_the_branch_that_a_rollback_restored(tmp_path, is_undon
     assert (report.violations, report.epochs[0].skipped_row_count) == ([], 64 if is_undone else 32)
 
 
+@pytest.mark.parametrize("options", ["", "--drop-last"])
+@pytest.mark.parametrize("batch_size", [8, 16])
+@pytest.mark.parametrize("stop_step", [31, 34])
+def test_resume_after_skipped_steps_that_end_an_epoch(tmp_path, options, batch_size, stop_step):
+    job, options = ConsumeJob(tmp_path).generate_source(), f"--epoch-count 2 {options}"
+    job.run_threads(2, options)
+    checkpoint_id = list_checkpoints(job.checkpoint_location)[0].checkpoint_id
+    roll_back_to_checkpoint(job.checkpoint_location, checkpoint_id, skip_steps=range(27, stop_step))
+    job.run_threads(3, f"{options} --stop-step 27")
+    assert list_checkpoints(job.checkpoint_location)[-1].epoch == 1
+    assert [violation.kind.name for violation in job.verify_logs().violations] == ["INCOMPLETE"]
+    job.run_threads(2, f"{options} --global-batch-size {batch_size}")
+    assert job.verify_logs().violations == []
+
+
 def test_larger_batch_size_that_leaves_no_full_step(tmp_path):
     job = ConsumeJob(tmp_path).generate_source()
     job.run_threads(1, "--drop-last --stop-step 29")

@@ -56,7 +56,6 @@ class Skip(Struct, frozen=True):
     Attributes:
         withheld_step: The step from which a run with another order withholds the rows.
         is_passed: Whether the cursors have passed all withheld rows, so that no run reads them.
-        rollback_step: The step of the checkpoint to which a rollback added this skip.
     """
 
     start: int
@@ -64,7 +63,6 @@ class Skip(Struct, frozen=True):
     key: str
     withheld_step: int | None = None
     is_passed: bool = False
-    rollback_step: int = 0
 
     @property
     def is_withheld(self) -> bool:

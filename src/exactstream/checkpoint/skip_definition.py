@@ -115,7 +115,7 @@ def _repeat_skip(
     row_key, skips = skip_store.read_row_key(skip), list(entry.skips)
     existing = [other for other in skips if skip_store.read_row_key(other) == row_key]
     for bounds in _list_undefined_steps(entry.step, existing, [overlap]):
-        added = Skip(*bounds, skip.key, rollback_step=entry.step)
+        added = Skip(*bounds, skip.key)
         if not is_origin:  # A run can only be compared with an order that starts at `entry`.
             added = skip_store.add_definition(replace(branch.define_skip(*bounds), row_key=row_key))
             skip_store.add_resolution(added, skip_store.read_resolution(skip))

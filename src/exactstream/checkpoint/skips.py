@@ -103,7 +103,7 @@ class SkipStore:
     def add_definition(self, definition: SkipDefinition) -> Skip:
         key = encoding.compute_checksum(data := encoding.encode_object(definition))
         self._definitions[key], self._unwritten[f"{SKIP_DIRECTORY}/{key}"] = definition, data
-        return Skip(definition.start, definition.stop, key, rollback_step=definition.runs[0].step)
+        return Skip(definition.start, definition.stop, key)
 
     def add_resolution(self, skip: Skip, resolution: SkipResolution) -> None:
         self._resolutions[skip.key] = resolution

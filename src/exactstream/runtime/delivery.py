@@ -160,7 +160,7 @@ class StepDelivery:
         self.bad_row_count += len(step.bad_rows)
         if self._saves_checkpoints:
             self._saver.record_step(step)
-        if step.dropped_row_ids and not self.skip_filter.was_reported(step):
+        if step.dropped_row_ids:
             self.dropped_row_ids[step.epoch] = step.dropped_row_ids
             logger.info(
                 "drop_last dropped row IDs %s of epoch %d", step.dropped_row_ids, step.epoch

@@ -133,9 +133,11 @@ class _TrainingLoop:
         start_time = time.perf_counter()
         batch = next(self._loader, None)
         wait_seconds = time.perf_counter() - start_time
-        # At the end of the data, the loader may have consumed skipped steps.
-        self._step_count = self._loader.get_metrics().step if batch is None else batch.step + 1
-        self._log_dropped_rows()
+        if batch is None or batch.is_last_in_epoch:  # The loader may have consumed skipped steps.
+            self._step_count = self._loader.get_metrics().step
+        else:
+            self._step_count = batch.step + 1
+        self._log_dropped_rows(self._step_count if batch is None else batch.step + 1)
         if batch is None:
             self._write_event(events.DataEnded())
             return False
@@ -150,12 +152,10 @@ class _TrainingLoop:
         self._barrier.wait()
         return True
 
-    def _log_dropped_rows(self) -> None:
+    def _log_dropped_rows(self, step: int) -> None:
         dropped = self._loader.dropped_row_ids
         for epoch in list(dropped)[self._dropped_epoch_count :]:
-            self._write_event(
-                events.RowsDropped(step=self._step_count, epoch=epoch, row_ids=dropped[epoch])
-            )
+            self._write_event(events.RowsDropped(step=step, epoch=epoch, row_ids=dropped[epoch]))
         self._dropped_epoch_count = len(dropped)
 
     def _save_checkpoint(self) -> None:

@@ -52,7 +52,9 @@ class Lineage:
 def build_lineage(run: LoggedRun, stop_step: int, all_runs: Sequence[LoggedRun]) -> Lineage:
     """Return the lineage of `run` before `stop_step`."""
     lineage = Lineage([], run.has_finished and stop_step >= run.stop_step)
-    if lineage.has_finished:
+    last_span = StepSpan(run, range(stop_step - 1, stop_step))
+    ends_epoch = last_span.select_batches(run.longest_log.batches.is_last_in_epoch).any()
+    if lineage.has_finished or ends_epoch:  # The run has then consumed the next skipped steps.
         for skipped in sorted(run.skipped_steps, key=lambda steps: steps.start):
             stop_step = skipped.stop if stop_step in skipped else stop_step
     ancestor: LoggedRun | None = run
