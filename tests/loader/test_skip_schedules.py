@@ -327,3 +327,12 @@ def test_no_resume_continues_an_epoch_that_skipped_steps_have_ended(
         assert (first.step, first.epoch) == (36, 1)
         assert 0 not in loader.dropped_row_ids
         assert loader.save_checkpoint().result().bad_row_count == 2 * checkpoint.bad_row_count > 0
+
+
+@pytest.mark.parametrize(("step_count", "remaining"), [(1, ()), (9, (range(20, 23),))])
+def test_a_cancel_names_the_skips_that_remain(
+    arguments, deferred_skip, caplog, step_count, remaining
+):
+    skip_steps(arguments, run_steps(arguments, step_count)[1], range(0))
+    assert caplog.text.count("Cannot cancel skip_steps 20:23") == len(remaining)
+    assert run_steps(arguments, 0)[1].skipped_steps == remaining

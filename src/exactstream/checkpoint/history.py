@@ -198,7 +198,7 @@ def roll_back_to_checkpoint(
             had, whatever settings change. With unchanged settings, all other steps keep their rows.
             The next run finds the rows by reading up to these steps before its first batch. The
             skips belong to this checkpoint and its descendants. An empty range cancels those ahead
-            of it, unless it was saved after a change that moved their rows.
+            of it, unless it was saved after a change that moved their rows. A warning names those.
         storage_options: Retry and connection settings.
 
     Raises:

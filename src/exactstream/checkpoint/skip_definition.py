@@ -1,5 +1,6 @@
 """Adds the `skip_steps` of a rollback to its checkpoint, each with a stored definition."""
 
+import logging
 from collections.abc import Iterable
 from itertools import pairwise
 
@@ -16,6 +17,8 @@ from exactstream.errors import ConfigurationError
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.state import JobSettings, JobState
 from exactstream.storage import Store
+
+logger = logging.getLogger(__name__)
 
 
 def upgrade_skips(
@@ -81,6 +84,13 @@ def _cancel_pending_skips(entry: CheckpointEntry, state: JobState) -> Checkpoint
     """Keep only the skipped steps before `entry`, and those whose rows `state` withholds."""
     skips = tuple(skip for skip in entry.skips if skip.is_omitted(state))
     omitted = {(skip.start, skip.stop) for skip in skips}
+    if remaining := [f"{start}:{stop}" for start, stop in sorted(omitted) if stop > entry.step]:
+        logger.warning(
+            "Cannot cancel skip_steps %s: checkpoint %s already withholds their rows, so its "
+            "cursors may have passed them. To deliver them, cancel at an earlier checkpoint",
+            ",".join(remaining),
+            entry.checkpoint_id,
+        )
     others = {*entry.skipped_steps} - omitted
     consumed = {(start, min(stop, entry.step)) for start, stop in others if start < entry.step}
     return replace(entry, skipped_steps=tuple(sorted(omitted | consumed)), skips=skips)
