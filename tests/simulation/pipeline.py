@@ -111,6 +111,7 @@ class SimulatedPipeline:
         self.sequencer = self._scheduler.sequencer
         self.boundary = self.sequencer.start
         self._job = set_exclusion_levels(run.job, self.exclusion_levels)
+        self._omitted_steps = state.omitted_steps
         self._process = process
         self._tasks = deque()
         self._max_task_count = random.choice([0, 0, 3])  # Unfinished ones, as with a pool.
@@ -124,7 +125,9 @@ class SimulatedPipeline:
         return not self._is_scheduled and self._scheduler.is_waiting_for_planner
 
     def get_required_round(self):
-        stop_round = compute_release_round(self._job, self.sequencer.split_count, self.boundary)
+        stop_round = compute_release_round(
+            self._job, self.sequencer.split_count, self._omitted_steps, self.boundary
+        )
         return min(stop_round, self.sequencer.assembled_round)
 
     def answer_probe(self, request):

@@ -13,7 +13,7 @@ from exactstream.order.ownership import get_owner
 from exactstream.order.packing import PackedSequences, concatenate_sequences
 from exactstream.order.queues import CursorSnapshot
 from exactstream.order.shuffle import IntArray
-from exactstream.order.state import BadRow, JobSettings, JobState, get_next_step
+from exactstream.order.state import BadRow, JobSettings, JobState, OmittedSteps, get_next_step
 
 ROW_ID, SPLIT_ID, SOURCE_INDEX, SOURCE_EPOCH = range(4)  # The rows of `Step.ids`.
 _NO_IDS: IntArray = np.empty((4, 0), np.int64)
@@ -112,9 +112,15 @@ def _get_min_item_count(settings: JobSettings, step: int) -> int:
     return settings.get_batch_size(step) if settings.drop_last else 1
 
 
-def compute_release_round(settings: JobSettings, split_count: int, boundary: StepBoundary) -> int:
+def compute_release_round(
+    settings: JobSettings,
+    split_count: int,
+    omitted_steps: tuple[OmittedSteps, ...],
+    boundary: StepBoundary,
+) -> int:
     """Return the most rounds that a rank needs confirmed to take the steps before `boundary`."""
-    return -(-(boundary.slot + _get_min_item_count(settings, boundary.step)) // split_count)
+    next_step = get_next_step(omitted_steps, boundary.step)
+    return -(-(boundary.slot + _get_min_item_count(settings, next_step)) // split_count)
 
 
 def _count_max_rank_items(slots: IntArray, split_count: int, world_size: int) -> int:

@@ -9,7 +9,7 @@ from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple
 
 from exactstream.order.events import PlannerEvent, ProbeRequest
-from exactstream.order.state import BlockRecords, JobState, get_next_step
+from exactstream.order.state import BlockRecords, JobState
 from exactstream.order.steps import Step, StepBoundary, compute_release_round
 from exactstream.pipeline.refill_timer import RefillTimer
 from exactstream.pipeline.settings import PipelineSettings
@@ -161,10 +161,9 @@ class StepQueue(ABC):
 
     def get_required_round(self) -> int:
         """Return the rounds that other ranks need confirmed to take the same steps."""
-        boundary = self.boundary._replace(
-            step=get_next_step(self._omitted_steps, self.boundary.step)
+        stop_round = compute_release_round(
+            self._settings.job, self._split_count, self._omitted_steps, self.boundary
         )
-        stop_round = compute_release_round(self._settings.job, self._split_count, boundary)
         return min(stop_round, self._taken[2].assembled_round)
 
     def handle_event(self, event: PlannerEvent) -> None:
