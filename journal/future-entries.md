@@ -58,7 +58,7 @@ Orders 1 and 2 still withhold from the run's first step.
 | Fault | Cause | Fix |
 |---|---|---|
 | A job that `ends_job` had ended continued at a resume (branch seed 30301). | The resume applied the next step's weights, which the job had never reached. | A manifest records `has_ended`, and the job stays ended if its last step's weights still end it. A first fix applied to order 3 only, but that seed is a job of order 2. Older manifests lack the field, and resume as before. |
-| `dropped_row_ids` repeated after a skip of an epoch's last step. | The last batch's checkpoint precedes the skipped steps, so a resume consumes them again. | A skip records its rollback's step, which tells a resume whether that batch's run had the skip. Moving the checkpoint instead would break `checkpoint.step == batch.step + 1`. |
+| `dropped_row_ids` repeated after a skip of an epoch's last step. | The last batch's checkpoint precedes the skipped steps, so a resume consumes them again. | That checkpoint now lies [after them](skips-as-rows.md#skips-that-end-an-epoch). |
 | Skipped rows arrived, and others did not, after a future batch size changed a new source's lane count. | The comparison took the sources from the replay's first state, which can be later than the rollback's checkpoint. | A definition names the sources that the checkpoint lacks. |
 | A skip across several runs named other rows, if one run had only dropped rows (branch seed 30138). | The replay of that run stopped at the next run's step number, before those rows. | It also has to reach that checkpoint's epoch, or the job's end. |
 | With `drop_last`, an epoch ended too early or had no `is_last_in_epoch`. | The lookahead used the batch size of an omitted step. | It uses the next step that is built. |

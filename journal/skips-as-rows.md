@@ -69,3 +69,28 @@ each schedule, found these faults:
 
 One fault needed no branches. At the end of a pass, the planner took the weights of the step before the next change.
 If that step was omitted, a change among the omitted steps applied too early (seeds 120 and 1149).
+
+## Skips that end an epoch
+
+The last delivered batch reports the epoch's end and its dropped rows, but its checkpoint preceded the skipped steps.
+A resume with other settings, or after a cancel, continued that epoch.
+
+| Option | Outcome |
+|---|---|
+| A resume suppresses the second report, from each skip's rollback step | Built first. It covered only unchanged settings: seeds 178, 277, 294 and 433 of `tests.promises.schedules` reported rows twice, and 781 reported some never. |
+| Store the later cursors under the earlier step number | Not built. The steps would have to be omitted, which counts as another order for all other pending skips. |
+| Give the batch the boundary of the skipped steps | Chosen. It removes a stored field, and `Checkpoint.step` and `epoch` are those of the next epoch. |
+
+The cost is that `checkpoint.step` exceeds `batch.step + 1` there, and that a cancel needs an earlier checkpoint.
+
+## Further faults
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A replay demanded a transform that none of its steps had (simulation seed 643). | A checkpoint had expired, so the replay started with a run that had consumed nothing. | The coordinator applies such a run's settings without a replay. |
+| A skip that was repeated at an ancestor changed steps before any changed setting (seed 455 of `tests.promises.schedules`). The first guess, weights that apply early, was wrong. | Its definition started at another checkpoint and could not be compared, so its rows were withheld at once. | It gets the branch's order as its definition, and a copy of the stored rows. |
+| With `drop_last`, `close()` before an omitted step with a large batch size blocked until another rank closed: 5.1 s instead of 0.1 s in a trial where that rank waited 5 s. | The release round used the omitted step's batch size. | It uses the next step that is built. |
+
+A cancel cannot remove a skip whose rows the checkpoint already withholds. A cursor is a prefix of its split and passes a
+withheld row like an excluded one, and in seed 189 the job had even ended. Delivering only the rows still ahead would
+cancel an unknown part, so the rollback keeps the skip and warns.
