@@ -181,7 +181,7 @@ def consume_batches(loader, start, arguments, recorder):
         if failure_signals:
             raise InjectedTrainingError
         time.sleep(random.expovariate(1) * arguments.step_seconds)
-        step = batch.step + 1
+        step = loader.get_metrics().step if batch.is_last_in_epoch else batch.step + 1
         if not start.read_only and (step % 5 == 0 or batch.is_last_in_epoch):
             save_step()
             saved_step = step
