@@ -28,6 +28,9 @@ def check_step_numbers(history):
                 list_steps(run.first_step, len(steps), entry) for entry in alternatives
             ]:
                 yield "step_numbers", f"{run} from step {run.first_step}: {steps[:40]}"
+            next_steps = (list_steps(run.first_step, len(steps) + 1, e)[-1] for e in alternatives)
+            if max(worker.reports, default=0) > max(next_steps):
+                yield "step_numbers", f"{run}: a checkpoint passes a step that was not skipped"
             if worker.end and len(steps) != len(run.batches):
                 yield "batch_count", f"{run}: rank {worker.start.rank} ended before the others"
 

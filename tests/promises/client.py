@@ -181,6 +181,7 @@ def consume_batches(loader, start, arguments, recorder):
         if failure_signals:
             raise InjectedTrainingError
         time.sleep(random.expovariate(1) * arguments.step_seconds)
+        # Skipped steps that end an epoch precede the checkpoint of its last batch.
         step = loader.get_metrics().step if batch.is_last_in_epoch else batch.step + 1
         if not start.read_only and (step % 5 == 0 or batch.is_last_in_epoch):
             save_step()

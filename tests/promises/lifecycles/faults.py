@@ -74,12 +74,13 @@ class FaultRunner:
             pass
 
     def fail_before_late_rank(self):
-        """One process reaches its constructor only after all others have exited."""
+        """One process reaches its constructor only after the failed one has exited."""
         index = self.generator.randrange(2)
         with self.run_failing_launch(index, launch_error_seconds=3) as launch:
             late_rank = self.generator.choice([rank for rank in launch.ranks if rank != index])
             launch.send_signal(signal.SIGSTOP, [late_rank])
-            launch.wait_for_workers(set(launch.ranks) - {late_rank})
+            # Only process 0 can pass the error on.
+            launch.wait_for_workers(set(launch.ranks) - {late_rank} if late_rank else [index])
             launch.send_signal(signal.SIGCONT)
 
     def kill_during_start(self):
