@@ -70,6 +70,19 @@ The smallest tasks became slower. With 4 rows a step and `prefetch_rows=8`, a st
 | msgspec for short lines; decoding 512 rows at a time | A loss of 2-5% | |
 | A Snappy overlap of 1/6 or 1/4 | None | |
 
+## Result: most targets are still missed
+
+`python -m benchmarks throughput --scale 0.5 --versions ...` at c739f39: medians of three runs, at a load of 33 to 49.
+
+| Times the best peer | JSONL | gzip | zstd | Parquet | Arrow | JSONL with a transform |
+|---|---|---|---|---|---|---|
+| 16 KB | 2.32 | 4.04 | 2.20 | 1.54 | 0.51 | 1.15 |
+| 500 B | 1.05 | 1.85 | 1.25 | 0.99 | 0.52 | 0.31 |
+
+The geometric mean is 1.18. The code before these changes had 1.00 in the same runs, so the load flatters both.
+In time slices, long rows in place still take longer than in 0.1, which has a sixteenth of the lanes: 15% for JSONL,
+12-15% for Parquet and 17-22% for Arrow. Short rows take 9-14% less.
+
 ## Structure
 
 | From the file to `next()`, for a short JSONL row without a transform | Before | After |
