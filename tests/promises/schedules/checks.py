@@ -110,8 +110,7 @@ def check_rows(job, branch, bad_rows):
             allowed_stages = [[row.failure_stage]] + [[]] * (not is_required)
         else:
             allowed_stages = [[]] + [["dropped"]] * (bool(versions) and can_change > is_complete)
-            is_dropped = key[1:] in dropped or key[1:] in branch.superseded_rows
-            if is_required and not (is_complete or stages[key] or is_dropped):
+            if is_required and not (is_complete or stages[key] or key[1:] in dropped):
                 yield "gap", context
         if stages[key] not in allowed_stages:
             yield "bad_row_list", f"{context}, listed as {stages[key]}"

@@ -110,10 +110,10 @@ class Job:
         parent = self.parent
         stop = next(n for n in itertools.count(parent.next_number) if n not in parent.skips)
         return not (
-            parent.has_skipped_epoch_end()
-            or any(checks.has_early_weights(step, n) for n, step in parent.steps.items())
+            any(checks.has_early_weights(step, n) for n, step in parent.steps.items())
             or any(
                 arguments.omit_entries_after(stop) != skip.arguments.omit_entries_after(stop)
+                or skip.skips.keys() - skips.keys()
                 for _, arguments, skips in parent.runs
                 for skip in skips.values()
             )

@@ -48,10 +48,6 @@ class Branch(NamedTuple):
     next_number: int = 0
     checkpoint_ids: tuple = ()
     runs: tuple = ()  # The first step, arguments and skips of each, even if it had no step.
-    superseded_rows: frozenset = frozenset()  # Dropped from an epoch that a resume may end again.
-
-    def has_skipped_epoch_end(self):
-        return self.next_number in self.skips and self.steps[max(self.steps)].is_last_in_epoch
 
 
 def tokenize_row(version, row):
@@ -132,11 +128,6 @@ def run_launch(job, parent, world_size, saved_numbers):
     It saves after the steps in `saved_numbers`, and at the end if that includes None.
     """
     barrier = threading.Barrier(world_size)
-    if parent.has_skipped_epoch_end() and parent.runs[-1][1] != job.arguments:
-        epoch = parent.steps[max(parent.steps)].items[0].epoch
-        rows = parent.superseded_rows | {row for row in parent.dropped_rows if row[0] >= epoch}
-        dropped = [row for row in parent.dropped_rows if row[0] < epoch]
-        parent = parent._replace(dropped_rows=dropped, superseded_rows=rows)
     with ThreadPoolExecutor(world_size) as pool:
         futures = [pool.submit(run_rank, job, barrier, saved_numbers, r) for r in range(world_size)]
     if errors := [future.exception() for future in futures if future.exception()]:
@@ -159,6 +150,6 @@ def run_launch(job, parent, world_size, saved_numbers):
         earlier_steps = {number: step for number, step in steps.items() if number < stop}
         runs = (*parent.runs, (parent.next_number, job.arguments, parent.skips))
         branches[checkpoint and ids[-1]] = Branch(
-            earlier_steps, parent.skips, dropped, stop, ids, runs, parent.superseded_rows
+            earlier_steps, parent.skips, dropped, stop, ids, runs
         )
     return branches
