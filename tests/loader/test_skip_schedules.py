@@ -336,3 +336,17 @@ def test_a_cancel_names_the_skips_that_remain(
     skip_steps(arguments, run_steps(arguments, step_count)[1], range(0))
     assert caplog.text.count("Cannot cancel skip_steps 20:23") == len(remaining)
     assert run_steps(arguments, 0)[1].skipped_steps == remaining
+
+
+def test_a_state_dict_includes_the_skipped_steps_that_end_its_epoch(arguments):
+    arguments["epoch_count"] = 2
+    original = roll_back_finished_job(arguments, range(34, 37))
+    with Loader(**arguments) as loader:
+        next(batch for batch in loader if batch.is_last_in_epoch)
+        loader.mark_state_saved(state := loader.state_dict())
+        next(loader)
+        loader.state_dict()
+    with Loader(**arguments) as loader:
+        loader.load_state_dict(state)
+        assert (state["step"], loader.resumed_checkpoint.epoch) == (37, 1)
+        assert [batch.row_ids for batch in loader] == [original[step] for step in range(37, 74)]
