@@ -57,3 +57,7 @@ three trials, and checkpoints were committed in 18, 17 and 6 ms.
 In `benchmarks step_cost`, the only worker added 339 ms at p99.9. We suspected garbage collection, but 10,000 steps had one long
 collection, and the worst steps were multiples of the checkpoint interval. `check_state` sliced a split's ranges once per divided row of a packed tail,
 which took up to 250 ms a commit. With one pass, that worker's added CPU time fell from 0.64 to 0.25 ms a step, and from 228 to 10 ms at p99.9.
+
+The reported regression of one of four workers, from 0.90 to 1.73%, did not recur with the other ranks on separate cores. One run of 5,000 steps each gave
+0.77% and 4.6 ms at p99.9, against 0.76% and 9.8 ms at 503a2e6. With those ranks free to use the measured cores, it was 3.4% and 35 ms for
+no more added CPU time. A run in which a test suite starved them lost 29%, and 503a2e6 23%.
