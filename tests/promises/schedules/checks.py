@@ -125,6 +125,8 @@ def has_early_weights(step, number):
 
 def check_step_equality(job, old, new, first_number):
     """Up to the first step with other settings, a launch repeats the previous launch."""
+    if any(skip not in (old.steps.get(n), old.skips.get(n)) for n, skip in new.skips.items()):
+        return  # The previous launch had cancelled that skip.
     for number in range(first_number, max(old.next_number, new.next_number)):
         old_step, new_step = old.steps.get(number), new.steps.get(number)
         next_step = next((step for n, step in old.steps.items() if n >= number), None)
