@@ -65,7 +65,8 @@ text is source code and documentation; web prose was not measured.
 | | JSON | 1.092 | 2.7-3.3 | 190-197 |
 | | 16-bit arrays, as for Parquet and Arrow lists | 0.898 | 13.5-14.2 | 129-148 |
 
-Short, strongly related rows miss the size budget in every design that was tried on `short`.
+Short, strongly related rows miss the size budget in every design that was tried on `short`, which is a full
+permutation. The real buckets keep more neighbors together; see [indexing-cost.md](indexing-cost.md#size).
 
 ## Row-major or columnar
 

@@ -64,3 +64,62 @@ An in-place index takes the blocks of unchanged files from the previous pages. K
 tables twice. After adding 1% of the files, a rebuild takes 1 to 2% of the CPU time for zstd with `prefer_in_place`. For plain
 JSON Lines it takes 11 to 15%: 0.1 s/GB against a scan of only 0.85. For 60,000 files of 1.3 KB, a rebuild takes 12 s
 instead of 17.
+
+## Short rows again
+
+Row samples had raised short rows to 24.4 CPU s/GB (22.9-27.9) against 7.7 (7.6-8.3), and their size was still 1.58.
+The figures below are from four cores that trainings shared, at load averages of 20 to 45.
+
+### Size
+
+| Change, with those above it | Copy / files |
+|---|---|
+| Blocks of 64 KiB | 1.575 |
+| Blocks of 512 rows, up to 256 KiB (128 KiB gives 1.50) | 1.434 |
+| Hash tables of 2¹⁵ entries, which save 12% of the compression time | 1.449 |
+| The row table in a zstd block of its own | 1.429 |
+
+A sample of 30,000 rows had put the cost of the smaller hash tables at 0.2%; it was unrepresentative. Levels 1 and 2
+give 1.53 and 1.50, and level 5 gives 1.36 for over twice the time. Byte planes for the table, and sorting a block's rows by
+file, gained 2% on one sample and lost on another. Both would add work to every read.
+
+### Designs without the staged recompression
+
+`python -m experiments.copy_without_staging DIRECTORY`, on 20 of the files, as bare loops without hashing or storage:
+
+| Staging | CPU s/GB | Staged / files |
+|---|---|---|
+| **zstd level 1** | 13.4 (12.2-15.0) | 1.15 |
+| LZ4 | 11.2 (10.6-13.0) | 1.62 |
+| None | 9.9 (9.8-10.2) | 0 |
+
+The first row is this design's roofline, about 1.75 times 503a2e6. Without staging, a single-frame file can only be read from
+its start. One process then copies a whole group: an hour for 30 files of 11 GB, which an interruption loses, with a
+window of 2 to 8 MiB for each of 128 files. LZ4 uploads, stores and downloads 40% more, and needs a second kind of sidecar.
+Its gain would bring the ratio to about 2.5 only where that traffic is free.
+
+### The writer
+
+The writer used to spill all rows, and to read each chunk's range back for each batch. It now distributes the rows to their
+batches, and spills only if an object has several. Together with `readlines`, the larger blocks and the smaller hash tables,
+that gave 22.8 (21.5-23.4); these were not timed apart. Keeping the heap between tasks saved 8% in one run of a single
+process. Huge pages with `PYTHONMALLOC=malloc`, and decompressing several blocks at once, added nothing.
+
+### Result
+
+Three alternating runs on four otherwise idle cores, at a load average of 9 to 15:
+
+| Rows | 503a2e6, CPU s/GB | 25d027e | Ratio | Peak MiB | Index / files | 1% more files |
+|---|---|---|---|---|---|---|
+| 16 KB | 8.09 (7.76-8.20) | 15.9 (15.7-17.1) | 2.0 | 144 | 1.11 | 1.1% |
+| 500 B | 7.79 (6.77-8.77) | 21.8 (21.0-21.8) | **2.8** | 131 | 1.43 | 1.1% |
+
+Short rows still miss the CPU target. In a profile, zstd takes 57%, parsing and encoding 10%, and temporary files and
+uploads 6%. Starting eight processes takes 8% at this corpus size. One process on MinIO peaked at 205 MiB.
+
+The `large` part at f3ace63, one run each. It scans one of 30 links to a file of 11 GB, and writes one of 64 objects.
+
+| Rows | 503a2e6, CPU s/GB | Scan | Copy | Ratio | Peak MiB |
+|---|---|---|---|---|---|
+| 16 KB | 5.8 | 4.1 | 7.6 | 2.0 | 220 |
+| 500 B | 6.3 | 5.5 | 12.3 | **2.8** | 176 |

@@ -34,3 +34,17 @@ half of the 0.18% was probably chance.
 - **Larger groups** change no format. The variance is about inversely proportional to the file count. A takedown or a change of
   one file rewrites a whole group, and a task's temporary disk space is 2% of one, so both costs double with 128 files and
   quadruple with 256. We chose 128.
+
+## Result
+
+Groups of 128 files, rows, against a full permutation. The count of 16 seeds was fixed before the first run. The index was
+that of 077578f with this one change. The packed variant was not repeated.
+
+| Seeds | Each seed, % | Mean, with its standard error |
+|---|---|---|
+| 0 to 7 | +0.05, +0.07, +0.20, -0.14, +0.15, -0.06, -0.29, -0.07 | -0.01% ± 0.06 |
+| 8 to 15 | +0.34, +0.40, +0.56, -0.07, +0.27, -0.04, +0.23, +0.00 | +0.21% ± 0.08 |
+| All |  | +0.10% ± 0.06 |
+
+The two halves disagree, so the first eight alone would overstate the gain. The mean of all is within the target by less than
+one standard error, and does not differ significantly from the earlier 0.18%. The evidence for the change is the variance above.
