@@ -19,6 +19,7 @@ The documents come from the installed packages, so all machines need the same on
 
 - The verifier rejected each of four changes to a real log: a repeated row, a dropped row, other content, and other rows in a repeated
   step. It finds a dropped row only in a finished epoch or a repeated step. A packed `new-transform` changes the version but no token.
+- With `skip-steps`, it rejected a skipped row that returned later, and a launch that delivered the skipped steps.
 - On 32 idle cores, the proxy serves 669, 680 and 394 requests/s at 16 KiB, 256 KiB and 1 MiB as the slow store, and 1,921, 1,885 and 526 as the
   ordinary one. It spends about 0.4 ms on a new connection: without limits, 2,048 reads take 0.8 s on 256 connections and 1.2 to 1.5 s on 1,024.
   Plain sockets in place of asyncio's streams took the same CPU time, so we dropped them.
@@ -74,7 +75,7 @@ Every launch was verified, except the one that failed. The longest document has 
 | 3e292e5 | 4,096 on 128 machines, G = 8,192 | 16.2 (in 55 s); first step 10.2 | 10.9 | 1.4 | 11 | 2.9 | **None; the job failed** |
 | e95b19e with the fix of adeb183 | 4,096 on 32 machines, G = 8,192 | 26.4 (in 76 s); first step 24.3 | 11.3 | 9.3 | 2.8 | 0.53 | 3.0, then 0.4-0.9 |
 
-### What remains
+### What remained at 159f00c
 
 - **Requests before the first step** miss the target of 1.25 per split. Three analyzed launches had 2,061 to 2,069 distinct data reads;
   the two resumes among them also had 640 and 1,242 hedges. Listings for rank 0's address add up to 0.5 per split.
@@ -85,6 +86,52 @@ Every launch was verified, except the one that failed. The longest document has 
 - **No data is read until all ranks have joined,** 0.2 to 2.4 s after the last import. The two slow joins that we examined had a late rank 0.
 - **With 128 workers on 8 cores,** workers sent 33,676 listings, apparently because their machine's shared lookup timed out.
 - The whole epoch, and 4,096 workers on 128 machines, were not repeated after the fixes.
+
+## Lost time on 32 machines at 7c5f421
+
+This is another set of 32 machines of 8 cores and 8 MinIO servers of 4, with tunnels and uneven processors, after the changes to
+[hedging](hedged-requests.md), [urgency](read-policy.md) and [the start](rendezvous.md). They were measured together, and not alternated
+with the runs above. The store alone served 790 and 1,261 requests/s at 16 KiB, 1,051 and 1,110 at 256 KiB, and 734 and 783 at 1 MiB. Twelve bursts of 2,048 reads
+took 2.42 s in the median (1.97-3.24), so the target without imports is 3.62 s. That store was faster than the earlier one.
+
+The epoch was exact in every rank's log: 1,371 steps, 2,806,850 rows once each, 5,650 listed bad rows and 99 repeated steps.
+The two other jobs were exact as far as they ran. No launch is omitted.
+
+| Job | Workers | Fault | Lost time, s | Without imports | Requests per split | Stall, % | Longest wait, ms | Slowest commit, s |
+|---|---|---|---|---|---|---|---|---|
+| Rows | 1,024 | None; first launch | 9.07 (in 26 s) | 4.86 | 2.18 | 0.64 | 40 | 0.20 |
+| | 384 | | 4.70 (in 25 s) | 3.51 | 1.22 | 0.40 | 48 | 0.24 |
+| | 1,024 | | 7.20 (in 25 s) | 3.80 | 1.15 | 0.36 | 9 | 0.19 |
+| | 1,000 | | 7.20 | 3.90 | 1.18 | 0.45 | 19 | 0.23 |
+| | 384 | | 4.40 | 3.06 | 1.12 | 0.24 | 16 | 0.21 |
+| | 1,024 | Ends when 640 workers lose power | 5.95 (in 36 s) | 2.84 | 1.12 | 0.61 | 41 | 0.26 |
+| | 384, on 12 machines | Ends when rank 0's machine is partitioned from the others | 6.66 (in 31 s) | 3.68 | 1.15 | 0.33 | 45 | 0.19 |
+| | 1,000 | That machine is not killed, reaches the store, and returns after 30 s | 6.40 (in 49 s) | 3.46 | 1.13 | 0.34 | 49.7 | 0.20 |
+| | 1,024 | A storage server is killed after about 12 s | 5.03 | 1.84 | 1.08 | 0.27 | 18 | 0.22 |
+| | 384 | That server has just restarted | 4.65 (in 45 s) | 3.57 | 1.24 | 0.20 | 8 | 0.16 |
+| | 1,024 | A fifth of the bandwidth after about 10 s | 6.55 (in 54 s) | 2.98 | 1.15 | 0.53 | 26 | 3.74 |
+| | 1,000 | None; ends the epoch | 7.23 | 3.54 | 1.19 | 0.36 | 12 | 0.23 |
+| Packed | 384 | First launch | 5.44 (in 16 s) | 4.30 | 1.96 | 0.26 | 6 | 0.13 |
+| | 1,024 | | 8.30 (in 26 s) | 4.17 | 1.34 | 0.53 | 9 | 0.24 |
+| | 384 | | 4.54 (in 27 s) | 3.07 | 1.35 | 0.34 | 8 | 0.12 |
+| | 1,024 | | 8.31 (in 26 s) | 4.69 | 1.38 | 0.99 | 48 | 0.19 |
+| | 384 | | 4.50 (in 28 s) | 3.32 | 1.33 | 0.50 | 13 | 0.19 |
+| | 1,024 | | 8.37 (in 26 s) | 4.60 | 1.36 | 1.07 | 32 | 0.23 |
+| | 384 | | 4.34 (in 28 s) | 3.09 | 1.31 | 0.45 | 40 | 0.20 |
+| G = 8,192 | 4,096, on 96 machines | First launch | 15.2 (in 35 s) | 8.6 | 2.40 | 0.53 | 23 | 1.09 |
+| | 4,096 | | 15.1 (in 51 s) | 9.7 | 1.24 | 8.0 | 3,019 | 2.94 |
+
+- Eight of the eleven row resumes and three of the six packed ones met the 3.62 s. The pipeline processes' imports count as lost time.
+- The bandwidth fault limited each worker machine but rank 0's to 38 Mbit/s. Unlike the earlier one, it also slowed the barrier and the
+  workers' reports. A step took 768 ms, so the same waits would be 0.75% of ordinary steps. This run does not show an improvement.
+- Packed resumes sent 1.12 to 1.17 data reads per split. Six roots per machine add 0.09, and listings 0.05 to 0.13.
+- The stall of the other launches is the slowest rank's ordinary `next()`: 0.6 to 3.9 ms in the median, with up to four workers a core.
+- The job of 4,096 workers has 4,096 splits. Bursts of 8,192 reads of 128 KiB from 32 machines took 7.2 to 14.3 s, for about the same
+  bytes; one of 4,096 reads was not measured.
+- That resume waited 0.67 and 3.02 s, 21 and 22 steps after its first. For 8 s its read-ahead ran at about 140 requests/s, which matches
+  the policy's minimum bandwidth. We suspect that a slow first step lowered the estimated rate just when each rank computed its turn.
+  Recomputing the turn from the current rate raised the early requests of a small simulation from 56 to 85. It did not reproduce the wait,
+  and failed the simulated bandwidth drop, so it was not kept.
 
 ## Validation loss
 
