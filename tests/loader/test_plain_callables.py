@@ -7,13 +7,14 @@ import os
 import random
 import sys
 import threading
+import time
 from functools import partial
 
 import pytest
 
 from exactstream import Loader, LoaderOptions, PackingOptions, Source, TransformOptions
 from exactstream.errors import TransformError
-from tests.loader.test_pipeline_process import GOOD_IDS, read_rows
+from tests.loader.test_pipeline_process import GOOD_IDS, ProcessBound, read_rows
 from tests.support.call_log import CallLog
 from tests.support.loader_jobs import create_corpus
 
@@ -174,3 +175,23 @@ def test_a_callable_with_an_optional_annotation_runs_in_the_child_process(index_
     ) as loader:
         batch = next(loader)
     assert batch.rows == batch.row_ids
+
+
+def test_a_transform_in_the_trainer_keeps_its_thread_while_idle(tmp_path, monkeypatch):
+    """An SQLite connection, for example, works only in the thread that opened it."""
+    monkeypatch.setattr("exactstream.threads.IDLE_TIMEOUT_SECONDS", 0.01)
+    state = ProcessBound()
+    state.threads = set()
+
+    def record_thread(row):
+        state.threads.add(threading.current_thread())
+        return row["id"]
+
+    index_location = create_corpus(tmp_path, 400)
+    with Loader(
+        index_location, global_batch_size=8, prefetch_rows=16, transform=record_thread
+    ) as loader:
+        for batch in loader:
+            if batch.step % 20 == 0:
+                time.sleep(0.2)
+    assert len(state.threads) == 1

@@ -32,7 +32,7 @@ class RowCodec(Protocol):
 class RowTable(dict[str, NDArray[Any]]):
     """Arrays with an element per row. Each row's `CODEC` defines the other keys.
 
-    `ByteValues` take two keys: one for each row's `bytes` object, and one for its range there.
+    `ByteValues` take two keys: one for the buffer that holds a row, and one for its range there.
     """
 
     @property
@@ -99,7 +99,7 @@ class OpenBlocks(NamedTuple):
     """All rows of some blocks, in order."""
 
     rows: RowTable
-    byte_counts: NDArray[np.int64]  # The size of each block's `bytes` objects.
+    byte_counts: NDArray[np.int64]  # The size of each block's buffers.
 
 
 def concatenate_values(blocks: Sequence[ByteValues], key: str = DATA) -> OpenBlocks:
