@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from itertools import pairwise
+from itertools import count, pairwise, takewhile
 
 from tests.promises import corpus
 
@@ -126,12 +126,13 @@ class DeliveryTally:
         if not self.job.is_packed or stop > corpus.generate_rows(key[0])[row_id].token_count:
             self.finished_row_ids[key].add(row_id)
 
-    def check_epoch(self, source, epoch):
+    def check_epoch(self, source, epoch, skipped_row_ids=frozenset()):
         missing = corpus.get_good_row_ids(source) - self.finished_row_ids[source, epoch]
+        missing -= skipped_row_ids
         if missing and not self.has_unknown_steps:
             yield "gap", f"epoch {epoch} of {source} lacks {len(missing)} rows: {min(missing)}, ..."
 
-    def add_step(self, batches, global_batch_size):
+    def add_step(self, batches, global_batch_size, is_skipped):
         items = [item for batch in batches for item in batch.items]
         new_epochs = {(item.source, item.epoch) for item in items} - self.offsets.keys()
         for key in {(item.source, item.epoch) for item in items} & self.padded_epochs:
@@ -144,13 +145,13 @@ class DeliveryTally:
         dropped_row_ids = [row_id for batch in batches for row_id in batch.dropped_row_ids]
         if len(dropped_row_ids) >= (global_batch_size if self.job.drop_last else 1):
             yield "drop_last", f"{len(dropped_row_ids)} rows were dropped"
+        if is_skipped:  # The epoch's last delivered batch can have reported them.
+            dropped_row_ids = set(dropped_row_ids) - self.finished_row_ids["web", batches[0].epoch]
         for row_id in dropped_row_ids:
             yield from self.add_range(("web", batches[0].epoch), row_id, 0, 1)
         for source, epoch in new_epochs:
             if epoch:
                 yield from self.check_epoch(source, epoch - 1)
-        if batches[0].is_last_in_epoch and not self.job.is_mixture:
-            yield from self.check_epoch("web", batches[0].epoch)
 
     def is_finished(self, source):
         last_epoch = self.job.epoch_counts[source] - 1
@@ -183,13 +184,25 @@ def check_round_order(tally, batches):
         yield "round_order", f"offsets {start} to {stop} came from splits {split_ids}"
 
 
+def iterate_skipped_row_ids(history, run, first_step, epoch):
+    """Yield the rows of `epoch` in the consecutive skipped steps from `first_step` on."""
+    skipped_steps = {step for rollback in history.rollbacks for step in rollback.skipped_steps}
+    skipped_steps -= run.batches.keys()
+    for step in takewhile(skipped_steps.__contains__, count(first_step)):
+        for batch in history.find_batches(run, step) or ():
+            yield from (item.row_id for item in batch.items if item.epoch == epoch)
+
+
 def check_lineage(history, last_run, tally):
     for run, step in last_run.iterate_lineage():
         if (batches := history.find_batches(run, step)) is None:
             tally.has_unknown_steps = True
             continue
         violations = [] if history.job.is_mixture else list(check_round_order(tally, batches))
-        violations += tally.add_step(batches, run.start.global_batch_size)
+        violations += tally.add_step(batches, run.start.global_batch_size, step not in run.batches)
+        if batches[0].is_last_in_epoch and not history.job.is_mixture:
+            skipped_ids = set(iterate_skipped_row_ids(history, run, step + 1, batches[0].epoch))
+            violations += tally.check_epoch("web", batches[0].epoch, skipped_ids)
         violations += check_mixture_shares(tally, run.start, batches)
         yield from ((name, f"{run}, step {step}: {text}") for name, text in violations)
     ends = [worker.end for worker in last_run.workers if worker.end]
