@@ -93,8 +93,43 @@ The last rule was kept. It also shrinks the requests when a store falls behind l
 and the scheduler read the pages that it spanned one after another. The benchmark's pages of 960 rows exaggerate that: at 100 million
 IDs, about 3% of the bitmaps would span two pages. Bitmaps now end with their page, and the resume lost 7.08 s.
 
-## Not measured
+## Not measured in those runs
 
 A rollback that skips steps, a store that hangs instead of closing connections, a rebalance or the main source's epoch boundary with
 a shuffled copy, the alternation and the changed jobs on the ordinary store, and faults in the packed variant. The fill factor changed from 10 to 4
 in 082f524, after all runs on a shuffled copy. That affects the bandwidth drop, the outage and the time until the queues are full.
+
+## Whole windows at 7c5f421
+
+32 idle virtual cores and 45 GB, after the [refill timer](refill-timer.md) and the changes to hedging and page reads. Every job was exact, and
+no launch is omitted. Each job's first line is its first launch.
+
+| Job | Launch | Lost time, s | Stall, % | Longest wait, ms | Slowest commit, s | Requests per split | Requests/s in the last 30 s |
+|---|---|---|---|---|---|---|---|
+| Rows, slow | 24:25 | 4.07 | 0.053 | 0.4 | 0.24 | 1.04 | |
+| | 32:190:outage | 4.23 | 0.072 | 3.1 | 56.5, in the outage | 1.03 | 145 |
+| | 24:130:slowdown | 4.08 | 0.057 | 1.4 | 0.30 | 1.03 | 10.3 |
+| Rows, slow | 24:35 | 4.03 | 0.058 | 0.7 | 0.30 | 1.04 | |
+| | 32:130:skip-steps | 6.73 | 0.064 | 1.3 | 0.38 | 2.13 | 26.8 |
+| | 24:130:fork:new-transform:exclude-file | 4.30 | 0.064 | 1.6 | 0.35 | 1.04 | 10.5 |
+| | 32:45:exclude-rows | 7.64 | 0.074 | 1.2 | 0.17 | 2.09 | |
+| Packed, slow | 32:25 | 5.10 | 0.128 | 3.5 | 0.14 | 1.09 | |
+| | 24:130, two source epochs | 4.54 | 0.069 | 1.3 | 0.33 | 1.12 | 54.9 |
+| Rows, ordinary | 32:20 | 2.56 | 0.093 | 2.8 | 0.16 | 1.04 | |
+| | 24:126 | 2.21 | 0.056 | 2.5 | 0.20 | 1.03 | 11.5 |
+| Packed, ordinary | 32:20 | 3.52 | 0.165 | 13 | 0.14 | 1.10 | |
+| | 24:126, two source epochs | 2.37 | 0.107 | 11 | 0.24 | 1.13 | 63 |
+| Index 2, 16 GB | 32:85 | 24.8 | 25 | 3,721 | 0.27 | 1.42 | 276 |
+| | 24:130 | 36.8 | 25 | 4,513 | 1.10 | 1.53 | 249 |
+| In place, 16 GB | 32:85 | 24.9 | 25 | 3,707 | 0.83 | 1.38 | 700 |
+| | 24:130 | 36.5 | 26 | 4,812 | 1.20 | 1.35 | 440 |
+| Rows, slow, 6 GB | 32:25 | 3.98 | 0.094 | 2.2 | 0.16 | 1.04 | |
+| | 24:100, four rebalances and a new epoch | 4.32 | 0.073 | 5.5 | 0.44 | 1.04 | 108 |
+
+The host was contended during the two jobs without a copy: their virtual CPUs waited 815 s in all.
+
+The rollback skips steps 10 to 14 after its checkpoint. All 15 are replayed before the first is delivered, which took two requests
+per split. A first request that covers the replay, or a replay beside the first steps, was not tried.
+
+A short run at fda41d6, on a contended host with 12 GB, once waited 1,167 ms at a resume's second step. The first five steps have been planned
+together since, and the wait did not recur here. Its cause was not confirmed.
