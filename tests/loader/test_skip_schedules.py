@@ -14,6 +14,7 @@ from exactstream import (
     TransformOptions,
     fork_checkpoint,
 )
+from exactstream.errors import ConfigurationError
 from exactstream.index import open_index
 from exactstream.replay import StepReplayer
 from exactstream.storage import open_store
@@ -350,3 +351,26 @@ def test_a_state_dict_includes_the_skipped_steps_that_end_its_epoch(arguments):
         loader.load_state_dict(state)
         assert (state["step"], loader.resumed_checkpoint.epoch) == (37, 1)
         assert [batch.row_ids for batch in loader] == [original[step] for step in range(37, 74)]
+
+
+def test_an_entry_may_name_a_skipped_step_that_ended_the_epoch(arguments):
+    def read_batch(step):
+        schedule = {0: arguments["global_batch_size"], step: 5}
+        with Loader(**arguments | {"global_batch_size": schedule | later_entries}) as loader:
+            batch = next(loader)
+            loader.save_checkpoint().result()
+        return batch.step, len(batch.rows)
+
+    arguments["epoch_count"], later_entries = 2, {}
+    roll_back_finished_job(arguments, range(34, 37))
+    with Loader(**arguments) as loader:
+        assert next(batch for batch in loader if batch.is_last_in_epoch).step == 33
+        loader.save_checkpoint().result()
+    with pytest.raises(ConfigurationError, match="it has 5 at step 33"):
+        read_batch(33)
+    assert read_batch(34) == (37, 5)
+    later_entries[50] = 6  # The latest checkpoint no longer lists the skip.
+    assert read_batch(34) == (38, 5)
+    for step, message in [(33, "5 at step 33"), (38, "16 at step 37")]:
+        with pytest.raises(ConfigurationError, match=message):
+            read_batch(step)

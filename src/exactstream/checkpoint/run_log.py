@@ -336,7 +336,7 @@ class RunLog:
         if settings != saved:
             if settings.batch_size_changes or any(s.weight_changes for s in settings.sources):
                 history = {c.step: c.settings for c in read_settings_changes(self.store, manifest)}
-                check_consumed_steps(settings, history, manifest.state.step)
+                check_consumed_steps(settings, history, manifest.state.step, entry.skipped_steps)
             self._changes = [*self._changes, SettingsChange(manifest.state.step, settings)]
         entry = upgrade_skips(skip_store, entry, manifest, recorded, settings)
         self._resumption = Resumption(skip_store, entry, manifest, settings, self._exclusions)

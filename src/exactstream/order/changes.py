@@ -1,8 +1,10 @@
 """Weights and batch sizes that change at given steps."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import partial
+from itertools import pairwise
 
 from msgspec.structs import replace
 
@@ -108,22 +110,34 @@ def set_weights(settings: JobSettings, phase: Phase, step: int) -> Phase:
     return replace(phase, sources=tuple(sources))
 
 
-def check_consumed_steps(settings: JobSettings, history: dict[int, JobSettings], step: int) -> None:
+def check_consumed_steps(
+    settings: JobSettings,
+    history: dict[int, JobSettings],
+    step: int,
+    skipped_steps: Sequence[tuple[int, int]],
+) -> None:
     """Raise `ConfigurationError` if a schedule has other values before `step` than the job had.
 
     `history` has the settings of the earlier runs by their first step, in ascending order. A
-    single number is no schedule: it applies from the resume on.
+    single number is no schedule: it applies from the resume on. `skipped_steps` may have any value.
+    Later checkpoints no longer list them, so a value that a later run's schedule had stays valid.
     """
-    for (start_step, saved), stop_step in zip(history.items(), [*history, step][1:], strict=True):
-        for name, schedule, saved_schedule in _pair_schedules(settings, saved):
-            steps = {s for s, _ in (*schedule[1], *saved_schedule[1]) if s > start_step}
-            for checked_step in sorted(s for s in (start_step, *steps) if s < stop_step):
+    accepted: defaultdict[str, list[_Schedule]] = defaultdict(list)
+    for start_step, stop_step in reversed(list(pairwise([*history, step]))):
+        for name, schedule, saved_schedule in _pair_schedules(settings, history[start_step]):
+            valid_schedules = [saved_schedule, *accepted[name]]
+            if saved_schedule[1]:
+                accepted[name].append(saved_schedule)
+            steps = {s for _, changes in (schedule, *valid_schedules) for s, _ in changes}
+            steps.update((start_step, *(stop for _, stop in skipped_steps)))
+            for checked_step in sorted(s for s in steps if start_step <= s < stop_step):
                 value = get_scheduled_value(*schedule, checked_step)
-                saved_value = get_scheduled_value(*saved_schedule, checked_step)
-                if value != saved_value:
+                values = [get_scheduled_value(*valid, checked_step) for valid in valid_schedules]
+                is_skipped = any(start <= checked_step < stop for start, stop in skipped_steps)
+                if value not in values and not is_skipped:
                     raise ConfigurationError(
                         f"the schedule of {name} rewrites consumed steps: it has {value:.15g} at "
-                        f"step {checked_step}, which ran with {saved_value:.15g}. Keep the values "
+                        f"step {checked_step}, which ran with {values[0]:.15g}. Keep the values "
                         f"before step {step}, where the checkpoint resumes"
                     )
 
