@@ -224,7 +224,8 @@ class Job:
         if any(list(result.batches) != numbers for result in results):
             raise oracle.ViolationError("ranks disagree", [list(r.batches) for r in results])
         oracle.check_empty("consumed steps arrived", [n for n in numbers if n < state.step_count])
-        for number in range(state.step_count, max(numbers, default=-1) + 1):
+        saved_steps = [saved.step for saved in results[0].checkpoints]  # They can follow skips.
+        for number in range(state.step_count, max([max(numbers, default=-1) + 1, *saved_steps])):
             batches = [result.batches[number] for result in results if number in numbers]
             items = sorted(item for batch in batches for item in list_items(batch))
             may_be_short = all(batch.is_last_in_epoch for batch in batches)
