@@ -11,6 +11,8 @@ python -m tests.promises campaign OUTPUT_DIRECTORY  # Five jobs on two stores, 2
 python -m tests.promises campaign OUTPUT_DIRECTORY --relayed --fault-seconds 400  # 66 to 72 workers
 python -m tests.promises.program_campaign OUTPUT_DIRECTORY  # Arguments that change during a job
 python -m tests.promises.lifecycles OUTPUT_DIRECTORY  # Kills with skips, rebuilds, takedowns and forks
+python -m tests.promises.schedules 0 300            # Skips with schedules, token versions and job ends
+python -m tests.promises.rebuilds 0 120             # Rows that move between files, and damaged indexes
 python -m tests.promises.file_variations 0 100      # Rows and tokens against json and pyarrow
 python -m tests.promises --help                     # The commands for several machines
 ```
@@ -18,8 +20,8 @@ python -m tests.promises --help                     # The commands for several m
 ## Promises
 
 The last column has violation or fault names. "Direct" means that a script tried it once,
-outside the test suite. "Programs" is `program_campaign`, "files" is `file_variations`, and "lifecycles" is
-`lifecycles`. Promises 50 and 71 ended with the row cache.
+outside the test suite. "Programs" is `program_campaign`, "files" is `file_variations`, and "lifecycles",
+"schedules" and "rebuilds" are those packages. Promises 50 and 71 ended with the row cache.
 
 | | Promise | Checked by |
 |---|---|---|
@@ -106,17 +108,28 @@ outside the test suite. "Programs" is `program_campaign`, "files" is `file_varia
 | 83 | Exclusions apply to every source and build with those rows, or the run is refused. An excluded file's appended rows are excluded too. | Lifecycles: `excluded_row_delivered`, `gap`; compiled lists direct |
 | 84 | A job stays on its build when the index is rebuilt under it. | Lifecycles: `content`, `step_equality` |
 | 85 | A takedown leaves none of the file's text in any build or checkpoint location. A running job that excludes the file continues; another raises `DataError`. | Lifecycles: `erased_text_remains`, `unexpected_error`; the error direct |
-| 86 | A read-ahead that fails during an outage is read again. | Lifecycles: `fail_read_ahead` |
+| 86 | A read-ahead that fails during an outage is read again. Only a wait of `retry_timeout_seconds` raises. | Lifecycles: `fail_read_ahead` |
 | 87 | If one rank's constructor raises, all ranks exit with that cause within 30 s, and the job is unchanged. | Lifecycles: `launch_error`, `resume` |
 | 88 | `show --row` uses the job's build, and a deleted original raises `DataError` even with a subset. | Direct |
 | 89 | A takedown of single rows erases them from the copy and from bad-row messages, while the job runs. | Direct |
+| 90 | Adding or removing a schedule entry changes no earlier step, even while skips are pending. | Schedules: `step_equality`; with kills, lifecycles: `gap`, `skipped_row_delivered` |
+| 91 | A job ends with its `ends_job` source, and stays ended at a resume. | Schedules: `gap`, `step_equality` |
+| 92 | `dropped_row_ids` has each dropped row once, also if skips end the epoch. | Schedules: `drop_last`, `gap` |
+| 93 | A skipped row stays withheld under another transform version. It is listed as `dropped` only if it lost tokens. | Schedules: `skipped_row_delivered`, `bad_row_list` |
+| 94 | A cancel restores the skipped rows, unless changed settings had taken effect. | Schedules: `gap`, `step_numbers` |
+| 95 | `next_token_id` and the shifted labels have the row's next token, with its mask. | Schedules, programs, lifecycles: `next_token`, `labels` |
+| 96 | After a merge, split, reshard or conversion, no row changes its subset and no excluded row returns. Unchanged files are not refused. | Rebuilds: `subset_leak`, `excluded_row_delivered`, `needless_refusal` |
+| 97 | A rebuild over a damaged root or file table keeps all identities, and jobs continue on that build. | Rebuilds; lifecycles |
+| 98 | An edit of the same size is noticed on an HTTP server without ETags. | Rebuilds: `content` |
+| 99 | A rank that arrives after its launch has failed raises with the cause, and the next launch starts. | Lifecycles: `fail_before_late_rank`; a retry in the same processes direct |
+| 100 | A takedown follows moved rows, and survives damage to the index. | Direct |
 
 The project also promises the following, which only its own tests check:
 
 - The refusals of ambiguous directories, lost checkpoint locations, undone rollbacks, renamed sources,
   impossible replays of skips and launcher environments that would repeat rows.
 - Table manifests; token file headers; stall reports; hedging; interrupted and distributed indexing; MDS and WebDataset.
-- Packed fields and `PackedCollator`; the output of `plan` and `status`.
+- `PackedCollator` apart from its shifted labels; the output of `plan` and `status`.
 - A plain callable's fallback to the trainer; a second worker's check of a bad row; what retention keeps for
   an older model; the waits of `close()`; redaction; credential renewal.
 - The trainer integrations, and that indexes and checkpoints of 0.1 and 503a2e6 keep their order.
@@ -418,13 +431,97 @@ A second reviewer found the changes for seeds 31814 and 1183 sound, and these ga
 | Outage launches omit unpicklable results, whose second read can raise after the store has recovered. | Fixed. The trainer keeps the step, repeats the read after each step that it takes, and raises only if the consumer waited during a whole attempt. The launches have those results again. |
 | `merge_fragments` and the model's `has_rest` merge skipped offsets across token versions. After skips of `[0, 6)` of 8 tokens and `[6, 10)` of 10, neither lists the row as dropped. | Both count the coverage per version. A row is listed unless one version was skipped completely. |
 
+## The check of deferred skips and moved rows
+
+The sequential model had shared the product's faults in schedules, and now takes from the product the step from which a
+skip is withheld. So `schedules` has no model. Each launch of a job of about 30 steps runs to the end, and the next
+starts from a random checkpoint. It must repeat the previous launch up to the first changed setting. `rebuilds` identifies
+a row by its text, and remembers the subset in which each row first arrived. A model that wrote none of the source
+wrote and ran both.
+
+### Findings
+
+| Finding | Found by | Outcome |
+|---|---|---|
+| A skip from a checkpoint that predates a schedule entry reordered the later steps, although the arguments were those that had delivered them. It could not be cancelled either. | Schedules 61, 368 | Fixed |
+| A skip that was repeated at an ancestor changed steps before the first new entry. | Schedules 455 | Fixed. It was first mistaken for weights that apply early. |
+| A row whose whole rest was skipped was listed as `dropped` under the next transform version. | Schedules 18 | Fixed |
+| After skips ended an epoch, a resume with another batch size reported dropped rows again, and delivered some of them. | Schedules 178 | Fixed |
+| If skips covered all remaining steps and an entry was added, the dropped rows were never reported. | Schedules 781 | Fixed |
+| A takedown of a row that had moved to another file left its text in the earlier build, without a warning. | Direct | Fixed |
+| A rebuild restored erased rows if `exactstream-tombstones` was lost, and left their text in sidecars if it was damaged. | Direct | Fixed |
+| Once a checkpoint followed an epoch's skipped steps, a schedule entry at one of them was refused as consumed. | `tests.histories` 2305, 2393 | Fixed |
+| Rows `[1::10]` of a deleted file of 4,000 rows were not found in a new file, so a subset was not refused. After row 256, the sample has no odd index. | Direct | **Open.** The manual now promises only a random tenth, which 6 of 6 trials found. |
+| With a weight entry after a mixture's end, a skip of its last step cannot be cancelled at the final checkpoint. Its rows stay withheld. | Schedules 977, 1089 | **Open** |
+
+Seeds 0 to 1,519 of `schedules` ran while these were fixed, and repeated no row. 500 jobs of `rebuilds` found no fault. Views of
+delivered arrays stayed intact through later steps and `close()`, with 300 files and rows of long-tailed sizes.
+
+The check itself was wrong several times. It forbade a skipped token as `next_token_id`, although the other steps must keep
+their contents. It did not count as changes an entry that repeats a value, a run without a step, or an undone cancel. It forbade the refusal
+of a converted file with excluded rows. It expected ranks to learn of an error while rank 0 was paused. The fault histories reported
+the 42 rows of two skipped steps as a gap, because these followed the epoch's last delivered batch. One late rank, in lifecycle
+510, ended while it was stopped, before it wrote anything. Its shell had just exited, which can send SIGHUP; it did not recur.
+
+### Review of the changed tests
+
+Every test function that changed after commit 077578f was compared, and so were the oracles. No limit, timing, workload or
+seed of that commit's fault tests was relaxed.
+
+| Change | Judgment |
+|---|---|
+| A simulated run chooses the step from which it withholds a skip. | Sound: a new check finds a late choice. Only `schedules` and `test_skip_schedules.py` find an early one. |
+| The model checks a whole round, defers skips, keeps a job ended and counts skipped tokens per version. | They follow the manual. The model shared the third finding. |
+| A history's rebuild also reshards a fork. | Each operation has its own generator, so the seeds keep their histories. |
+| The test of damaged objects omits the backup and the samples. | No reader opens them, and the rebuild tests damage both. |
+| `test_prefetch_fills_up_to_its_limits` has 1.25 times the `max_bytes`. | The budget now counts blocks 1.25 times. Both row bounds are kept. |
+| The checkpoint of an epoch's last batch follows its skipped steps. | A changed promise, with an upgrade step. `step_numbers` now fails if a checkpoint passes a step that was not skipped. |
+| The hedge delays, the start delay of large jobs, and a sequence's last target | These mechanisms changed or are gone. The remaining tests assert exact values. |
+| The read error's injection and mutation moved with the code. | The mutation is still detected. |
+| The new `test_outages.py` now fails only reads of the copy, and for a fixed time, because retries no longer stop. | Narrower than its first version. Those first tests also pass if all index reads fail, for twice as long. |
+| A history's steps extend to its checkpoint's step (seed 2134). | Right: it had generated a schedule that rewrote a delivered step. The tokens of a wrongly passed step would still be missing. |
+
+### Results on commit ec9b621
+
+The eight commands above ran with the same seeds from an unchanged copy, with `schedules 0 300` and `rebuilds 0 120`. The
+32-core machine had a load of about 150. The lifecycles have new faults, so their seeds give other jobs than before.
+
+| Campaign | Checked | Failures |
+|---|---|---|
+| Faults | 10 jobs, 229 runs, 179 faults of 23 kinds, 636,993 rows or sequences, 4,710 checkpoints | 0 |
+| `--relayed` | 11 runs, 8 faults, 313 checkpoints | 0 |
+| Lifecycles | 60 jobs, 745 launches, 624 skipped steps, 85 schedule entries, 88 late ranks, 38 damaged indexes, 59 takedowns, 39 outages | 0 |
+| Programs | 100, with 91 rollbacks, 84 forks and 115 exclusions | 0 |
+| Schedules | 300 jobs, 3,000 launches, 1,947 skipped steps, 23,409 compared steps | 0 |
+| Rebuilds | 120 jobs, 720 builds, 172 damaged indexes | 0 |
+| Files | 40 corpora of rows, and 40 of token files | 0 |
+| `tests.faults.campaign` | 70 jobs, 894 runs, 708 faults, 1,491,840 rows | 0 |
+| Simulator | 10,000 schedules, 53,684 faults | 0 |
+| Histories | 400, with 3,651 runs | 0 |
+
+The direct checks of this section ran again too. Both open findings still reproduce.
+
+The same commands had run on 58a6cf6, before the last fix. They found the refused schedule entry, history 2134 and the false gap.
+`--relayed` failed there without injecting a fault: with all campaigns at once, three launches in a row exceeded
+`peer_seconds=12`. It passed unchanged once the others had ended. On ec9b621, it ran before the two fault campaigns, the
+lifecycles and the programs.
+
+### The same commit on nine machines
+
+The machines, jobs and faults were those of commit 7639184, with a pause of 19 s. The lifecycles also had 7 schedule entries
+and 6 damaged indexes. The 88 runs delivered 700,140 rows or sequences and saved 5,706 checkpoints, through 17 rollbacks,
+5 takedowns, 12 rebuilds and 3 forks. There was no violation, and none in an equal check of 58a6cf6.
+
+All 105 other workers had raised about 22 s after rank 0's machine lost power. No worker raised during the partitions or the power
+loss of MinIO, and all 48 workers of the paused runs that were taken over raised `RunSupersededError`.
+
 ## Not covered
 
 The histories have no `ends_job`, endless source, `after_batch` or batched transform, and no launch
 with several relays, which takes more than 4,096 workers. `state_dict` jobs ran on one machine only.
 No machine was replaced and no clock was skewed. The trainer integrations, distributed indexing and
 stores other than MinIO and the local file system have only their own tests. Programs lose steps
-after a checkpoint, but no process of theirs is killed. Lifecycles have no schedules, undone rollbacks or changed
+after a checkpoint, but no process of theirs is killed. Lifecycles have no weight schedules, undone rollbacks or changed
 transforms, and do not observe whether a resume used its resume blocks. The simulator reads no shuffled copy.
 The direct checks of promises 27 to 75 were not repeated for index 3.
 
