@@ -100,3 +100,65 @@ separation would remove a state, but a remote block's second read would then sta
 
 The first version of the local path also served reads by row ID from object stores. That gave a corrupt response a
 third attempt, and requested a block's columns one after another. An existing test found the first.
+
+## After all changes
+
+Three alternated runs at half scale, 16 cases at once on 32 virtual cores. The data path is the same in both commits.
+
+### ec9b621, otherwise idle
+
+Thousand rows per CPU second, on one core
+
+| Files | exactstream | 503a2e6 | 925260f | d279589 | Roofline | Fastest peer | Peer | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| jsonl 16KB | 40.5 (37.4-45.8) | 39.5 (39.5-40.4) | 50.3 (46.1-52.9) | 39.2 (31.1-40.8) | 108 (90.4-115) | 24.3 (23.6-29) | datasets | 1.67x |
+| jsonl.gz 16KB | 36.6 (32.4-39.1) | 22.5 (22.3-27.7) | 21.7 (15.3-22.5) | 18.3 (14-18.7) | 34.3 (31.4-36.8) | 8.75 (7.95-8.75) | datasets | 4.19x |
+| jsonl.zst 16KB | 35.5 (25-38.4) | 24.1 (24-25.9) | 23 (22.7-30.3) | 23.5 (17.3-24.4) | 24.8 (23.4-30.1) | 12.9 (8.24-13.8) | datasets | 2.75x |
+| parquet 16KB | 21.8 (21.5-22.6) | 14.5 (14.1-16.1) | 24.9 (24.1-28.3) | 25.8 (22.1-27.2) | 25.5 (20.8-26.5) | 15 (13.9-16.5) | datasets | 1.46x |
+| arrow 16KB | 45 (40.5-45.2) | 29.5 (27.8-37.7) | 46.1 (40.7-57.3) | 52.6 (40.6-55.1) | 144 (141-146) | 72.9 (71.4-74.3) | litdata | 0.62x |
+| jsonl 500B | 291 (291-315) | 237 (235-309) | 257 (252-304) | 279 (208-284) | 1,405 (1,109-1,499) | 350 (348-389) | datasets | 0.83x |
+| jsonl.gz 500B | 312 (272-363) | 241 (149-276) | 191 (178-203) | 180 (166-196) | 591 (556-798) | 196 (156-204) | datasets | 1.59x |
+| jsonl.zst 500B | 303 (290-344) | 220 (219-234) | 228 (208-228) | 215 (195-245) | 706 (697-858) | 274 (208-275) | datasets | 1.10x |
+| parquet 500B | 222 (214-319) | 199 (192-252) | 215 (208-225) | 163 (109-173) | 449 (294-578) | 247 (238-275) | datasets | 0.90x |
+| arrow 500B | 315 (298-333) | 223 (207-277) | 273 (187-294) | 259 (177-277) | 1,578 (1,042-1,601) | 632 (546-698) | datasets | 0.50x |
+| jsonl+filter 16KB | 22.8 (20.9-24.1) | 25 (21.6-26.6) | 51.1 (50.5-53.9) | 38.8 (31.2-39.5) | 104 (103-113) | 26.4 (24.7-30.3) | datasets | 0.86x |
+| jsonl+filter 500B | 137 (134-154) | 122 (116-130) | 238 (216-251) | 225 (197-243) | 1,196 (1,033-1,448) | 335 (322-366) | datasets | 0.41x |
+| Geometric mean of our ratios | 1.00x | 1.28x | 1.03x | 1.11x | 0.40x | 1.12x |
+
+Million packed tokens/s on one core
+
+| Files | exactstream | Compared with | Ratio | Compared with | Ratio | Compared with | Ratio | Compared with | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| parquet, 4000 tokens a row | 66.9 (65-73.1) | 503a2e6 55.2 (42.2-59.2) | 1.21x | 925260f 21.5 (17-25.6) | 3.12x | d279589 19.6 (17.4-24.3) | 3.41x | zephon 17 (14.9-18.4) | 3.94x |
+| flat uint16, 1000 tokens a row | 104 (99.9-106) | 503a2e6 77 (73.9-89.7) | 1.35x |
+| flat uint16, copied, 1000 tokens a row | 143 (141-165) | 503a2e6 121 (109-132) | 1.19x |
+| flat uint16, 125 tokens a row | 53.7 (52.3-63.8) | 503a2e6 37.8 (33.9-45.5) | 1.42x |
+
+### fa17ac2, partly beside tests and the corpus preparation
+
+Thousand rows per CPU second, on one core
+
+| Files | exactstream | 503a2e6 | 925260f | d279589 | Roofline | Fastest peer | Peer | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| jsonl 16KB | 42.6 (42-47.2) | 40.3 (38-43.5) | 48.9 (41.1-55.1) | 32.5 (31.3-37.7) | 103 (80.6-105) | 27.4 (27.3-31.3) | datasets | 1.56x |
+| jsonl.gz 16KB | 38.7 (36.4-39.1) | 29.8 (21.2-31.4) | 20.6 (19.6-21.9) | 18.2 (17.1-18.9) | 32.3 (30-33.9) | 8.04 (7.54-9.23) | datasets | 4.82x |
+| jsonl.zst 16KB | 27.3 (26.7-35.9) | 21.7 (21.1-29.1) | 26.2 (24.3-31) | 23.5 (20.2-23.9) | 42.2 (39.6-42.3) | 14.1 (8.31-14.3) | datasets | 1.93x |
+| parquet 16KB | 24 (23-24.9) | 14.6 (12.1-14.8) | 24.6 (23.6-25) | 25.4 (23.6-27.3) | 23.1 (19.7-27.1) | 12.7 (10.8-13.7) | datasets | 1.89x |
+| arrow 16KB | 42 (39.8-44.2) | 33 (32.5-33.7) | 47.2 (33.8-47.7) | 43.8 (32-52.6) | 138 (136-143) | 83.9 (82.8-105) | litdata | 0.50x |
+| jsonl 500B | 265 (258-331) | 249 (225-301) | 298 (280-343) | 271 (256-308) | 1,494 (1,243-1,537) | 438 (350-490) | datasets | 0.61x |
+| jsonl.gz 500B | 312 (289-362) | 230 (179-268) | 219 (183-221) | 201 (182-217) | 718 (647-718) | 199 (167-209) | datasets | 1.57x |
+| jsonl.zst 500B | 365 (290-377) | 243 (210-246) | 307 (257-331) | 247 (188-267) | 785 (410-924) | 243 (204-266) | datasets | 1.51x |
+| parquet 500B | 269 (258-270) | 204 (188-228) | 215 (204-223) | 161 (153-188) | 462 (441-509) | 258 (247-338) | datasets | 1.04x |
+| arrow 500B | 246 (245-288) | 259 (231-309) | 321 (247-331) | 271 (246-287) | 1,545 (1,498-1,685) | 547 (434-736) | datasets | 0.45x |
+| jsonl+filter 16KB | 20.6 (20.3-21.4) | 20.5 (18.6-22.2) | 48.2 (45.4-52) | 39.1 (34.1-41.5) | 116 (77.6-118) | 29.8 (25.4-32.2) | datasets | 0.69x |
+| jsonl+filter 500B | 143 (141-159) | 131 (108-140) | 254 (197-320) | 210 (185-264) | 1,019 (869-1,255) | 407 (380-413) | datasets | 0.35x |
+| Geometric mean of our ratios | 1.00x | 1.22x | 0.95x | 1.11x | 0.38x | 1.07x |
+
+Million packed tokens/s on one core
+
+| Files | exactstream | Compared with | Ratio | Compared with | Ratio | Compared with | Ratio | Compared with | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| parquet, 4000 tokens a row | 73.4 (53.2-80.7) | 503a2e6 56.1 (52.1-59) | 1.31x | 925260f 21.5 (19-27.5) | 3.41x | d279589 25.5 (23-28.7) | 2.87x | zephon 17 (15.3-18.8) | 4.32x |
+| flat uint16, 1000 tokens a row | 133 (74.4-153) | 503a2e6 100 (53.5-150) | 1.33x |
+| flat uint16, copied, 1000 tokens a row | 102 (72.3-172) | 503a2e6 123 (58.4-155) | 0.83x |
+| flat uint16, 125 tokens a row | 42.7 (29.8-67) | 503a2e6 42.6 (16.3-57.1) | 1.00x |
