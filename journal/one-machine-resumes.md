@@ -133,3 +133,14 @@ per split. A first request that covers the replay, or a replay beside the first 
 
 A short run at fda41d6, on a contended host with 12 GB, once waited 1,167 ms at a resume's second step. The first five steps have been planned
 together since, and the wait did not recur here. Its cause was not confirmed.
+
+## Alternated with 503a2e6 at 58a6cf6
+
+Launches `32:26 24:22 32:22 24:22 32:22 24:22 32:22`, slow store, 45 GB, all exact. 503a2e6 took at most four steps in a launch and never saved,
+so all its launches were first ones. Each lost 20 to 24 s before its kill. The virtual CPUs waited 440 s for the host's during the rows
+jobs and 1,117 s during the packed ones. That may explain the slow launches, but it was not recorded by launch.
+
+| 58a6cf6 | Lost time, s | Stall, % | Longest wait, ms |
+|---|---|---|---|
+| Rows | 4.02, 4.11, 4.20, 4.17, 4.06, 4.00, 5.67 | 0.08, 0.06, 0.07, 0.05, 0.08, 0.15, 1.36 | 2, 1, 1, 1, 1, 5, 43 |
+| Packed | 8.48, 6.27, 5.66, 4.38, 4.85, 4.86, 4.71 | 2.26, 1.36, 0.47, 0.11, 0.11, 0.09, 0.09 | 224, 124, 8, 5, 3, 1, 1 |

@@ -94,3 +94,9 @@ The cost is that `checkpoint.step` exceeds `batch.step + 1` there, and that a ca
 A cancel cannot remove a skip whose rows the checkpoint already withholds. A cursor is a prefix of its split and passes a
 withheld row like an excluded one, and in seed 189 the job had even ended. Delivering only the rows still ahead would
 cancel an unknown part, so the rollback keeps the skip and warns.
+
+## Schedule entries at skipped steps
+
+Once an epoch's last checkpoint lay after its skipped steps, an entry at `batch.step + 1` was refused as a rewrite of consumed steps
+(history seeds 2305 and 2393). The check now ignores the checkpoint's skipped steps. Later checkpoints forget those skips, so it also
+accepts a value that the schedule of a later run had.
