@@ -535,3 +535,9 @@ timeouts are unchanged.
 
 An independent check of that change showed that a worker killed by SIGSEGV before a fault went
 unnoticed. It now fails the test. A relaunch still accepts any `CoordinationError` as a timeout.
+
+A second review found that the corrected oracle accepted the skips of unrelated rollbacks; it now takes only those that the run can inherit,
+and the fault campaign passed with it. Two false reports remain possible: `gap` if skips end the final epoch, and `round_order` for skips with `drop_last`.
+
+The relayed timeout is no regression. Side by side on four busy cores, the first launch exceeded `peer_seconds=12` in five of five
+runs at 077578f, and in three of five at a066cd0.

@@ -3,6 +3,7 @@
 from itertools import count, islice
 
 from tests.promises import corpus, row_checks
+from tests.promises.history import get_checkpoint_id, list_applicable_rollbacks
 
 FAULT_ERROR_TYPES = {
     "CheckpointError",
@@ -12,10 +13,6 @@ FAULT_ERROR_TYPES = {
     "RunSupersededError",
     "StorageError",
 }
-
-
-def get_checkpoint_id(checkpoint):
-    return checkpoint.checkpoint_id if checkpoint else None
 
 
 def check_step_numbers(history):
@@ -33,18 +30,6 @@ def check_step_numbers(history):
                 yield "step_numbers", f"{run}: a checkpoint passes a step that was not skipped"
             if worker.end and len(steps) != len(run.batches):
                 yield "batch_count", f"{run}: rank {worker.start.rank} ended before the others"
-
-
-def list_applicable_rollbacks(history, run):
-    """Return the rollbacks whose skips `run` certainly inherits, and those that it may inherit."""
-    certain, possible = list_applicable_rollbacks(history, run.parent) if run.parent else ([], [])
-    for rollback in history.rollbacks:
-        if rollback.checkpoint_id == get_checkpoint_id(run.resumed):
-            if history.is_before(rollback.time, run.start_time):
-                certain.append(rollback)
-            if not history.is_before(run.join_time, rollback.start_time):
-                possible.append(rollback)
-    return certain, possible
 
 
 def list_steps(first_step, step_count, rollbacks):

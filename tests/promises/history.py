@@ -129,3 +129,19 @@ class History:
 def read_history(record_directory, clock_tolerance=0.0):
     reference_logs = records.read_logs(record_directory / "reference")
     return History(records.read_logs(record_directory), reference_logs, clock_tolerance)
+
+
+def list_applicable_rollbacks(history, run):
+    """Return the rollbacks whose skips `run` certainly inherits, and those that it may inherit."""
+    certain, possible = list_applicable_rollbacks(history, run.parent) if run.parent else ([], [])
+    for rollback in history.rollbacks:
+        if rollback.checkpoint_id == get_checkpoint_id(run.resumed):
+            if history.is_before(rollback.time, run.start_time):
+                certain.append(rollback)
+            if not history.is_before(run.join_time, rollback.start_time):
+                possible.append(rollback)
+    return certain, possible
+
+
+def get_checkpoint_id(checkpoint):
+    return checkpoint.checkpoint_id if checkpoint else None

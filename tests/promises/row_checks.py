@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from itertools import count, pairwise, takewhile
 
 from tests.promises import corpus
+from tests.promises.history import list_applicable_rollbacks
 
 
 def list_token_ranges(item):
@@ -186,7 +187,8 @@ def check_round_order(tally, batches):
 
 def iterate_skipped_row_ids(history, run, first_step, epoch):
     """Yield the rows of `epoch` in the consecutive skipped steps from `first_step` on."""
-    skipped_steps = {step for rollback in history.rollbacks for step in rollback.skipped_steps}
+    _, rollbacks = list_applicable_rollbacks(history, run)
+    skipped_steps = {step for rollback in rollbacks for step in rollback.skipped_steps}
     skipped_steps -= run.batches.keys()
     for step in takewhile(skipped_steps.__contains__, count(first_step)):
         for batch in history.find_batches(run, step) or ():
