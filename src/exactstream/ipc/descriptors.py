@@ -6,6 +6,8 @@ import weakref
 from contextlib import suppress
 from typing import Protocol
 
+_USUAL_SOFT_LIMIT = 1024
+
 
 class HasDescriptor(Protocol):
     def fileno(self) -> int:
@@ -21,7 +23,13 @@ def raise_descriptor_limit(descriptor_count: int) -> None:
     if hard_limit != resource.RLIM_INFINITY:
         descriptor_count = min(descriptor_count, hard_limit)
     if soft_limit != resource.RLIM_INFINITY and soft_limit < descriptor_count:
-        resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_count, hard_limit))
+        with suppress(ValueError, OSError):  # macOS has a maximum below its infinite hard limit.
+            resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_count, hard_limit))
+
+
+def reserve_descriptors(descriptor_count: int) -> None:
+    """Allow `descriptor_count` open files in addition to those of the usual soft limit."""
+    raise_descriptor_limit(_USUAL_SOFT_LIMIT + descriptor_count)
 
 
 def close_in_forks(private_socket: HasDescriptor) -> None:

@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 
 from exactstream.errors import ExactStreamError
 from exactstream.ipc.child_process import ChildProcess
+from exactstream.ipc.descriptors import reserve_descriptors
 from exactstream.ipc.rpc import Link, LinkClosedError
 
 Task = TypeVar("Task")
@@ -53,6 +54,7 @@ def map_in_processes(
         else:
             selector.unregister(link.socket)
 
+    reserve_descriptors(2 * process_count)  # A link and an exit pipe for each.
     with selectors.DefaultSelector() as selector, ExitStack() as processes:
         for _ in range(process_count):
             process = ChildProcess(f"{__name__}:serve_tasks", _ENVIRONMENT)

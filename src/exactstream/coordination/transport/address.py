@@ -16,7 +16,7 @@ from typing import Annotated
 import msgspec
 
 from exactstream.errors import ConfigurationError
-from exactstream.ipc.descriptors import close_in_forks, raise_descriptor_limit
+from exactstream.ipc.descriptors import close_in_forks, reserve_descriptors
 
 _PORT_COUNT = 16  # From EXACTSTREAM_PORT on, since each open loader has a coordinator.
 _SPARE_CONNECTION_COUNT = 64
@@ -55,7 +55,7 @@ def open_listening_socket(worker_count: int) -> socket.socket:
     Raises:
         ConfigurationError: No port is free, or the limit of open files is below `worker_count`.
     """
-    _raise_descriptor_limit(worker_count)
+    reserve_worker_descriptors(worker_count)
     host, port_text = _get_configured_host(), os.environ.get("EXACTSTREAM_PORT") or "0"
     if not port_text.isdecimal() or int(port_text) > 65536 - _PORT_COUNT:
         raise ConfigurationError(f"EXACTSTREAM_PORT must be a port number, got {port_text!r}")
@@ -79,15 +79,15 @@ def open_listening_socket(worker_count: int) -> socket.socket:
     raise ConfigurationError(f"{len(ports)} ports from EXACTSTREAM_PORT={port_text} on are in use")
 
 
-def _raise_descriptor_limit(worker_count: int) -> None:
+def reserve_worker_descriptors(worker_count: int) -> None:
+    """Raise the limit of open files in this process, and in the relays that it starts later."""
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     if 0 <= hard_limit < get_backlog(worker_count):
         raise ConfigurationError(
             f"rank 0 needs a socket for each of {worker_count} workers, but its limit of open "
             f"files (ulimit -Hn) is {hard_limit}"
         )
-    with suppress(ValueError, OSError):
-        raise_descriptor_limit(6 * get_backlog(worker_count) + 1024)
+    reserve_descriptors(6 * get_backlog(worker_count))
 
 
 def _get_configured_host() -> str:

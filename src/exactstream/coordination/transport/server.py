@@ -15,7 +15,7 @@ from exactstream.coordination.channel import Connection, get_idle_timeout_second
 from exactstream.coordination.coordinator import Coordinator
 from exactstream.coordination.membership import Member
 from exactstream.coordination.messages import RunSettings
-from exactstream.coordination.transport.address import get_backlog
+from exactstream.coordination.transport.address import get_backlog, reserve_worker_descriptors
 from exactstream.coordination.transport.clock import RunningClock
 from exactstream.coordination.transport.framing import (
     HANGUP_REASON,
@@ -86,6 +86,7 @@ class CoordinatorServer:
 
     async def accept_workers(self, listening_socket: socket.socket) -> None:
         """Serve `listening_socket` until cancelled."""
+        reserve_worker_descriptors(self._settings.worker_count)
         if not self._relay_count:
             self._is_direct.set()
         await asyncio.gather(

@@ -1,0 +1,14 @@
+# A launch of 1,024 workers hung at the usual limit of open files
+
+**Found by** a model acting as the tester for scale. With `ulimit -Sn 1024`, `accept` failed with `EMFILE` for the last
+workers, and all waited for `join_seconds`.
+
+**Cause.** Rank 0 raised its own soft limit, but only after it had started the coordinator process.
+
+**Fix.** The process that serves the listening socket raises its limit itself, before it starts any relay. Two more processes
+hold descriptors in proportion to a count, and now raise theirs: the worker that polls the address for its machine, and the
+parent of a process pool. The other local leaders serve one follower at a time.
+
+**Cost.** One training process per machine has a higher soft limit.
+
+**Tests.** `tests/coordination/test_descriptor_limit.py`.
