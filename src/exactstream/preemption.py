@@ -1,6 +1,8 @@
 """Turns a termination signal on any rank into a stop of all ranks after the same step."""
 
+import os
 import signal
+import threading
 from collections.abc import Iterable
 from contextlib import ExitStack
 from types import FrameType, TracebackType
@@ -19,7 +21,8 @@ class PreemptionMonitor:
 
     Args:
         loader: A signal to any one of its workers stops all of them after the same step.
-        signals: The signal numbers. Their previous handlers are restored after the block.
+        signals: The signal numbers. Their previous handlers are restored after the block, and in
+            a process that is forked inside it.
 
     Example:
         with loader, PreemptionMonitor(loader) as monitor:
@@ -39,8 +42,9 @@ class PreemptionMonitor:
     def __enter__(self) -> Self:
         with ExitStack() as cleanup:
             for number in self._signals:
-                previous_handler = signal.signal(number, self._handle_signal)
-                cleanup.callback(signal.signal, number, previous_handler or signal.SIG_DFL)
+                handler = _StopHandler(self._loader, number)
+                signal.signal(number, handler)
+                cleanup.callback(signal.signal, number, handler.previous_handler)
             self._cleanup = cleanup.pop_all()
         return self
 
@@ -69,5 +73,39 @@ class PreemptionMonitor:
         self.is_stopping = self._loader.should_stop(batch)
         return self.is_stopping
 
-    def _handle_signal(self, number: int, frame: FrameType | None) -> None:
+
+class _StopHandler:
+    def __init__(self, loader: Loader, signal_number: int) -> None:
+        self.previous_handler = signal.getsignal(signal_number) or signal.SIG_DFL
+        self._loader = loader
+
+    def __call__(self, signal_number: int, frame: FrameType | None) -> None:
         self._loader.request_stop()
+
+
+_fork_state = threading.local()
+
+
+def _block_stop_signals() -> None:
+    """Python discards the signals that reach a fork before its `register_at_fork` functions run."""
+    numbers = [n for n in signal.valid_signals() if isinstance(signal.getsignal(n), _StopHandler)]
+    _fork_state.signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, numbers)
+
+
+def _restore_signal_mask() -> None:
+    signal.pthread_sigmask(signal.SIG_SETMASK, _fork_state.signal_mask)
+
+
+def _restore_handlers_in_fork() -> None:
+    """A fork cannot use the loader, so a `_StopHandler` would make it ignore the signal."""
+    for number in signal.valid_signals():
+        while isinstance(handler := signal.getsignal(number), _StopHandler):
+            signal.signal(number, handler.previous_handler)
+    _restore_signal_mask()
+
+
+os.register_at_fork(
+    before=_block_stop_signals,
+    after_in_parent=_restore_signal_mask,
+    after_in_child=_restore_handlers_in_fork,
+)

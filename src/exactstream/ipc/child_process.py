@@ -35,6 +35,12 @@ _PROGRAM = (
 # A child ends by SIGKILL, which would discard what a transform has printed to a buffer.
 _DEFAULT_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "PYTHONUNBUFFERED": "1"}
 
+# Another thread's fork would inherit the child's descriptors. `Popen` waits until one is closed.
+_fork_lock = threading.RLock()
+os.register_at_fork(
+    before=_fork_lock.acquire, after_in_parent=_fork_lock.release, after_in_child=_fork_lock.release
+)
+
 
 class ChildProcess:
     """Starts a process that calls a function with a `Link`, and does not wait for it.
@@ -55,7 +61,7 @@ class ChildProcess:
     """
 
     def __init__(self, target: str, default_environment: Mapping[str, str] | None = None) -> None:
-        with ExitStack() as parent_ends, ExitStack() as child_ends:
+        with _fork_lock, ExitStack() as parent_ends, ExitStack() as child_ends:
             parent_socket, child_socket = socket.socketpair()
             self.link = Link(parent_ends.enter_context(parent_socket))
             child_ends.enter_context(child_socket)

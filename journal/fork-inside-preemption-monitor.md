@@ -1,0 +1,13 @@
+# A fork inside `PreemptionMonitor` ignored SIGTERM
+
+**Found by** a model acting as a code reviewer. At exit, `multiprocessing` sends SIGTERM to its daemonic children and joins them,
+so the trainer never exited.
+
+**Cause.** The fork inherited the monitor's handler, which does nothing outside the loader's process.
+
+**Fix.** A fork gets the handlers that preceded the block, also under nested monitors. The signals are blocked during the fork,
+because Python discards one that arrives before the handlers are restored.
+
+**Cost.** A signal to the whole process group now ends such a fork, as it ends one that was started before the block.
+
+**Test.** `tests/coordination/test_forks.py::test_fork_inside_preemption_monitors_has_the_earlier_handlers`.
