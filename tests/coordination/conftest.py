@@ -31,6 +31,6 @@ def arguments(index_location, tmp_path):
 def start_worker(arguments):
     """A function that starts a `WorkerProcess`. All are killed after the test."""
     with ExitStack() as stack:
-        yield lambda program, **changes: stack.enter_context(
-            closing(WorkerProcess(program, arguments | changes))
+        yield lambda program, command_prefix=(), **changes: stack.enter_context(
+            closing(WorkerProcess(program, arguments | changes, command_prefix))
         )

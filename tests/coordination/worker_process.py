@@ -29,10 +29,11 @@ def wait_for_test():
 class WorkerProcess(subprocess.Popen):
     """Runs `program`, in which `arguments` holds those of a `Loader`."""
 
-    def __init__(self, program, arguments):
+    def __init__(self, program, arguments, command_prefix=()):
         source = f"{_PRELUDE}\narguments = {arguments!r}\n{dedent(program)}"
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-        super().__init__([sys.executable, "-c", source], **pipes, text=True, process_group=0)
+        command = [*command_prefix, sys.executable, "-c", source]
+        super().__init__(command, **pipes, text=True, process_group=0)
 
     def wait_until_blocked(self):
         assert self.stdout.readline() == "waiting\n"

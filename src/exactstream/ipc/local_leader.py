@@ -1,4 +1,4 @@
-"""Elects one of the processes of a machine that have the same key. Linux only.
+"""Elects one of the processes of a machine or container that have the same key. Linux only.
 
 The leader is the first to bind an abstract Unix socket, which leaves no file behind. The followers
 connect to it. Such a socket has no permissions, so both sides check the other's user.
@@ -9,6 +9,7 @@ import socket
 import struct
 import time
 from contextlib import ExitStack, suppress
+from pathlib import Path
 from typing import NamedTuple
 
 import xxhash
@@ -33,6 +34,8 @@ def elect_leader(key: bytes, *, delay_seconds: float = 0.0) -> Election:
         OSError: The leader accepts no connection or belongs to another user. The caller then does
             the leader's work for itself.
     """
+    # Containers can share abstract sockets, but neither their paths nor their lifetimes.
+    key += b"".join(bytes(Path("/proc/self/ns", name).readlink()) for name in ("mnt", "pid"))
     address = f"\0exactstream-{os.geteuid()}-{xxhash.xxh3_128_hexdigest(key)}"
     lead_time = time.monotonic() + delay_seconds
     while True:

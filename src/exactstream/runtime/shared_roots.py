@@ -5,12 +5,14 @@ them itself.
 """
 
 import os
+import re
 import socket
 import sys
 import threading
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import closing, suppress
+from pathlib import Path
 
 import msgspec
 
@@ -23,6 +25,8 @@ from exactstream.threads import map_requests
 _MIN_WORKER_COUNT = 9  # A smaller job's reads do not load a store.
 _IDLE_TIMEOUT_SECONDS = 2.0
 _WORKER_BYTES = 4
+# The variables that can change the server, account or directory to which a location refers.
+_LOCATION_VARIABLE = re.compile(r"(AWS|GOOGLE|AZURE|EXACTSTREAM_STORAGE)_.*|.*_PROXY|HOME", re.I)
 
 # A worker's n-th loader shares only with the n-th of the others: an index may be rebuilt between.
 _call_counts: Counter[tuple[str, int]] = Counter()
@@ -42,15 +46,22 @@ def read_shared_roots(
     objects = list(zip(locations, names or [ROOT_NAME] * len(locations), strict=True))
     is_remote = any("://" in str(location) for location in locations)
     if sys.platform == "linux" and is_remote and worker_count >= _MIN_WORKER_COUNT:
-        # Workers of one launch have one parent. Another job's equal URL may name another endpoint.
+        # Workers of one launch have one parent.
         identity = repr((os.getppid(), detect_run_id(), worker_count, objects))
         _call_counts[identity, worker] += 1
         key = os.fsencode(f"roots {identity} {_call_counts[identity, worker]}")
         with suppress(Exception):  # The caller's own read raises the error, if it persists.
+            key += _encode_storage_settings(options)
             if (election := elect_leader(key)).is_leader:
                 return _read_and_serve(election.socket, objects, options, worker)
             return _request_roots(election.socket, worker)
     return [None] * len(locations)
+
+
+def _encode_storage_settings(options: StorageOptions | None) -> bytes:
+    """Another job's equal location is another index if these differ. They include credentials."""
+    variables = sorted(item for item in os.environ.items() if _LOCATION_VARIABLE.fullmatch(item[0]))
+    return os.fsencode(repr((Path.cwd(), variables, vars(options or StorageOptions()))))
 
 
 def _request_roots(leader: socket.socket, worker: int) -> list[bytes]:

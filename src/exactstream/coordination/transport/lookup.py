@@ -8,11 +8,13 @@ import sys
 import time
 from collections.abc import Callable
 from contextlib import closing, suppress
+from functools import partial
 
 import msgspec
 
 from exactstream.coordination.transport.address import Address
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
+from exactstream.ipc.descriptors import reserve_descriptors
 from exactstream.ipc.local_leader import check_peer_user, elect_leader
 from exactstream.threads import DaemonThreadPool
 
@@ -21,6 +23,8 @@ _MAX_INTERVAL_SECONDS = 0.4
 _NEW_ADDRESS_SECONDS = 3.0
 # A leader is slow while its machine's workers import, and while their first reads load the store.
 _REPLY_SECONDS = 10.0
+_FOLLOWER_LISTINGS_PER_SECOND = 50  # Of a whole job, while the leaders find no new address.
+_MIN_FOLLOWER_POLL_SECONDS = 10.0
 
 
 class Backoff:
@@ -76,24 +80,33 @@ class SharedAddressLookup(AddressLookup):
     """The local leader polls the store, and its followers ask the leader.
 
     A follower that gets no answer in time polls the store itself once, and then asks again.
+
+    The leader may belong to another job, whose equal URL names another server. A follower therefore
+    uses only an address that is in its own store, and polls at long intervals itself.
     """
 
     def __init__(self, rendezvous: StoreRendezvous, worker_count: int) -> None:
         super().__init__(rendezvous.find_address, worker_count)
         identity = f"address {rendezvous.store.location} {rendezvous.key} {worker_count}"
-        # Workers of one launch have one parent. Another job's equal URL may name another endpoint.
-        identity += f" {os.getppid()}"
+        identity += f" {os.getppid()}"  # Workers of one launch have one parent.
+        self._rendezvous = rendezvous
+        self._worker_count = worker_count
+        self._poll_time = time.monotonic()
         self._election_key = os.fsencode(identity)
         self._server: asyncio.Server | None = None
 
     async def find_address(self, known_token: str) -> Address | None:
-        if sys.platform == "linux" and not self._server:
+        seconds = _MIN_FOLLOWER_POLL_SECONDS + self._worker_count / _FOLLOWER_LISTINGS_PER_SECOND
+        is_poll_due = time.monotonic() - self._poll_time > seconds
+        if sys.platform == "linux" and not (self._server or is_poll_due):
             with suppress(OSError, ValueError, EOFError):
                 if not (election := elect_leader(self._election_key)).is_leader:
                     return await self._ask_leader(election.socket, known_token)
+                reserve_descriptors(self._worker_count)  # All workers may be on this machine.
                 self._server = await asyncio.start_unix_server(
                     self._answer_worker, sock=election.socket, backlog=socket.SOMAXCONN
                 )
+        self._poll_time = time.monotonic()
         return await super().find_address(known_token)
 
     def close(self) -> None:
@@ -108,6 +121,11 @@ class SharedAddressLookup(AddressLookup):
             async with asyncio.timeout(_REPLY_SECONDS):
                 reply = await reader.readline()
         address: Address | None = msgspec.json.decode(reply, type=Address | None)
+        if address and address.token != known_token:
+            future = self._thread.submit_task(partial(self._rendezvous.has_address, address))
+            if not await asyncio.wrap_future(future):
+                raise FileNotFoundError("the leader's address is not in this worker's store")
+            self._address = None  # This worker's own last result may be older.
         return address
 
     async def _answer_worker(

@@ -48,7 +48,7 @@ class StoreRendezvous(NamedTuple):
 
     Each address is the name of a new object, which workers find with one listing.
 
-    No worker reads an object: on a store that locks, such as a distributed MinIO, the reads of a
+    No worker polls an object: on a store that locks, such as a distributed MinIO, the reads of a
     few hundred polling workers keep a write to the same name from ever getting its lock. All
     methods block on storage.
     """
@@ -67,6 +67,14 @@ class StoreRendezvous(NamedTuple):
     def select_address(self, entries: list[AddressEntry]) -> Address | None:
         addresses = (entry.address for entry in entries if match_keys(entry.key, self.key))
         return max(addresses, key=lambda address: address.number, default=None)
+
+    def has_address(self, address: Address) -> bool:
+        """Return whether `address` is published under exactly `key`."""
+        try:
+            self.store.get_object_size(AddressEntry(self.key, address).format_name())
+        except FileNotFoundError:
+            return False
+        return True
 
     def list_entries(self) -> list[AddressEntry]:
         """Return the addresses under all keys."""
