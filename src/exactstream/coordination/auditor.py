@@ -253,7 +253,6 @@ class TransformAuditor:
             self._request_probe(worker, request, partial(self._add_outcomes, source, epoch, test))
 
     def _add_outcomes(self, source: str, epoch: int, test: RateTest, report: ProbeReport) -> None:
-        test.row_count += len(report.outcomes)
         test.bad_row_count += sum(outcome.error_type is not None for outcome in report.outcomes)
         test.example = test.example or report.example
         self._rate_request_counts[source] -= 1

@@ -258,7 +258,8 @@ class RowProcessor:
         sources, run_lengths = encode_runs(started.task.source_indices[offsets])
         row_ids = started.task.row_ids[offsets[run_lengths.cumsum() - 1]]
         for source, row_id in zip(sources.tolist(), row_ids.tolist(), strict=True):
-            self.classifiers[self._source_names[source]].suggest_good_row(row_id)
+            classifier = self.classifiers[self._source_names[source]]
+            classifier.suggest_good_row(row_id, self._source_epochs.item(source))
 
     def _classify_failures(
         self, started: _StartedTask, values: Any, failures: dict[int, Failure]

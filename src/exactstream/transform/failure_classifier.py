@@ -4,6 +4,7 @@ A known-good row is one that the transform has accepted. For an exception of a s
 is any row for which the filter has returned. See journal/bad-row-verdicts.md.
 """
 
+import logging
 import math
 import time
 from collections import Counter, deque
@@ -23,6 +24,7 @@ from exactstream.order.state import JobSettings, RowOutcome
 from exactstream.reading.source_rows import SourceRow, read_rows
 from exactstream.transform.caller import RowContext, RowKeys, TransformResult, TransformTask
 from exactstream.transform.executor import TransformPool
+from exactstream.transform.failure_rate import RANGE_LENGTH, RangeTest
 from exactstream.transform.failures import FILTERED, Failure, FailureKind, reclassify_quotation
 
 _FIRST_RETRY_SECONDS = 0.1
@@ -38,8 +40,13 @@ _MAX_GOOD_ROW_COUNT = 32
 _RECOVERY_CALL_COUNTS = [2**exponent for exponent in range(10)]
 _MAX_RECOVERY_TASK_BYTES = 16 << 20
 _MAX_RECOVERY_SECONDS = 1.0
-_SEARCH_RANGE_LENGTH = 64
-_EXPECTED_GOOD_RANGE_COUNT = 24
+_FIRST_WARNING_COUNT = 2048
+_SEARCH_WARNING = (
+    "Still searching source %r for a row that the transform accepts. %d rows have failed, which "
+    "is within max_bad_row_fraction of the searched rows. The first was %s"
+)
+
+logger = logging.getLogger(__name__)
 
 
 class RowResult(NamedTuple):
@@ -78,6 +85,7 @@ class FailureClassifier:
         self._saved_good_row_ids = [
             o.row_id for o in saved_sample if not (o.error_type or o.is_filtered)
         ]
+        self._saved_epoch = 0  # In which those rows were accepted. A sample has epoch 0.
         self._good_rows: deque[SourceRow] = deque(maxlen=_MAX_GOOD_ROW_COUNT)
         self._filter_good_rows: deque[SourceRow] = deque()  # Used while `_good_rows` is empty.
         self._attempt_counts: dict[str, int] = {}  # By cause.
@@ -86,9 +94,9 @@ class FailureClassifier:
     def add_good_rows(self, rows: Iterable[SourceRow]) -> None:
         self._good_rows.extend(rows)
 
-    def suggest_good_row(self, row_id: int) -> None:
+    def suggest_good_row(self, row_id: int, epoch: int) -> None:
         """Record a known-good row, which `find_good_row` could take long to find past a filter."""
-        self._saved_good_row_ids = [row_id]
+        self._saved_good_row_ids, self._saved_epoch = [row_id], epoch
         if not self.first_accepted_id.done():
             self.first_accepted_id.set_result(row_id)
 
@@ -186,32 +194,36 @@ class FailureClassifier:
 
         With `may_be_filtered`, a row that the filter rejects also qualifies.
         """
-        saved_rows = read_rows(self._index, self._saved_good_row_ids, 0)
+        saved_rows = read_rows(self._index, self._saved_good_row_ids, self._saved_epoch)
         failed_rows: deque[SourceRow] = deque(maxlen=_MAX_GOOD_ROW_COUNT)
-        good_fraction = max(1 - self._settings.max_bad_row_fraction, 1 / self._index.row_count)
-        range_count = math.ceil(_EXPECTED_GOOD_RANGE_COUNT / good_fraction)
-        example, failed_row_count = "", 0
-        for rows in chain([nearby_rows], self._iterate_search_ranges(epoch, range_count)):
-            row_count = filtered_count = failure_count = 0
+        selection, example, warning_count = self._index.selection, "", _FIRST_WARNING_COUNT
+        test = RangeTest(
+            selection.stored_candidates.row_count,
+            self._settings.get_bad_row_limit(selection.rows.row_count),
+            f"{self._settings.seed} {self._source_name}",
+        )
+        ranges = (self._read_range(start, epoch) for start in test.iterate_starts())
+        for rows in chain([nearby_rows], ranges):
+            failure_count = 0
             for row in rows:
-                row_count += 1
                 if row.decode_error:
+                    test.bad_row_count += rows is not nearby_rows
                     continue
                 failure = self.transform_rows([row])[1].get(0)
                 if failure is None or (failure == FILTERED and may_be_filtered):
                     return row
-                if failure == FILTERED or (failure.is_in_filter and not may_be_filtered):
-                    filtered_count += 1
-                elif (failure_count := failure_count + 1) <= 2:
+                if failure == FILTERED:
+                    continue
+                test.bad_row_count += rows is not nearby_rows
+                example = example or f"{row.describe_location()}:\n{failure.traceback}"
+                if (may_be_filtered or not failure.is_in_filter) and failure_count < 2:
+                    failure_count += 1
                     failed_rows.append(row)
-                    example = example or f"{row.describe_location()}:\n{failure.traceback}"
             if saved_row := next(saved_rows, None):
                 return saved_row
-            # A row that does not pass the filter is no evidence against the transform.
-            has_only_bad_rows = row_count and not filtered_count
-            failed_row_count += _SEARCH_RANGE_LENGTH if has_only_bad_rows else failure_count
-            if failed_row_count > range_count * _SEARCH_RANGE_LENGTH:
-                break  # A source within its limit has a good row by now.
+            if test.bad_row_count >= warning_count:
+                warning_count *= 2
+                logger.warning(_SEARCH_WARNING, self._source_name, test.bad_row_count, example)
         for retry_count in range(self.pool.options.retry_count):
             _sleep_before_retry(retry_count)
             if failed_rows and (good_row := self._poll_rows(failed_rows)):
@@ -221,15 +233,9 @@ class FailureClassifier:
             f"{self._source_name!r}. Fix the transform or its host. The first was {example}"
         )
 
-    def _iterate_search_ranges(self, epoch: int, count: int) -> Iterator[Iterator[SourceRow]]:
-        """Yield all ranges of the source, in sweeps of at most `count` evenly spread ones."""
-        selection, length = self._index.selection, _SEARCH_RANGE_LENGTH
-        row_count = selection.stored_candidates.row_count
-        stride = -(-row_count // (count * length)) * length
-        for first_start in range(0, stride, length):
-            for start in range(first_start, row_count, stride):
-                row_ids = selection.list_stored_candidates(start, start + length)
-                yield read_rows(self._index, row_ids, epoch)
+    def _read_range(self, start: int, epoch: int) -> Iterator[SourceRow]:
+        row_ids = self._index.selection.list_stored_candidates(start, start + RANGE_LENGTH)
+        return read_rows(self._index, row_ids, epoch)
 
     def _record_recovery(self, failure: Failure) -> None:
         if failure.kind is not FailureKind.BATCH:
@@ -248,7 +254,7 @@ class FailureClassifier:
 
     def _poll_other_row(self, row: SourceRow, nearby_rows: Iterable[SourceRow]) -> None:
         """Wait for a fault that affects all rows to end, without using up the retries of `row`."""
-        first_rows = next(self._iterate_search_ranges(row.epoch, 1))  # A task can have one row.
+        first_rows = self._read_range(0, row.epoch)  # A task can have one row.
         for other in chain(self._good_rows, nearby_rows, first_rows):
             if other.row_id != row.row_id and not other.decode_error:
                 self._poll_rows([other])

@@ -6,15 +6,27 @@ only start a `RateTest`, which decides on rows drawn uniformly from the whole so
 
 import math
 import random
+from collections.abc import Iterator
 
 from exactstream.order.events import BadRowSurge
 from exactstream.order.state import JobSettings, SourceSettings
 
+RANGE_LENGTH = 64
 _SAMPLE_SIZES = (32, 64, 128, 256, 512, 1024)
 # By the Chernoff bound, a source within its limit fails with a probability below 1e-7 per size.
 _MIN_LOG_LIKELIHOOD_RATIO = 16.2
 _FIRST_EXCESS_THRESHOLD = 4.0
 _MAX_DISTINCT_ROW_COUNT = 1024
+
+
+def _compute_log_likelihood_ratio(bad_count: float, count: int, fraction: float) -> float:
+    """Return the evidence that `count` draws come from a population with over `fraction` bad."""
+    if bad_count <= fraction * count:
+        return 0.0
+    if not fraction:
+        return math.inf
+    terms = ((bad_count, fraction), (count - bad_count, 1 - fraction))
+    return sum(part * math.log(part / count / share) for part, share in terms if part)
 
 
 class SurgeDetector:
@@ -49,7 +61,11 @@ class SurgeDetector:
 
 
 class RateTest:
-    """A sequential test of one source's bad-row fraction. The rows depend only on the seed."""
+    """A sequential test of one source's bad-row fraction. The rows depend only on the seed.
+
+    Attributes:
+        row_count: All drawn rows. As for the limit itself, that includes the excluded ones.
+    """
 
     def __init__(self, settings: JobSettings, source: SourceSettings) -> None:
         self.row_count = self.bad_row_count = 0
@@ -62,14 +78,8 @@ class RateTest:
 
     @property
     def is_limit_exceeded(self) -> bool:
-        if self.bad_row_count <= self._fraction * self.row_count:
-            return False
-        good_row_count = self.row_count - self.bad_row_count
-        terms = ((self.bad_row_count, self._fraction), (good_row_count, 1 - self._fraction))
-        ratios = (
-            count * math.log(count / self.row_count / share) for count, share in terms if count
-        )
-        return not self._fraction or sum(ratios) > _MIN_LOG_LIKELIHOOD_RATIO
+        ratio = _compute_log_likelihood_ratio(self.bad_row_count, self.row_count, self._fraction)
+        return ratio > _MIN_LOG_LIKELIHOOD_RATIO
 
     def take_row_ids(self) -> list[int]:
         """Return the next rows to evaluate, or none if the source has passed."""
@@ -78,4 +88,39 @@ class RateTest:
             return []
         start = self._taken_count
         self._taken_count = next((size for size in _SAMPLE_SIZES if size > start), start)
+        self.row_count = min(self._taken_count, len(self._row_ids))
         return sorted(self._row_ids[start : self._taken_count])
+
+
+class RangeTest:
+    """A sequential test on ranges of `RANGE_LENGTH` consecutive rows, which share their reads.
+
+    A range is one draw, whose value is its bad fraction: its rows are not independent.
+
+    Args:
+        row_count: The rows to divide into ranges.
+        bad_row_limit: How many of them may be bad.
+        seed: Selects the order of the ranges.
+    """
+
+    def __init__(self, row_count: int, bad_row_limit: int, seed: str) -> None:
+        self.bad_row_count = self._drawn_count = 0
+        self._range_count = -(-row_count // RANGE_LENGTH)
+        self._fraction = bad_row_limit / max(1, self._range_count * RANGE_LENGTH)
+        self._generator = random.Random(seed)
+
+    def iterate_starts(self) -> Iterator[int]:
+        """Yield each range's first row in random order, until `bad_row_count` shows an excess."""
+        swapped: dict[int, int] = {}  # The changed elements of a Fisher-Yates shuffle.
+        while (first := self._drawn_count) < self._range_count and not self.is_limit_exceeded:
+            index = self._generator.randrange(first, self._range_count)
+            self._drawn_count += 1
+            yield swapped.get(index, index) * RANGE_LENGTH
+            swapped[index] = swapped.pop(first, first)
+
+    @property
+    def is_limit_exceeded(self) -> bool:
+        count, bad_count = self._drawn_count, self.bad_row_count / RANGE_LENGTH
+        ratio = _compute_log_likelihood_ratio(bad_count, count, self._fraction)
+        # The test follows every draw. The second term keeps the sum of its errors below 1e-7.
+        return ratio > _MIN_LOG_LIKELIHOOD_RATIO + 2 * math.log(count + 1)
