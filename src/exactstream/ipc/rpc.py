@@ -1,9 +1,11 @@
 """Messages and calls, in both directions, between two processes of one machine."""
 
 import itertools
+import json
 import logging
 import os
 import pickle
+import reprlib
 import socket
 import struct
 import threading
@@ -130,8 +132,9 @@ class Link:
         threading.Thread(target=receive_messages, name="exactstream-receive", daemon=True).start()
 
     def send_log_record(self, record: logging.LogRecord) -> None:
-        """Pass `record` to the handlers of the peer's process."""
-        self.send_message(_LOG_MESSAGE, record)
+        """Pass `record` to the peer's handlers. An `extra` value arrives as JSON would hold it."""
+        fields = {name: _simplify_value(value) for name, value in vars(record).items()}
+        self.send_message(_LOG_MESSAGE, fields)
 
     def close(self) -> None:
         """Discard the unsent messages. `handle_message` then raises in both processes."""
@@ -214,6 +217,15 @@ def forward_log_records(send_record: Callable[[logging.LogRecord], None]) -> Non
     logging.getLogger().setLevel(logging.INFO)
 
 
-def _handle_log_record(record: logging.LogRecord) -> None:
+def _simplify_value(value: object) -> object:
+    """Return `value` in built-in types, which every process can unpickle."""
+    try:
+        return json.loads(json.dumps(value, default=str))
+    except Exception:  # For example, a cycle, or a key that is no string.
+        return reprlib.repr(value)
+
+
+def _handle_log_record(fields: dict[str, object]) -> None:
+    record = logging.makeLogRecord(fields)
     if (logger := logging.getLogger(record.name)).isEnabledFor(record.levelno):
         logger.handle(record)

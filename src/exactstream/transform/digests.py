@@ -1,6 +1,9 @@
 """Digests of a transform's results, which are equal in every process for equal values."""
 
-from collections.abc import Mapping
+import copyreg
+import json
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from numbers import Number
 from typing import Any
 
@@ -12,7 +15,7 @@ _MAX_DEPTH = 12
 
 
 def compute_value_digest(value: Any, depth: int = 0) -> int:
-    """Return a 32-bit digest. An object without public data contributes only its type's name."""
+    """Return a 32-bit digest. An object without public attributes contributes its state."""
     if type(value) is PickledResult:
         return value.digest
     try:
@@ -29,11 +32,23 @@ def _list_tensor_parts(tensor: Any) -> list[Any]:
     return [str(dense.dtype), tuple(dense.shape), values.numpy()]
 
 
+def _list_state(value: Any) -> list[Any]:
+    """Return what pickle would save. Its bytes also depend on object identity and hash order."""
+    reduce_value = copyreg.dispatch_table.get(type(value))
+    reduction = reduce_value(value) if reduce_value else value.__reduce_ex__(4)
+    parts: list[Any] = [list(p) if isinstance(p, Iterator) else p for p in reduction[1:]]
+    for index, part in enumerate(parts):
+        if isinstance(part, bytes):  # `tokenizers` saves JSON, with the keys in hash order.
+            with suppress(ValueError):
+                parts[index] = json.loads(part)
+    return parts
+
+
 def _compute_digest(value: Any, depth: int) -> int:
     parts: Any = ()
     if isinstance(value, str | bytes | bytearray | Number):
         return xxhash.xxh32_intdigest(ascii(value).encode())
-    if depth == _MAX_DEPTH or callable(value):
+    if depth == _MAX_DEPTH or value is None or callable(value):
         pass
     elif isinstance(value, Mapping):
         parts = value.items()
@@ -43,10 +58,14 @@ def _compute_digest(value: Any, depth: int) -> int:
         return xxhash.xxh32_intdigest(value.tobytes())
     elif hasattr(value, "to_dense"):
         parts = _list_tensor_parts(value)
+    elif hasattr(value, "to_pylist"):  # The buffers of Arrow values have undefined padding.
+        parts = value.to_pylist()
     else:
         names = [*getattr(value, "__dict__", ()), *getattr(value, "__slots__", ())]
         parts = [getattr(value, name, None) for name in sorted(names) if not name.startswith("_")]
-        depth = max(depth, _MAX_DEPTH - 4)  # An attribute can lead to a large object graph.
+        # An attribute can lead to a large object graph. A state is nested in more containers.
+        depth = max(depth, _MAX_DEPTH - (4 if parts else 7))
+        parts = parts or _list_state(value)
     digests = [compute_value_digest(part, depth + 1) for part in parts]
     if isinstance(value, Mapping | set | frozenset):
         digests.sort()

@@ -7,18 +7,17 @@ from itertools import islice
 from typing import Any, NamedTuple
 
 from exactstream.errors import format_message, redact_secrets
+from exactstream.memory_errors import find_memory_phrase
+from exactstream.transform.data_errors import is_data_error
 from exactstream.transform.request_errors import is_request_error
 
 # Libraries such as httpx and PyTorch derive these from neither OSError nor MemoryError.
-_ENVIRONMENT_CLASS_NAME = re.compile("Timeout|OutOfMemory|ConnectionError|NetworkError")
+_ENVIRONMENT_CLASS_NAME = re.compile(
+    "Timeout|TimedOut|Cancelled|OutOfMemory|ConnectionError|NetworkError"
+)
 # Their subclasses of OSError report a system call or a request, even without an errno.
 _IO_PACKAGES = {"builtins", "exactstream", "requests", "socket", "ssl", "urllib"}
-# PyTorch and the threading module report a lack of memory as a plain RuntimeError.
-_MEMORY_PHRASE = re.compile("allocate memory|out of memory|bad_alloc|start new thread")
-_ALLOCATOR_PREFIX = re.compile(
-    r"(CUDA|HIP|XPU|MPS)( error:| backend)? out of memory|\[enforce fail|DefaultCPUAllocator"
-    r"|std::bad_alloc|can't start new thread"
-)
+_EXIT_TYPES = (SystemExit, KeyboardInterrupt, GeneratorExit)
 _MAX_CHAIN_LENGTH = 64
 _MAX_CAUSE_FRAME_COUNT = 8
 
@@ -49,7 +48,7 @@ FILTERED = Failure(FailureKind.FILTERED)
 def classify_error(error: BaseException) -> Failure:
     """Describe an exception of the transform, without its traceback."""
     chain, kind, memory_text = _list_chained_errors(error), FailureKind.BAD_ROW, ""
-    if not isinstance(error, Exception):
+    if _is_exit(error):
         kind = FailureKind.EXIT
     elif any(map(_has_environment_type, chain)) or (memory_text := _find_memory_text(chain)):
         kind = FailureKind.ENVIRONMENT
@@ -94,7 +93,16 @@ def _list_chained_errors(error: BaseException) -> list[BaseException]:
     return chain
 
 
+def _is_exit(error: BaseException) -> bool:
+    """Other subclasses of `BaseException`, such as a Rust extension's panic, are failures."""
+    if isinstance(error, BaseExceptionGroup):
+        return any(map(_is_exit, error.exceptions))
+    return isinstance(error, _EXIT_TYPES)
+
+
 def _has_environment_type(error: BaseException) -> bool:
+    if is_data_error(error):
+        return False
     bases = type(error).__mro__
     if isinstance(error, OSError):
         subclasses = [base for base in bases if issubclass(base, OSError) and base is not OSError]
@@ -110,10 +118,10 @@ def _has_environment_type(error: BaseException) -> bool:
 
 def _find_memory_text(chain: list[BaseException]) -> str:
     """Return the text that a row must contain for a memory message to be a quotation."""
-    for message in (format_message(error) for error in chain if isinstance(error, RuntimeError)):
-        if match := _MEMORY_PHRASE.search(message):
-            return message[:200] if _ALLOCATOR_PREFIX.match(message) else match[0]
-    return ""
+    error = chain[0]
+    if type(error) is ValueError and error.__suppress_context__ and len(chain) == 1:
+        return ""  # `raise ValueError(...) from None` skips the row, whatever the message.
+    return next(filter(None, (find_memory_phrase(format_message(part)) for part in chain)), "")
 
 
 def _describe_origin(error: BaseException) -> str:

@@ -25,6 +25,16 @@ _ROW_ERROR_NAME = re.compile(
 _MISSING_OBJECT_STATUSES = (404, 410)
 _STORE_FAULT_STATUSES = (401, 403, 407, 408, 429, *range(500, 600))
 _MISSING_BUCKET_PHRASE = re.compile("NoSuchBucket|ContainerNotFound|bucket does not exist")
+# A gateway without a backend also answers with 404. An object store's own answer has its error code
+# or, as HEAD has no body, its request ID. A web server's answer has nothing of the kind.
+_STORE_CLIENT_MODULE = re.compile(
+    r"(adlfs|aiobotocore|azure|boto|botocore|gcsfs|google|minio|oss|s3fs|s3transfer)\d?(\.|$)"
+)
+_STORE_ANSWER_PHRASE = re.compile(
+    r"NoSuch(Key|Version)|(Blob|Path)NotFound|No such object"
+    r"|x-(amz|ms|oss)-request-id|x-guploader-uploadid",
+    re.IGNORECASE,
+)
 # The native clients of PyArrow, Polars and obstore raise a plain OSError without an errno.
 _NATIVE_CLIENT_PHRASE = re.compile(
     r"AWS Error|Azure Error|google::cloud::Status|Generic \w+ error|object.store error"
@@ -39,7 +49,7 @@ def is_request_error(error: BaseException, message: str) -> bool:
     status = _find_http_status(error, has_http_code=is_client_class)
     if is_client_class:
         if status in _MISSING_OBJECT_STATUSES:
-            return bool(_MISSING_BUCKET_PHRASE.search(message))
+            return not _reports_missing_object(error, message)
         return not any(_ROW_ERROR_NAME.fullmatch(base.__name__) for base in bases)
     if not isinstance(error, OSError):
         return status in _STORE_FAULT_STATUSES
@@ -47,6 +57,23 @@ def is_request_error(error: BaseException, message: str) -> bool:
     module_name = str(frames[-1].f_globals.get("__name__")) if frames else ""
     is_from_client = _CLIENT_MODULE.match(module_name) or _NATIVE_CLIENT_PHRASE.search(message)
     return bool(is_from_client) or status in _STORE_FAULT_STATUSES
+
+
+def _reports_missing_object(error: BaseException, message: str) -> bool:
+    """Return whether a response with status 404 or 410 is about the requested object."""
+    text = f"{message} {_find_response_headers(error)}"
+    if _MISSING_BUCKET_PHRASE.search(text):
+        return False
+    is_store = any(_STORE_CLIENT_MODULE.match(base.__module__) for base in type(error).__mro__)
+    return not is_store or bool(_STORE_ANSWER_PHRASE.search(text))
+
+
+def _find_response_headers(error: Any) -> dict[str, str]:
+    with suppress(Exception):
+        return dict(error.response["ResponseMetadata"]["HTTPHeaders"])  # botocore
+    with suppress(Exception):
+        return dict(error.response.headers)
+    return {}
 
 
 def _find_http_status(error: Any, *, has_http_code: bool) -> int | None:

@@ -1,0 +1,227 @@
+"""An exception makes a row bad if the row causes it, whatever its class."""
+
+import asyncio
+import datetime
+import http.client
+import http.cookies
+import io
+import json
+import logging
+import resource
+import subprocess
+import sys
+import threading
+import zoneinfo
+from functools import partial
+from pathlib import Path
+from types import SimpleNamespace
+from urllib.error import HTTPError
+from xml.etree.ElementTree import ParseError
+
+import psutil
+import pytest
+import zstandard
+
+from exactstream import LoaderOptions, TransformFactory, TransformOptions
+from exactstream.errors import TransformError
+from exactstream.transform.failures import FailureKind, classify_error, reclassify_quotation
+from tests.loader.test_request_errors import StoreHandler, read_with_urllib, server  # noqa: F401
+from tests.support.transform_jobs import TransformJob
+
+GOOD_IDS = [row_id for row_id in range(600) if row_id % 50]
+
+
+@pytest.fixture
+def job(arguments):
+    return TransformJob(arguments)
+
+
+def create_worker(function):
+    """Return the arguments of a worker that calls `function` for row 213."""
+    transform = TransformFactory(lambda: lambda row: row["id"] == 213 and bool(function()))
+    options = LoaderOptions(transform=TransformOptions(retry_count=0))
+    return {"transform": transform, "options": options}
+
+
+def check_row_is_bad(job, function, error_type):
+    assert sorted([*job.run_workers([create_worker(function)]), 213]) == GOOD_IDS
+    assert job.list_failures() == [(213, error_type)]
+
+
+def check_row_is_kept(job, function):
+    with pytest.raises(TransformError, match=r"row ID 213\).*environment error"):
+        job.run_workers([create_worker(function)])
+    job.run_workers([create_worker(int)])
+    assert sorted(job.list_committed_row_ids()) == GOOD_IDS
+
+
+def classify_call(function):
+    try:
+        function()
+    except BaseException as error:
+        return classify_error(error).kind
+
+
+def test_a_panic_of_a_rust_extension_makes_the_row_bad(job):
+    def truncate_with_invalid_stride():
+        from tokenizers import Tokenizer, models
+
+        Tokenizer(models.BPE({"a": 0}, [])).encode("a" * 9).truncate(2, stride=5)
+
+    check_row_is_bad(job, truncate_with_invalid_stride, "PanicException")
+
+
+@pytest.mark.parametrize(
+    "error",
+    [
+        KeyboardInterrupt(),
+        asyncio.CancelledError(),
+        BaseExceptionGroup("tasks", [ValueError(), SystemExit()]),
+    ],
+    ids=repr,
+)
+def test_an_interruption_makes_no_row_bad(error):
+    assert classify_error(error).kind is not FailureKind.BAD_ROW
+
+
+def test_an_address_space_limit_makes_no_row_bad(job):
+    parameters = zstandard.ZstdCompressionParameters(window_log=30)
+    compressor = zstandard.ZstdCompressor(compression_params=parameters).compressobj()
+    frame = compressor.compress(b"text") + compressor.flush()
+
+    def decompress_with_limit():
+        limits = resource.getrlimit(resource.RLIMIT_AS)
+        max_bytes = psutil.Process().memory_info().vms + (512 << 20)
+        resource.setrlimit(resource.RLIMIT_AS, (max_bytes, limits[1]))
+        try:
+            zstandard.ZstdDecompressor(max_window_size=1 << 30).decompressobj().decompress(frame)
+        finally:
+            resource.setrlimit(resource.RLIMIT_AS, limits)
+
+    check_row_is_kept(job, decompress_with_limit)
+
+
+@pytest.mark.parametrize(
+    "error",
+    [
+        ParseError("out of memory: line 1, column 0"),
+        OSError("out of memory when reading image file"),
+        json.JSONDecodeError("Not enough memory to allocate buffer for parsing", "", 0),
+        Exception("Cannot allocate memory (os error 12)"),
+    ],
+    ids=repr,
+)
+def test_a_failed_allocation_spares_a_row_that_mentions_memory(error):
+    row = {"text": "I ran out of memory. There is not enough memory."}
+    assert reclassify_quotation(classify_error(error), row).kind is FailureKind.ENVIRONMENT
+
+
+def test_a_quoted_or_suppressed_memory_message_makes_the_row_bad():
+    def skip_row():
+        raise ValueError("not enough memory") from None
+
+    assert classify_call(skip_row) is FailureKind.BAD_ROW
+    failure = classify_error(KeyError("Out of memory"))
+    assert reclassify_quotation(failure, {"label": "Out of memory"}).kind is FailureKind.BAD_ROW
+
+
+def request_object(environment, operation, bucket_name):
+    import botocore.config
+    import botocore.session
+
+    client = botocore.session.Session().create_client(
+        "s3",
+        region_name="us-east-1",
+        endpoint_url=environment["AWS_ENDPOINT_URL"],
+        aws_access_key_id=environment.get("AWS_ACCESS_KEY_ID", "testuser"),
+        aws_secret_access_key=environment.get("AWS_SECRET_ACCESS_KEY", "testpassword"),
+        config=botocore.config.Config(retries={"total_max_attempts": 1}, proxies={}),
+    )
+    getattr(client, operation)(Bucket=bucket_name, Key="image")
+
+
+@pytest.mark.parametrize(("operation", "status"), [("get_object", 410), ("head_object", 404)])
+def test_an_answer_of_a_gateway_makes_no_row_bad(job, server, operation, status):  # noqa: F811
+    server.status, server.error_code = status, ""
+    environment = {"AWS_ENDPOINT_URL": server.endpoint}
+    check_row_is_kept(job, partial(request_object, environment, operation, "images"))
+
+
+@pytest.mark.parametrize("operation", ["get_object", "head_object"])
+def test_a_store_reports_a_missing_object_and_a_missing_bucket(bucket, operation):
+    request = partial(request_object, bucket.environment, operation)
+    assert classify_call(partial(request, bucket.name)) is FailureKind.BAD_ROW
+    assert classify_call(partial(request, "missing")) is FailureKind.ENVIRONMENT
+
+
+@pytest.mark.parametrize(
+    ("module_name", "headers", "kind"),
+    [
+        ("google.api_core.exceptions", {"X-GUploader-UploadID": "1"}, FailureKind.BAD_ROW),
+        ("google.api_core.exceptions", {"Server": "gateway"}, FailureKind.ENVIRONMENT),
+        ("azure.core.exceptions", {"x-ms-error-code": "BlobNotFound"}, FailureKind.BAD_ROW),
+        ("azure.core.exceptions", {"Server": "gateway"}, FailureKind.ENVIRONMENT),
+        ("httpx", {}, FailureKind.BAD_ROW),
+    ],
+)
+def test_the_headers_identify_the_answer_of_other_stores(module_name, headers, kind):
+    response = SimpleNamespace(status_code=404, headers=headers)
+    error_type = type("NotFound", (Exception,), {"__module__": module_name, "response": response})
+    assert classify_error(error_type()).kind is kind
+
+
+def test_a_garbage_timestamp_makes_the_row_bad(job):
+    check_row_is_bad(job, partial(datetime.datetime.fromtimestamp, 2e18, datetime.UTC), "OSError")
+
+
+def parse_stored_response():
+    http.client.HTTPResponse(SimpleNamespace(makefile=lambda _: io.BytesIO(b"garbage\n"))).begin()
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda: zoneinfo.ZoneInfo("Unknown/Zone"),
+        lambda: zoneinfo.ZoneInfo("Europe"),
+        lambda: http.client.parse_headers(io.BytesIO(b"a" * 70_000)),
+        lambda: http.cookies.SimpleCookie().load({"a b": "c"}),
+        lambda: Path("a" * 5000).read_bytes(),
+        parse_stored_response,
+    ],
+)
+def test_other_garbage_values_make_the_row_bad(function):
+    assert classify_call(function) is FailureKind.BAD_ROW
+
+
+def test_malformed_headers_of_a_server_make_no_row_bad(server, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(StoreHandler, "do_GET", lambda self: self.wfile.write(b"garbage\r\n"))
+    assert classify_call(partial(read_with_urllib, server.endpoint)) is FailureKind.ENVIRONMENT
+
+
+WITHOUT_TIME_ZONES = """
+import sys, zoneinfo
+from exactstream.transform.failures import classify_error
+
+sys.modules["tzdata"] = None
+zoneinfo.reset_tzpath([])
+try:
+    zoneinfo.ZoneInfo("Europe/Paris")
+except KeyError as error:
+    print(classify_error(error).kind.name)
+"""
+
+
+def test_a_host_without_time_zones_makes_no_row_bad():
+    assert subprocess.check_output([sys.executable, "-c", WITHOUT_TIME_ZONES]) == b"ENVIRONMENT\n"
+
+
+def test_a_log_record_can_hold_any_value(job, caplog):
+    def log_values():
+        error = HTTPError("url", 404, "absent", {}, None)
+        extra = {"error": error, "lock": threading.Lock(), "sizes": {"a": [1]}, "keys": {(1,): 2}}
+        logging.getLogger("rows").warning("row %d", 213, extra=extra)
+
+    assert sorted(job.run_workers([create_worker(log_values)])) == GOOD_IDS
+    record = next(record for record in caplog.records if record.name == "rows")
+    assert (record.getMessage(), record.error) == ("row 213", "HTTP Error 404: absent")
+    assert (record.sizes, record.keys) == ({"a": [1]}, "{(1,): 2}")
