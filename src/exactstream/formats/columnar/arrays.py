@@ -24,13 +24,20 @@ def _map_type(data_type: pa.DataType, map_node: _TypeMapping) -> pa.DataType:
     if pa.types.is_map(data_type):
         key_field, item_field = map_field(data_type.key_field), map_field(data_type.item_field)
         return pa.map_(key_field, item_field, data_type.keys_sorted)
-    if pa.types.is_list(data_type):
-        return pa.list_(map_field(data_type.value_field))
-    if pa.types.is_large_list(data_type):
-        return pa.large_list(map_field(data_type.value_field))
-    if pa.types.is_fixed_size_list(data_type):
-        return pa.list_(map_field(data_type.value_field), data_type.list_size)
+    if hasattr(data_type, "value_field"):
+        return _replace_value_field(data_type, map_field(data_type.value_field))
     return data_type
+
+
+def _replace_value_field(data_type: pa.DataType, field: pa.Field) -> pa.DataType:
+    """Return the list type that has the layout of `data_type`, and `field` for its values."""
+    if pa.types.is_fixed_size_list(data_type):
+        return pa.list_(field, data_type.list_size)
+    if pa.types.is_list_view(data_type):
+        return pa.list_view(field)
+    if pa.types.is_large_list_view(data_type):
+        return pa.large_list_view(field)
+    return pa.large_list(field) if pa.types.is_large_list(data_type) else pa.list_(field)
 
 
 def _normalize_node(data_type: pa.DataType) -> pa.DataType:
@@ -70,18 +77,39 @@ def cast_array(array: pa.Array, data_type: pa.DataType) -> pa.Array:
     """Cast without UTF-8 validation, and without importing pyarrow.compute for an equal type."""
     if array.type == data_type:
         return array
+    if isinstance(array.type, pa.BaseExtensionType):
+        return cast_array(array.storage, data_type)
+    if _needs_cast_per_node(array.type):
+        return _cast_children(array, data_type)
     # pyarrow cannot decode a dictionary of views, which is how Polars stores Categorical and Enum.
     if (type_without_views := _map_type(array.type, _replace_view_type)) != array.type:
         array = array.cast(type_without_views, safe=False)
     return array.cast(data_type, safe=False)
 
 
-def _remove_value_constraints(data_type: pa.DataType) -> pa.DataType:
+def _needs_cast_per_node(data_type: pa.DataType) -> bool:
+    """Return whether `data_type` holds nulls, a list view, or a dictionary of nested values."""
+    if pa.types.is_null(data_type):
+        return True
     if isinstance(data_type, pa.BaseExtensionType):
-        return _remove_value_constraints(data_type.storage_type)
+        return _needs_cast_per_node(data_type.storage_type)
     if pa.types.is_dictionary(data_type):
-        value_type = _map_type(data_type.value_type, _remove_value_constraints)
-        return pa.dictionary(data_type.index_type, value_type)
+        return bool(_normalize_node(data_type).num_fields)
+    if pa.types.is_list_view(data_type) or pa.types.is_large_list_view(data_type):
+        return True
+    return any(_needs_cast_per_node(data_type.field(i).type) for i in range(data_type.num_fields))
+
+
+def _cast_children(array: pa.Array, data_type: pa.DataType) -> pa.Array:
+    if pa.types.is_dictionary(array.type):
+        return cast_array(array.dictionary, data_type).take(array.indices)
+    if pa.types.is_struct(data_type):
+        children = [cast_array(array.field(i), field.type) for i, field in enumerate(data_type)]
+        return pa.StructArray.from_arrays(children, fields=list(data_type), mask=array.is_null())
+    return _replace_children(array, data_type, [cast_array(array.values, data_type.field(0).type)])
+
+
+def _get_unconstrained_type(data_type: pa.DataType) -> pa.DataType:
     if pa.types.is_decimal(data_type) or pa.types.is_temporal(data_type):
         return pa.binary(data_type.byte_width)
     if pa.types.is_string(data_type):
@@ -92,9 +120,43 @@ def _remove_value_constraints(data_type: pa.DataType) -> pa.DataType:
 
 
 def validate_structure(array: pa.Array) -> None:
-    """Check offsets, indices and buffer sizes. An invalid value is a bad row, and passes."""
+    """Check offsets, indices and buffer sizes. An invalid value is a bad row, and passes.
+
+    Each node is checked alone, since `view` gives a nested array of nulls the wrong length.
+    """
     array.validate()
-    array.view(_map_type(array.type, _remove_value_constraints)).validate(full=True)
+    data_type = array.type
+    if isinstance(data_type, pa.BaseExtensionType):
+        validate_structure(array.storage)
+    elif pa.types.is_dictionary(data_type):
+        validate_structure(array.dictionary)
+        validate_structure(array.indices)
+        pa.DictionaryArray.from_arrays(array.indices, pa.nulls(len(array.dictionary)))  # Bounds.
+    elif pa.types.is_struct(data_type):
+        _validate_node(array, pa.struct([]), [])
+        for index in range(data_type.num_fields):
+            validate_structure(array.field(index))
+    elif pa.types.is_map(data_type) or hasattr(data_type, "value_field"):
+        node_type = _replace_value_field(data_type, pa.field("item", pa.null()))
+        _validate_node(array, node_type, [pa.nulls(len(array.values))])
+        validate_structure(array.values)
+    elif data_type.num_fields:
+        array.validate(full=True)
+    else:
+        array.view(_get_unconstrained_type(data_type)).validate(full=True)
+
+
+def _validate_node(array: pa.Array, data_type: pa.DataType, children: list[pa.Array]) -> None:
+    _replace_children(array, data_type, children).validate(full=True)
+
+
+def _replace_children(
+    array: pa.Array, data_type: pa.DataType, children: list[pa.Array]
+) -> pa.Array:
+    buffers = array.buffers()[: data_type.num_buffers]
+    return pa.Array.from_buffers(
+        data_type, len(array), buffers, array.null_count, array.offset, children
+    )
 
 
 def _get_number_dtype(data_type: pa.DataType) -> str:

@@ -46,9 +46,9 @@ class _MessageBody:
 
 
 def scan_arrow(scan: FileScan) -> Iterator[BlockRecord]:
-    source = SourceFile(scan)
+    source = SourceFile(scan.size, scan.read_range)
     with source.report_damage(_FORMAT_NAME):
-        schema, batches = _open_batches(source)
+        schema, batches = open_batches(source)
         if not schema.names and not any(map(len, batches)):
             return
         builder = BlockBuilder(scan, schema, [])
@@ -73,16 +73,21 @@ def scan_arrow(scan: FileScan) -> Iterator[BlockRecord]:
     yield from builder.copy_batches(pending)
 
 
-def _open_batches(source: SourceFile) -> tuple[pa.Schema, Iterator[pa.RecordBatch]]:
+def open_batches(source: SourceFile) -> tuple[pa.Schema, Iterator[pa.RecordBatch]]:
     head = source.read_range(0, min(source.size, len(_FILE_MAGIC)))
-    options = pa.ipc.IpcReadOptions(use_threads=False)
-    if head == _FILE_MAGIC:
-        file = pa.ipc.open_file(source, options=options)
-        return file.schema, _iterate_file(file, source)
-    if not head.startswith(_CONTINUATION):
+    if not head.startswith((_FILE_MAGIC, _CONTINUATION)):
         raise ValueError(f"it starts with {head!r}, expected {_FILE_MAGIC!r} or {_CONTINUATION!r}")
-    stream = pa.ipc.open_stream(source, options=options)
-    return stream.schema, _iterate_stream(stream, source)
+    open_reader = pa.ipc.open_file if head == _FILE_MAGIC else pa.ipc.open_stream
+    try:
+        reader = open_reader(source, options=pa.ipc.IpcReadOptions(use_threads=False))
+    except TypeError as error:  # pandas raises this for the dictionary of a `pandas.cut` column.
+        raise pa.ArrowNotImplementedError(
+            f"an imported package cannot load its extension type ({error}); write that column "
+            "with a plain type"
+        ) from error
+    return reader.schema, (_iterate_file if head == _FILE_MAGIC else _iterate_stream)(
+        reader, source
+    )
 
 
 def _iterate_file(file: pa.RecordBatchFileReader, source: SourceFile) -> Iterator[pa.RecordBatch]:

@@ -1,6 +1,7 @@
 """Decodes any run of Parquet pages with pyarrow, by presenting it as a file of one row group."""
 
 import base64
+import re
 from collections.abc import Iterator, Sequence
 
 import pyarrow as pa
@@ -22,6 +23,8 @@ from exactstream.formats.columnar.thrift import (
 MAGIC = b"PAR1"
 _BATCH_BYTES = 8 << 20
 _MAX_BATCH_ROW_COUNT = 1024
+# pyarrow's errors for a nested column with 2 GiB of values in one batch.
+_OVERSIZED_BATCH_PATTERN = "offset overflow|chunked array outputs"
 
 
 def open_parquet_file(source: object, buffer_size: int = 0) -> pq.ParquetFile:
@@ -42,7 +45,21 @@ def iterate_batches(
 ) -> Iterator[pa.RecordBatch]:
     """Decode a row group in bounded memory, on the calling thread."""
     row_count = min(_MAX_BATCH_ROW_COUNT, 1 + _BATCH_BYTES // (mean_row_size + 1))
-    yield from file.iter_batches(row_count, [group_index], names, use_threads=False)
+    yielded_count = 0
+    while True:
+        try:
+            read_count = 0
+            for batch in file.iter_batches(row_count, [group_index], names, use_threads=False):
+                read_count += len(batch)
+                if (new_count := read_count - yielded_count) > 0:
+                    yield batch.slice(len(batch) - new_count)
+                    yielded_count = read_count
+            return
+        except pa.ArrowException as error:
+            # The footer counts a dictionary's value once, however many rows repeat it.
+            if row_count == 1 or not re.search(_OVERSIZED_BATCH_PATTERN, str(error)):
+                raise
+            row_count = max(1, row_count // 128)
 
 
 class ChunkReader:

@@ -30,7 +30,7 @@ _MIN_SHARE = 0.5
 
 
 def scan_parquet(scan: FileScan) -> Iterator[BlockRecord]:
-    source = SourceFile(scan)
+    source = SourceFile(scan.size, scan.read_range)
     with source.report_damage("Parquet"):
         footer, footer_bytes = metadata.read_footer(source)
         if footer.schema[1:] or any(group.row_count for group in footer.row_groups):

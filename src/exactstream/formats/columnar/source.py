@@ -2,7 +2,7 @@
 
 import io
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 import cramjam
@@ -10,7 +10,7 @@ import msgspec
 import pyarrow as pa
 
 from exactstream.errors import DataError
-from exactstream.formats.base import DamagedFileError, FileScan
+from exactstream.formats.base import DamagedFileError
 
 MAX_READ_BYTES = (1 << 31) - 1
 """The largest Parquet page or Arrow record batch. Indexing holds one at a time in memory."""
@@ -25,9 +25,9 @@ class SourceFile(io.RawIOBase):
         last_read: The offset and the result of the latest `read`.
     """
 
-    def __init__(self, scan: FileScan) -> None:
-        self._read_file_range = scan.read_range
-        self.size = scan.size
+    def __init__(self, size: int, read_range: Callable[[int, int], bytes]) -> None:
+        self._read_file_range = read_range
+        self.size = size
         self.last_read = (0, b"")
         self._position = 0
         self._buffer_offset, self._buffer = 0, b""
