@@ -68,6 +68,7 @@ def test_file_selection(tmp_path, options, expected):
     names += ["._a.jsonl", "_temporary/a.jsonl", "a.jsonl.tmp", "state.json"]
     contents = dict.fromkeys([*names, "cache-0123456789abcdef.arrow"], b'{"a": 1}\n')
     contents["x/y/c.json.gz"] = compress_gzip(contents["x/y/c.json.gz"])
+    contents["state.json"] = b'{"step": 1}\n'
     if expected is None:
         with pytest.raises(ConfigurationError, match=r"matches pattern='\*.gz'; it has 11 files"):
             index_files(tmp_path, contents, **options)

@@ -8,7 +8,7 @@ import zlib
 import pytest
 
 from exactstream.errors import ConfigurationError, DataError
-from exactstream.formats import json_scan
+from exactstream.formats import compressed_scan, json_scan, jsonl
 from exactstream.index import open_index, publish
 from exactstream.index.layout import BACKUP_NAME, ROOT_NAME
 from exactstream.index.originals import check_original_files
@@ -122,7 +122,8 @@ def inflate_truncated_file(data):
 
 @pytest.mark.parametrize("name", BASIC_FILE_NAMES)
 def test_row_above_the_size_limit_is_refused(tmp_path, monkeypatch, name):
-    monkeypatch.setattr(json_scan, "MAX_ROW_BYTES", 50_000)
+    for module in (json_scan, jsonl, compressed_scan):  # A later import would keep the low limit.
+        monkeypatch.setattr(module, "MAX_ROW_BYTES", 50_000)
     index_files(tmp_path, {name: ENCODERS[name](TEXT + encode_rows([{"a": "x" * 49_990}]))})
     with pytest.raises(DataError, match=f"{name}: .*limit of 50000 bytes"):
         index_files(tmp_path, {name: ENCODERS[name](TEXT + encode_rows([{"a": "x" * 49_991}]))})

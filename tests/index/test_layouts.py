@@ -164,7 +164,7 @@ def test_large_json_array_is_refused_until_it_has_a_readable_copy(corpus, index_
 def test_unambiguous_names_are_not_refused(corpus, index_directory, paths):
     for path in paths:
         corpus.write_shard(path)
-    corpus.write_file("README.md", b"---\nconfigs: [unclosed\n---\n")
+    corpus.write_file("README.md", b"---\ntags: [unclosed\n---\n")
     corpus.write_json("state.json", {"step": 1})
     assert build_index(corpus.directory, index_directory).row_count == corpus.row_count
 
@@ -283,12 +283,12 @@ def test_hudi_table_with_updates_is_refused(corpus, index_directory, paths):
 )
 def test_largest_ignored_file_is_reported_first(corpus, index_directory, caplog, options):
     corpus.write_shard("a.jsonl")
-    corpus.write_shard("_b.jsonl")
+    corpus.write_shard(".b.jsonl")
     for number in range(20):
         corpus.write_file(f".{number}.crc", b"crc")
     with caplog.at_level(logging.WARNING):
         build_index(corpus.directory, index_directory, **options)
-    assert "The largest: '_b.jsonl' (135 bytes, " in caplog.text
+    assert "The largest: '.b.jsonl' (135 bytes, " in caplog.text
 
 
 def test_command_reports_ignored_files_by_size(corpus, index_directory, capsys):

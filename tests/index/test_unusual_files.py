@@ -55,12 +55,15 @@ def test_rows_that_resemble_an_error_response_are_read(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "content", [TEXT + bytes(4096), TEXT + b'{"a' + bytes(4096) + TEXT[5:]], ids=["end", "middle"]
+    ("content", "later_rows"),
+    [(TEXT + bytes(4096), []), (TEXT + b'{"a' + bytes(4096) + TEXT[5:], [None, *ROWS[1:]])],
+    ids=["end", "middle"],
 )
-def test_hole_in_a_preallocated_file_is_damage(tmp_path, content):
+def test_hole_in_a_preallocated_file_is_damage(tmp_path, content, later_rows):
     (file,) = index_files(tmp_path, {"a.jsonl": content}, allow_damaged=True).damaged_files
     assert "zero bytes replace its rows" in file.damage
-    assert read_all_rows(tmp_path / "index") == ROWS
+    rows = [row if isinstance(row, dict) else None for row in read_all_rows(tmp_path / "index")]
+    assert rows == ROWS + later_rows
 
 
 def create_tar_archive(tar_format):

@@ -206,3 +206,16 @@ def test_links_share_a_scan_only_if_their_megatron_indexes_are_links(tmp_path):
     assert totals == {2 * (directory / "a.bin").stat().st_size}
     with open_index(tmp_path / "index") as index:
         assert [file.row_count for file in index.list_files()] == [100, 100, 100, 2]
+
+
+@pytest.mark.parametrize("merged_indices", [[2, 0], [1, 2, 4], [4, 2, 0], [0, 4, 1]])
+def test_merge_of_some_datasets_is_refused_with_a_command(tmp_path, merged_indices):
+    parts = [DOCUMENTS[index::5] for index in range(5)]
+    for name, part in zip(["books", "code", "more/news", "wiki"], parts, strict=False):
+        write_documents(tmp_path / f"data/{name}.bin", part)
+    write_documents(tmp_path / "data/mix.bin", [row for i in merged_indices for row in parts[i]])
+    with pytest.raises(ConfigurationError, match=r"merged into 'mix\.bin'") as refusal:
+        build_index(tmp_path / "data", tmp_path / "index")
+    assert main(shlex.split(str(refusal.value).splitlines()[-1])[1:]) == 0
+    with open_index(tmp_path / "index") as index:
+        assert index.row_count == 20 * len({*range(4), *merged_indices})

@@ -1,10 +1,14 @@
 """Index-time inspection of JSON Lines: block boundaries, row counts and signs of damage."""
 
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+from itertools import islice
 from operator import itemgetter
+from typing import BinaryIO
 
 from exactstream.formats.base import BlockRecord, DamagedFileError, FileScan
+from exactstream.formats.decompression import starts_compressed_stream
 from exactstream.formats.json_rows import (
     BYTE_ORDER_MARK,
     WHITESPACE,
@@ -12,6 +16,7 @@ from exactstream.formats.json_rows import (
     decode_line,
     split_lines,
 )
+from exactstream.formats.registry import find_format_by_extension, find_format_by_magic
 
 MAX_ROW_BYTES = 256 << 20
 TRUNCATED_ROW_MESSAGE = "truncated: the last line is an incomplete JSON object without a line feed"
@@ -21,7 +26,11 @@ ScannedBlock = tuple[BlockRecord, bytes]
 
 _STRIPPED_BYTES = frozenset(WHITESPACE + BYTE_ORDER_MARK[:1])
 
-# Containers can hold lines verbatim, so valid rows do not prove that a file is JSON Lines.
+_MAX_FIRST_LINE_COUNT = 1 << 16
+_COMPRESSED_HEAD_BYTES = 256 << 10  # It holds a whole zstd block.
+# Containers can hold lines verbatim, and a bad line can start with any signature. Unlike text, tar,
+# zip, Parquet and Arrow have a zero byte in this many last bytes.
+_TRAILER_BYTES = 16
 _CONTAINER_SIGNATURES = (
     (rb"(?s).{257}ustar(\x00|  \x00)", "it is a tar archive; unpack it"),
     (
@@ -42,6 +51,10 @@ _OTHER_FORMATS = (
     (rb"(?s).{0,3}\x00", "it is binary data, such as an Arrow stream from before version 0.15"),
     (rb"[^{]", "no line is a JSON object"),
 )
+
+
+class ZeroFilledError(DamagedFileError):
+    """Zero bytes stand where rows belong, as in an unfinished download of a preallocated file."""
 
 
 def find_block_stop(text: bytes | bytearray, block_bytes: int) -> int:
@@ -66,7 +79,7 @@ def inspect_lines(text: bytes, scan: FileScan) -> tuple[int, LineLayout]:
     return len(lines), layout
 
 
-def _is_valid_row(line: bytes) -> bool:
+def is_valid_row(line: bytes) -> bool:
     if not line.lstrip(WHITESPACE).startswith(b"{"):
         return False
     try:
@@ -76,9 +89,80 @@ def _is_valid_row(line: bytes) -> bool:
     return True
 
 
-def check_container_signature(text: bytes) -> None:
-    """Raise `DamagedFileError` if a file's first `text` starts an archive or compressed data."""
-    for pattern, description in _CONTAINER_SIGNATURES:
+class LineStatistics:
+    """Compares the valid lines of a file with its bad ones.
+
+    Attributes:
+        has_adjacent_rows: Whether two consecutive lines are valid, as in no single JSON document.
+    """
+
+    def __init__(self) -> None:
+        self.line_count = self.valid_line_count = 0
+        self.has_adjacent_rows = self._is_last_line_valid = False
+        self._byte_count = self._valid_byte_count = 0
+
+    def add_lines(self, lines: Iterable[bytes]) -> None:
+        for line in lines:
+            is_valid = is_valid_row(line)
+            self.line_count += 1
+            self.valid_line_count += is_valid
+            self._byte_count += len(line)
+            self._valid_byte_count += is_valid * len(line)
+            self.has_adjacent_rows |= is_valid and self._is_last_line_valid
+            self._is_last_line_valid = is_valid
+
+    @property
+    def is_mostly_valid(self) -> bool:
+        return 2 * self.valid_line_count > self.line_count or (
+            self.has_adjacent_rows and 2 * self._valid_byte_count > self._byte_count
+        )
+
+
+def _has_container_trailer(text: bytes) -> bool:
+    return b"\0" in text[-_TRAILER_BYTES:].rpartition(b"\n")[2]
+
+
+def detect_format(
+    path: str, size: int, stream: BinaryIO, read_range: Callable[[int, int], bytes]
+) -> str:
+    """Return the format of the file `stream`, which is at offset 0 before and after the call.
+
+    Magic bytes override the extension, unless they only start a bad line of JSON Lines.
+    """
+    head = stream.read(_COMPRESSED_HEAD_BYTES)
+    stream.seek(0)
+    magic_format, named_format = find_format_by_magic(head), find_format_by_extension(path)
+    name = magic_format or named_format or "jsonl"
+    if (
+        name == "jsonl"
+        or magic_format == named_format
+        or starts_compressed_stream(head)
+        or _has_container_trailer(read_range(max(size - _TRAILER_BYTES, 0), size))
+    ):
+        return name
+    statistics = LineStatistics()
+    statistics.add_lines(iterate_lines(stream))
+    stream.seek(0)
+    return "jsonl" if statistics.is_mostly_valid else name
+
+
+def iterate_lines(stream: BinaryIO) -> Iterator[bytes]:
+    """Yield the lines that are rows. One above `MAX_ROW_BYTES` arrives in parts."""
+    for line in iter(partial(stream.readline, MAX_ROW_BYTES), b""):
+        yield from split_lines(line)
+
+
+def iterate_first_lines(stream: BinaryIO) -> Iterator[bytes]:
+    """Yield as many lines as a cluster of bad ones at the start of a file is expected to have."""
+    byte_count = 0
+    for line in islice(iterate_lines(stream), _MAX_FIRST_LINE_COUNT):
+        yield line
+        if (byte_count := byte_count + len(line)) > MAX_ROW_BYTES:
+            return
+
+
+def _check_signatures(signatures: Iterable[tuple[bytes, str]], text: bytes) -> None:
+    for pattern, description in signatures:
         if re.match(pattern, text):
             raise DamagedFileError(f"unsupported content: {description}")
 
@@ -89,31 +173,34 @@ def check_json_lines(blocks: Iterable[ScannedBlock]) -> Iterator[BlockRecord]:
     If the first row is bad, the records are withheld until the whole file has been checked.
     """
     withheld_records: list[BlockRecord] = []
-    first_line = last_line = b""
-    has_valid_row = False
+    head = text = first_line = last_line = b""
+    statistics, damage = LineStatistics(), None
     blocks = (block for block in blocks if block[0].row_count)
     try:
         for record, text in blocks:
-            if not withheld_records:
-                check_container_signature(text)
             lines = split_lines(text)
-            if not withheld_records and _is_valid_row(lines[0]):
-                del lines, text
+            if not withheld_records and is_valid_row(lines[0]):
+                lines, text = [], b""
                 yield record
                 yield from (record for record, _ in blocks)
                 return
+            head += text[: _COMPRESSED_HEAD_BYTES - len(head)]
             first_line = first_line or lines[0].strip(WHITESPACE)
             last_line = lines[-1].strip(WHITESPACE)
-            has_valid_row = has_valid_row or any(map(_is_valid_row, lines))
+            statistics.add_lines(lines)
             withheld_records.append(record)
-    except DamagedFileError:
-        if has_valid_row:
+    except DamagedFileError as error:
+        damage = error
+    has_trailer = isinstance(damage, ZeroFilledError) or _has_container_trailer(text)
+    if has_trailer or not statistics.is_mostly_valid or starts_compressed_stream(head):
+        _check_signatures(_CONTAINER_SIGNATURES, head)
+    if damage:
+        if statistics.valid_line_count:
             yield from withheld_records
-        raise
-    if not has_valid_row or _is_one_document(first_line, last_line):
-        for pattern, description in _OTHER_FORMATS:
-            if re.match(pattern, first_line):
-                raise DamagedFileError(f"unsupported content: {description}")
+        raise damage
+    is_document = _is_one_document(first_line, last_line) and not statistics.is_mostly_valid
+    if is_document or not statistics.valid_line_count:
+        _check_signatures(_OTHER_FORMATS, first_line)
     yield from withheld_records
 
 

@@ -12,12 +12,12 @@ from exactstream.formats.base import (
     ReadOptions,
     create_extent,
 )
-from exactstream.formats.json_rows import JsonLinesDecoder
+from exactstream.formats.json_rows import WHITESPACE, JsonLinesDecoder, split_lines
 from exactstream.formats.json_scan import (
     MAX_ROW_BYTES,
     TRUNCATED_ROW_MESSAGE,
     ScannedBlock,
-    check_container_signature,
+    ZeroFilledError,
     check_json_lines,
     find_block_stop,
     inspect_lines,
@@ -37,24 +37,32 @@ def create_decoder(options: ReadOptions) -> BlockDecoder:
 
 
 def _cut_blocks(scan: FileScan) -> Iterator[ScannedBlock]:
+    """Yield all complete lines, also those after damage, and then raise the first damage."""
     offset = 0
+    damage: DamagedFileError | None = None
     while text := scan.stream.read(scan.block_bytes - 1) + scan.stream.readline(MAX_ROW_BYTES + 1):
         find_block_stop(text, scan.block_bytes)  # Enforces MAX_ROW_BYTES.
-        if not offset:
-            check_container_signature(text)  # A tar archive has runs of zeros too.
-        damage = None
-        if b"\0" in text and (hole_offset := text.find(_ZERO_SECTOR)) >= 0:
-            damage = (
-                f"zero bytes replace its rows at byte {offset + hole_offset}; download it again"
+        if not damage and b"\0" in text and any(map(_has_hole, split_lines(text))):
+            damage = ZeroFilledError(
+                f"zero bytes replace its rows at byte {offset + text.find(_ZERO_SECTOR)}; "
+                "download it again"
             )
-            text = text[:hole_offset]
-        terminated_size = text.rfind(b"\n") + 1
-        if damage or is_truncated_row(text[terminated_size:]):
-            damage, text = damage or TRUNCATED_ROW_MESSAGE, text[:terminated_size]
+        unterminated_line = text[text.rfind(b"\n") + 1 :]
+        if _has_hole(unterminated_line) or is_truncated_row(unterminated_line):
+            damage = damage or DamagedFileError(TRUNCATED_ROW_MESSAGE)
+            text = text.removesuffix(unterminated_line)
         if text:
             row_count, layout = inspect_lines(text, scan)
             extents = (create_extent(offset, text),)
             yield BlockRecord(row_count, len(text), extents, layout.encode_context()), text
         offset += len(text)
-        if damage:
-            raise DamagedFileError(damage)
+    if damage:
+        raise damage
+
+
+def _has_hole(line: bytes) -> bool:
+    """Return whether zeros interrupt a row or end the file. Other zeros are only a bad line."""
+    if _ZERO_SECTOR not in line:
+        return False
+    content = line.strip(WHITESPACE)
+    return content.startswith(b"{") or content.endswith(b"}") or not line.endswith(b"\n")

@@ -189,20 +189,29 @@ class _FileReader:
         self._search_start: _Boundary | None = _Boundary(0, AT_HEADER, 0)
 
     def read_chunks(self) -> Iterator[Chunk | SeekPoint]:
+        """Zeros are valid deflate data, so trailing ones count only if they complete a member."""
+        members, size = self._members, self._scan.size
+        yield from self._inflate_until(data_stop := _find_trailing_zeros(self._scan))
+        last_items = list(self._inflate_bytes(min(size - data_stop, 2 * _TRAILER_BYTES)))
+        if members.inflater or members.header:
+            raise DamagedFileError(
+                f"truncated: the file ends inside a gzip member, at byte {data_stop}"
+                + f", before {size - data_stop} zero bytes" * (data_stop < size)
+            )
+        yield from last_items
+        yield from self._inflate_until(size)
+
+    def _inflate_until(self, stop_offset: int) -> Iterator[Chunk | SeekPoint]:
         members = self._members
-        while self._offset < self._scan.size:
+        while self._offset < stop_offset:
             self._extend_boundaries()
             while self._boundaries and self._boundaries[0].offset <= self._offset:
                 boundary = self._search_start = self._boundaries.popleft()
                 if (boundary.offset, boundary.text_offset) == (self._offset, members.text_offset):
                     yield SeekPoint(boundary.text_offset, boundary.bit_offset, members.window)
                     members.chunk_bytes = _MIN_CHUNK_BYTES
-            stop = self._boundaries[0].offset if self._boundaries else self._scan.size
+            stop = min(self._boundaries[0].offset, stop_offset) if self._boundaries else stop_offset
             yield from self._inflate_bytes(min(stop - self._offset, _MAX_CHUNK_BYTES))
-        if members.inflater or members.header:
-            raise DamagedFileError(
-                f"truncated: the file ends inside a gzip member, at byte {self._offset}"
-            )
 
     def _inflate_bytes(self, size: int) -> Iterator[Chunk | SeekPoint]:
         try:
@@ -234,6 +243,23 @@ class _FileReader:
         start = offset - kept_offset
         self._buffer += self._scan.stream.read(max(start + size - len(self._buffer), 0))
         return bytes(memoryview(self._buffer)[start : start + size])
+
+
+def read_gzip_chunks(scan: FileScan) -> Iterator[Chunk | SeekPoint]:
+    """Implements `CompressionCodec.read_chunks`."""
+    return _FileReader(scan).read_chunks()
+
+
+def _find_trailing_zeros(scan: FileScan) -> int:
+    """Return the offset of the file's last zeros, or its size if they fit in a member's trailer."""
+    stop, read_size = scan.size, _MIN_CHUNK_BYTES
+    while stop:
+        start = max(stop - read_size, 0)
+        stop = start + len(scan.read_range(start, stop).rstrip(b"\0"))
+        if stop > start:
+            break
+        read_size = min(16 * read_size, _SEARCH_BYTES)
+    return stop if scan.size - stop > _TRAILER_BYTES else scan.size
 
 
 @cache
@@ -277,7 +303,7 @@ def _find_boundaries(data: bytes, start: _Boundary, spacing_bytes: int) -> Itera
 
 
 _CODEC = CompressionCodec(
-    lambda scan: _FileReader(scan).read_chunks(),
+    read_gzip_chunks,
     _decompress_range,
     _trim_window,
     _InflateError,

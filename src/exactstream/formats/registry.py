@@ -11,7 +11,7 @@ from exactstream.formats.base import BlockDecoder, Format, ReadOptions
 _FORMATS = {
     "jsonl_gzip": (rb"\x1f\x8b", r"(jsonl|ndjson|json)\.(gz|gzip)"),
     "jsonl_zstd": (rb"\x28\xb5\x2f\xfd|[\x50-\x5f]\x2a\x4d\x18", r"(jsonl|ndjson|json)\.zstd?"),
-    "parquet": (rb"PAR[1E]", r"parquet|pq"),
+    "parquet": (rb"PAR[1E]", r"parquet(\.(gz|gzip|zstd?|snappy|lz4|br|brotli))?|pq"),
     "arrow": (rb"ARROW1|\xff\xff\xff\xff", r"arrows?|feather|ipc"),
     "jsonl": (rb'\xef\xbb\xbf|\s*\{\s*"|[\s -~]*\Z', r"jsonl|ndjson"),
     # These files can start with any bytes. `(?!)` matches nothing.
@@ -41,6 +41,11 @@ def remove_extension(path: str) -> str:
     return path[: match.start()] if match else path
 
 
+def holds_columns(path: str) -> bool:
+    """Return whether the extension of `path` permits JSON Lines, Parquet or Arrow."""
+    return find_format_by_extension(path) not in ("token_array", "mds", "webdataset")
+
+
 def find_format_by_magic(head: bytes) -> str | None:
     """Return the name of the format whose files start as `head` does."""
     head = head[:MAGIC_BYTE_COUNT]
@@ -59,7 +64,7 @@ def find_format_by_name(path: str, has_companion: bool, has_token_options: bool)
     if has_companion:
         return "megatron"
     name = find_format_by_extension(path) or "token_array"
-    may_be_json = path.lower().endswith((".json", ".gz", ".zst", ".zstd"))
+    may_be_json = path.lower().endswith((".json", ".gz", ".gzip", ".zst", ".zstd"))
     is_token_array = name == "token_array" and has_token_options and not may_be_json
     return name if is_token_array or name in ("mds", "webdataset") else None
 
@@ -72,11 +77,6 @@ def describe_missing_token_options(path: str) -> str:
         "a flat token array needs token_files=TokenFileOptions(dtype=..., eos_token_id=...) "
         "(--token-dtype and --eos-token-id)"
     )
-
-
-def detect_format(path: str, head: bytes) -> str:
-    """Return the format of a file that starts with `head`. Magic bytes override the extension."""
-    return find_format_by_magic(head) or find_format_by_extension(path) or "jsonl"
 
 
 def load_format(name: str) -> Format:

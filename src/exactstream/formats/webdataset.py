@@ -6,13 +6,15 @@ relative path. A gzip-compressed shard gets a seekable copy.
 
 from __future__ import annotations
 
-import gzip
+import dataclasses
 import io
 import re
 import tarfile
-import zlib
+from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator
-from functools import lru_cache
+from contextlib import suppress
+from functools import lru_cache, partial
+from itertools import islice
 from typing import Any, cast
 
 import numpy as np
@@ -25,6 +27,10 @@ from exactstream.formats.base import (
     FileScan,
     Payload,
 )
+from exactstream.formats.compressed import CorruptStreamError, SeekPoint
+from exactstream.formats.decompression import DECOMPRESSION_ERRORS, open_decompressed
+from exactstream.formats.json_scan import LineStatistics, iterate_lines
+from exactstream.formats.jsonl_gzip import read_gzip_chunks
 from exactstream.formats.registry import find_format_by_extension
 from exactstream.formats.row_table import ByteRowCodec
 from exactstream.formats.sized_rows import (
@@ -38,40 +44,81 @@ _METADATA_NAME = re.compile(r"__[^/]*__($|/)")
 # The PAX keywords that change how the following header is interpreted.
 _PAX_OVERRIDE = re.compile(rb" (?:path=|size=|GNU\.)")
 _CHUNK_BYTES = 256 << 10
+_END_MARKER_BYTES = 2 * tarfile.BLOCKSIZE
+_MAX_RECORD_BYTES = 4 << 20
+_INSPECTED_LINE_COUNT = 16
 
 
 def scan_file(scan: FileScan) -> Iterator[BlockRecord]:
-    is_compressed = scan.stream.read(3) == b"\x1f\x8b\x08"
-    scan.stream.seek(0)
-    buffer = _TarBuffer(
-        gzip.GzipFile(fileobj=scan.stream, mode="rb") if is_compressed else scan.stream
-    )
-    offsets = [0]
+    """Yield the shard's blocks, except those that overlap a corrupt gzip member."""
+    content = _ShardContent(scan)
+    chunks = content.iterate_chunks()
+    buffer, offsets = _TarBuffer(chunks), [0]
+    blocks: list[tuple[int, BlockRecord]] = []  # Each with the offset at which it ends.
 
-    def create_block() -> BlockRecord:
+    def add_block() -> None:
         data = buffer.take_bytes(offsets[-1])
-        return create_sample_block(scan, data, np.array(offsets), is_compressed)
+        record = create_sample_block(scan, data, np.array(offsets), content.is_compressed)
+        blocks.append((offsets[-1], record))
 
     damage = None
     try:
         for stop in _iterate_sample_stops(buffer):
             offsets.append(stop)
             if stop - offsets[0] >= scan.block_bytes:
-                yield create_block()
+                add_block()
                 offsets = [stop]
-    except (tarfile.TarError, gzip.BadGzipFile, EOFError, zlib.error, DamagedFileError) as error:
+    except (tarfile.TarError, DamagedFileError) as error:
         damage = error
+    if content.is_compressed:
+        with suppress(DamagedFileError):  # A checksum after the damage also covers earlier samples.
+            for _ in chunks:
+                pass
+    if content.is_corrupt:
+        del offsets[bisect_right(offsets, content.verified_size) :]
+        blocks = [(stop, record) for stop, record in blocks if stop <= content.verified_size]
     if len(offsets) > 1:
-        yield create_block()
+        add_block()
+    yield from (record for _, record in blocks)
     if damage:
         raise DamagedFileError(f"not a valid WebDataset shard: {damage}") from damage
 
 
-class _TarBuffer:
-    """A file object for `tarfile` that reads `stream` once, and keeps the bytes until taken."""
+class _ShardContent:
+    """The decompressed bytes of a shard.
 
-    def __init__(self, stream: Any) -> None:
-        self._stream = stream
+    Attributes:
+        verified_size: How many of them come from gzip members that have passed their checksum.
+        is_corrupt: Whether the member after those is invalid.
+    """
+
+    def __init__(self, scan: FileScan) -> None:
+        self._scan = scan
+        self.is_compressed = scan.stream.read(3) == b"\x1f\x8b\x08"
+        scan.stream.seek(0)
+        self.verified_size = 0
+        self.is_corrupt = False
+
+    def iterate_chunks(self) -> Iterator[bytes]:
+        if not self.is_compressed:
+            yield from iter(partial(self._scan.stream.read, _CHUNK_BYTES), b"")
+            return
+        try:  # With this `copy_mode`, only the end of a member is a seek point.
+            for item in read_gzip_chunks(dataclasses.replace(self._scan, copy_mode="always")):
+                if isinstance(item, SeekPoint):
+                    self.verified_size = item.text_offset
+                else:
+                    yield item.text
+        except CorruptStreamError:
+            self.is_corrupt = True
+            raise
+
+
+class _TarBuffer:
+    """A file object for `tarfile` that reads `chunks` once, and keeps the bytes until taken."""
+
+    def __init__(self, chunks: Iterator[bytes]) -> None:
+        self._chunks = filter(None, chunks)
         self._data = bytearray()
         self._data_offset = self._position = 0
 
@@ -84,7 +131,7 @@ class _TarBuffer:
     def read(self, size: int) -> bytes:
         check_row_size(size)
         start = self._position - self._data_offset
-        while len(self._data) < start + size and (chunk := self._stream.read1(_CHUNK_BYTES)):
+        while len(self._data) < start + size and (chunk := next(self._chunks, b"")):
             self._data += chunk
         data = bytes(self._data[start : start + size])
         self._position += len(data)
@@ -101,42 +148,67 @@ class _TarBuffer:
 def _iterate_sample_stops(buffer: _TarBuffer) -> Iterator[int]:
     """Yield the offset at which each sample ends, once it is known to be complete."""
     sample_key, start, stop = "", 0, 0
-    names: list[str] = []
+    members: list[tarfile.TarInfo] = []
     with tarfile.open(fileobj=cast(Any, buffer), mode="r:", encoding="utf-8") as archive:
         while member := archive.next():
             cast(Any, archive).members.clear()
             key, _ = _split_name(member.name) if member.isreg() else ("", "")
-            if key and key != sample_key and names:
-                _check_members(names)
+            if key and key != sample_key and members:
+                _check_members(buffer, members, is_only_sample=False)
                 yield stop
-                start, names = stop, []
+                start, members = stop, []
             check_row_size(max(archive.offset - start, member.size))
             if key:
                 sample_key, stop = key, archive.offset
-                names.append(member.name)
+                members.append(member)
         _check_trailer(buffer, archive.offset)
-    if names:
-        _check_members(names)
+    if members:
+        _check_members(buffer, members, is_only_sample=not start)
         yield stop
 
 
-def _check_members(names: list[str]) -> None:
-    is_data_file = find_format_by_extension(names[0]) not in (None, "token_array")
-    if len(names) == 1 and is_data_file and ".json." not in names[0]:
-        raise DamagedFileError(f"it is a tar archive of data files, as {names[0]!r}; unpack it")
+def _check_members(
+    buffer: _TarBuffer, members: list[tarfile.TarInfo], is_only_sample: bool
+) -> None:
+    """Refuse a sample of shards. Those with a dot before their number all have the same key."""
+    if not all(find_format_by_extension(m.name) or m.name.endswith(".json") for m in members):
+        return
+    series = {re.sub(r"(?<=[-_.])\d+", "0", member.name) for member in members}
+    if (len(series) == 1 or is_only_sample) and any(_is_shard(buffer, m) for m in members):
+        raise DamagedFileError(
+            f"it is a tar archive of data files, as {members[0].name!r}; unpack it"
+        )
+
+
+def _is_shard(buffer: _TarBuffer, member: tarfile.TarInfo) -> bool:
+    if ".json." not in f"{member.name.lower()}.":
+        return find_format_by_extension(member.name) != "token_array"
+    buffer.seek(member.offset_data)
+    stream, statistics = open_decompressed(io.BytesIO(buffer.read(member.size))), LineStatistics()
+    with suppress(*DECOMPRESSION_ERRORS):  # A sample's members need not be valid.
+        statistics.add_lines(islice(iterate_lines(stream), _INSPECTED_LINE_COUNT))
+    return statistics.has_adjacent_rows
 
 
 def _check_trailer(buffer: _TarBuffer, offset: int) -> None:
-    """`tarfile` stops silently at a missing or invalid header, and after a first archive."""
+    """`tarfile` stops silently at zeros, at an invalid header, and after a first archive."""
     buffer.seek(offset)
-    while data := buffer.read(_CHUNK_BYTES):
-        if data.strip(b"\0"):
-            raise DamagedFileError(
-                f"byte {offset} starts no valid header, but data follows. It is damaged, or a "
-                "concatenation of archives"
-            )
-    if buffer.tell() < offset + tarfile.BLOCKSIZE:
+    trailer = buffer.read(_END_MARKER_BYTES + _MAX_RECORD_BYTES + 1)
+    if trailer.strip(b"\0"):
+        raise DamagedFileError(
+            f"byte {offset} starts no valid header, but data follows. It is damaged, or a "
+            "concatenation of archives"
+        )
+    if len(trailer) < tarfile.BLOCKSIZE:
         raise DamagedFileError(f"truncated: it has no end-of-archive marker at byte {offset}")
+    # Writers pad to a multiple of their record size, which is the default or a power of two.
+    size = buffer.tell()
+    record_size = max(tarfile.RECORDSIZE, min(size & -size, _MAX_RECORD_BYTES))
+    if len(trailer) > _END_MARKER_BYTES + record_size:
+        raise DamagedFileError(
+            f"zero bytes replace its samples from byte {offset} on; download it again. If they are "
+            f"only padding, truncate the archive to {offset + _END_MARKER_BYTES} bytes"
+        )
 
 
 def _split_name(name: str) -> tuple[str, str]:

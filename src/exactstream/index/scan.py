@@ -29,7 +29,8 @@ from exactstream.formats.base import (
     IntArray,
 )
 from exactstream.formats.failed_downloads import MAX_ERROR_BODY_BYTES, describe_failed_download
-from exactstream.formats.registry import detect_format, find_format_by_name, load_format
+from exactstream.formats.json_scan import detect_format
+from exactstream.formats.registry import find_format_by_name, load_format
 from exactstream.index.file_table import IndexedFile, ScanOptions
 from exactstream.index.layout import (
     FORMAT_VERSION,
@@ -420,8 +421,10 @@ def _collect_blocks(
     if not scan.companion and (damage := describe_failed_download(path, scan.size, head)):
         return ScannedFile(damage=damage)
     format_name = find_format_by_name(path, bool(scan.companion), bool(scan.token_files))
-    result = ScannedFile(format_name or detect_format(path, head))
     scan.stream.seek(0)
+    result = ScannedFile(
+        format_name or detect_format(path, scan.size, scan.stream, scan.read_range)
+    )
 
     def hash_block(record: BlockRecord) -> None:
         file = FileRecord(path, scan.size, result.format_name, "", scan.file_context)

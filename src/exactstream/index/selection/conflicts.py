@@ -3,7 +3,6 @@
 Names are evidence and no proof, so a conflict is refused and never resolved silently.
 """
 
-import json
 import re
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
@@ -12,16 +11,16 @@ from pathlib import Path
 from posixpath import dirname
 from typing import NamedTuple
 
-from exactstream.formats.registry import get_companion_path, remove_extension
 from exactstream.index.selection.dataset_card import read_configurations
+from exactstream.index.selection.duplicates import DuplicateFinder, is_merged_output
+from exactstream.index.selection.first_rows import FirstRowReader
 from exactstream.index.selection.globs import collect_directories, group_paths
+from exactstream.index.selection.held_out import group_held_out_paths
+from exactstream.index.selection.manifests import parse_split_names
+from exactstream.index.selection.names import get_stem
 from exactstream.storage import ObjectVersion, Store
 
 _MAX_LISTED_NAMES = 8
-_TRAINING_NAMES = ("train", "training")
-_SPLIT_NAME = "train|training|test|testing|val|valid|validation|dev|eval|evaluation|holdout|heldout"
-_SPLIT_DIRECTORY = re.compile(rf"(?:^|[/=])({_SPLIT_NAME})(?=/)", re.IGNORECASE)
-_SPLIT_WORD = re.compile(rf"(?<![^-_./ =])({_SPLIT_NAME})(?=\d*[-_./ ])", re.IGNORECASE)
 
 # A directory, the sibling directory from which it is derived (empty for any), and its content.
 _DERIVED_DIRECTORIES = (
@@ -40,10 +39,8 @@ _VERSIONED_PATHS = (
         "revisions in a datasets cache",
     ),
     (r"(?P<series>.*-)\d{5}-(?P<version>of-\d{5})(-[0-9a-f]{16})?\.[^/]+\Z", "shard series"),
+    (r"(?P<series>.*-\d{5}-of-\d{5})-(?P<version>[0-9a-f]{16})\.[^/]+\Z", "uploads of one shard"),
 )
-_PART_NUMBER = re.compile(r"[-_.]\d+(-of-\d+)?(?=[-_.])")
-_MEGATRON_OUTPUT_SUFFIXES = ("_document.bin", "_sentence.bin")
-_COMPARED_PREFIX_BYTES = 4096
 
 
 class Conflict(NamedTuple):
@@ -55,12 +52,13 @@ class Conflict(NamedTuple):
 
 
 def find_conflicts(
-    store: Store, paths: Sequence[str], entries: Mapping[str, ObjectVersion]
+    store: Store, paths: Sequence[str], entries: Mapping[str, ObjectVersion], reader: FirstRowReader
 ) -> list[Conflict]:
     """Return the conflicts among the selected `paths`. The remaining paths have no conflict.
 
     `entries` includes the files that are not selected, such as dataset cards.
     """
+    finder = DuplicateFinder(store, entries, reader)
     detectors: list[Callable[[Sequence[str]], Iterator[Conflict]]] = [
         partial(_find_linked_directories, store),
         partial(_find_other_versions, store, entries),
@@ -69,8 +67,8 @@ def find_conflicts(
         _find_derived_directories,
         _find_held_out_splits,
         _find_converted_copies,
-        partial(_find_partitions, entries),
-        partial(_find_merged_datasets, store, entries),
+        partial(_find_partitions, finder, entries),
+        partial(_find_merged_datasets, finder),
     ]
     conflicts: list[Conflict] = []
     # Leaving files out changes what the detectors see, so all of them run again after each step.
@@ -144,13 +142,10 @@ def _find_other_saved_splits(
 ) -> Iterator[Conflict]:
     """Keep one split of each `DatasetDict`, whose splits can have any name."""
     for prefix in _list_parents_with_file("dataset_dict.json", all_paths, paths):
-        try:
-            names = list(json.loads(store.read_object(f"{prefix}dataset_dict.json"))["splits"])
-        except (ValueError, KeyError, TypeError):
-            continue  # `_find_held_out_splits` still recognizes the usual names.
-        groups = {
-            str(name): [p for p in paths if p.startswith(f"{prefix}{name}/")] for name in names
-        }
+        names = parse_split_names(store.read_object(f"{prefix}dataset_dict.json"))
+        groups = {name: [p for p in paths if p.startswith(f"{prefix}{name}/")] for name in names}
+        if f"{prefix}state.json" in all_paths:  # A `Dataset` was saved here too, before or after.
+            groups["."] = [path for path in paths if dirname(path) == prefix[:-1]]
         names = sorted(filter(groups.get, groups), key=lambda name: "train" not in name)
         if names[1:]:
             yield Conflict(
@@ -187,21 +182,13 @@ def _find_derived_directories(paths: Sequence[str]) -> Iterator[Conflict]:
                 return
 
 
-def _get_split_name(path: str) -> str:
-    """Return the dataset split that `path` names, or "" for training data and unlabelled data."""
-    names = _SPLIT_DIRECTORY.findall(path) or _SPLIT_WORD.findall(path)
-    return "" if not names or names[-1].lower() in _TRAINING_NAMES else str(names[-1])
-
-
 def _find_held_out_splits(paths: Sequence[str]) -> Iterator[Conflict]:
-    groups = group_paths(paths, _get_split_name)
-    if groups.pop("", None):
-        for name, group in groups.items():
-            yield Conflict(f"the held-out split {name!r}", group, [f"**/{name}", f"**/*{name}*"])
+    for name, group in group_held_out_paths(paths).items():
+        yield Conflict(f"the held-out split {name!r}", group, [f"**/{name}", f"**/*{name}*"])
 
 
 def _find_converted_copies(paths: Sequence[str]) -> Iterator[Conflict]:
-    groups = [group for group in group_paths(paths, remove_extension).values() if group[1:]]
+    groups = [group for group in group_paths(paths, get_stem).values() if group[1:]]
     if groups:
         yield Conflict(
             f"copies in another format or compression, as of {groups[0][0]!r}",
@@ -210,40 +197,18 @@ def _find_converted_copies(paths: Sequence[str]) -> Iterator[Conflict]:
 
 
 def _find_partitions(
-    entries: Mapping[str, ObjectVersion], paths: Sequence[str]
+    finder: DuplicateFinder, entries: Mapping[str, ObjectVersion], paths: Sequence[str]
 ) -> Iterator[Conflict]:
-    """Find numbered files beside the whole file, as `preprocess_data.py --partitions` leaves them.
-
-    The sizes must add up, except for its token files, of which an earlier run may have left more.
-    """
-    partitions = defaultdict(list)
-    for path in paths:
-        for match in _PART_NUMBER.finditer(path):
-            partitions[path[: match.start()] + path[match.end() :]].append(path)
-    for path in filter(partitions.get, paths):
-        size = sum(entries[partition].size for partition in partitions[path])
-        is_split = len(partitions[path]) > 1 and size == entries[path].size > 0
-        if is_split or path.endswith(_MEGATRON_OUTPUT_SUFFIXES):
-            yield Conflict(f"partitions of {path!r}", partitions[path])
+    """Either the file or its parts may be incomplete, so keep the side that has more bytes."""
+    for path, parts in finder.find_partitions(paths):
+        if sum(entries[part].size for part in parts) <= entries[path].size or is_merged_output(
+            path
+        ):
+            yield Conflict(f"partitions or copies of {path!r}", parts)
+        else:
+            yield Conflict(f"a file with the rows of {_join_names(parts)}", [path])
 
 
-def _find_merged_datasets(
-    store: Store, entries: Mapping[str, ObjectVersion], paths: Sequence[str]
-) -> Iterator[Conflict]:
-    """Find the output of `merge_datasets.py`: a directory's Megatron files, under any name."""
-
-    def read_prefix(path: str) -> bytes:
-        return store.read_range(path, 0, min(entries[path].size, _COMPARED_PREFIX_BYTES))
-
-    paths = [path for path in paths if entries[path].size and get_companion_path(path) in entries]
-    paths_by_size = {entries[path].size: path for path in paths}
-    for group in group_paths(paths, dirname).values():
-        size = sum(entries[path].size for path in group)
-        for merged_path in filter(None, map(paths_by_size.get, (size, size // 2))):
-            parts = [path for path in group if path != merged_path]
-            has_equal_size = entries[merged_path].size == sum(entries[p].size for p in parts)
-            if has_equal_size and read_prefix(merged_path).startswith(
-                tuple(map(read_prefix, parts))
-            ):
-                yield Conflict(f"datasets that were merged into {merged_path!r}", parts)
-                return
+def _find_merged_datasets(finder: DuplicateFinder, paths: Sequence[str]) -> Iterator[Conflict]:
+    for path, parts in finder.find_merged_files(paths):
+        yield Conflict(f"datasets that were merged into {path!r}", parts)

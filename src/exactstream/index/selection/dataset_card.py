@@ -3,10 +3,12 @@
 import re
 from collections.abc import Iterator, Sequence
 
+from exactstream.errors import DataError
 from exactstream.index.selection.globs import iterate_candidates, matches_pattern
 from exactstream.storage import Store
 
 _FRONT_MATTER = re.compile(r"\s*---\s*\n(.*?)\n---", re.DOTALL)
+_UNCLOSED_FRONT_MATTER = re.compile(r"\s*---\s*\n[a-z_-]*(:|\Z)")
 
 
 def read_configurations(store: Store, prefix: str, paths: Sequence[str]) -> dict[str, set[str]]:
@@ -14,19 +16,36 @@ def read_configurations(store: Store, prefix: str, paths: Sequence[str]) -> dict
 
     `prefix` is the directory of the README.md. Configurations without files are omitted, and a
     README.md that is no dataset card has none.
+
+    Raises:
+        DataError: The card is truncated, or its configurations are malformed.
     """
+
+    def create_damage_error(cause: str) -> DataError:
+        return DataError(
+            f"the configurations of the dataset card {store.location}/{prefix}README.md are "
+            f"unknown, because {cause}. Restore it, or select the files with pattern (--pattern)"
+        )
+
     text = store.read_object(f"{prefix}README.md").decode("utf-8-sig", "replace")
     if not (match := _FRONT_MATTER.match(text)):
+        if _UNCLOSED_FRONT_MATTER.match(text):
+            raise create_damage_error("it ends before the closing '---'")
+        return {}
+    if not re.search(r"""^["']?configs\b""", match[1], re.MULTILINE):
         return {}
     import yaml
 
     try:
+        entries = yaml.safe_load(match[1])["configs"] or []
         entries = sorted(
-            yaml.safe_load(match[1])["configs"],
+            (
+                entry for entry in entries if not isinstance(entry, str)
+            ),  # Old cards have only names.
             key=lambda entry: not (entry["config_name"] == "default" or entry.get("default")),
         )
-    except (yaml.YAMLError, KeyError, TypeError, ValueError):
-        return {}
+    except (yaml.YAMLError, KeyError, TypeError, ValueError) as error:
+        raise create_damage_error(f"parsing them raised {type(error).__name__}") from error
     configurations: dict[str, set[str]] = {}
     for entry in entries:
         for pattern in _iterate_patterns(entry.get("data_files") or "**"):

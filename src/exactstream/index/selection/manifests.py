@@ -69,9 +69,26 @@ def _read_delta_table(table: _Table) -> set[str]:
     return table.subtract_current_paths(snapshot.paths)
 
 
+def parse_split_names(data: bytes) -> list[str]:
+    """Return the splits that a `dataset_dict.json` lists."""
+    return list(map(str, json.loads(data)["splits"]))
+
+
+def _read_saved_directory(table: _Table) -> set[str]:
+    """Saving a `DatasetDict` again leaves the directories of the splits that it no longer has."""
+    paths = _read_saved_dataset(table)
+    if "dataset_dict.json" in table.file_sizes:
+        split_names = parse_split_names(table.read_file("dataset_dict.json"))
+        for path in table.file_sizes:
+            name = path.partition("/")[0]
+            if name not in split_names and f"{name}/state.json" in table.file_sizes:
+                paths.add(path)
+    return paths
+
+
 def _read_saved_dataset(table: _Table) -> set[str]:
     names = {path for path in table.file_sizes if "/" not in path}
-    if "dataset_info.json" not in names:
+    if not names >= {"state.json", "dataset_info.json"}:
         return set()  # Another program wrote this state.json.
     if (files := json.loads(table.read_file("state.json")).get("_data_files")) is None:
         return set()
@@ -147,7 +164,7 @@ def _read_hudi_table(table: _Table) -> set[str]:
 # returns the table's paths that are not current data.
 _MANIFEST_TYPES: dict[str, tuple[str, Callable[[_Table], set[str]]]] = {
     "Delta": (r"_delta_log/\d{20}\.[^/]+", _read_delta_table),
-    "save_to_disk": (r"state\.json", _read_saved_dataset),
+    "save_to_disk": (r"(?:state|dataset_dict)\.json", _read_saved_directory),
     "Spark": (r"_spark_metadata/\d+(?:\.compact)?", _read_spark_sink),
     "Iceberg": (
         r"metadata/(?:v\d+|\d+-[0-9a-f-]{36})(?:\.gz)?\.metadata\.json",

@@ -5,17 +5,18 @@ from __future__ import annotations
 import glob
 import re
 from collections.abc import Iterable, Sequence
-from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
+from posixpath import basename
 from typing import NamedTuple
 
 import msgspec
 
-from exactstream.errors import ConfigurationError, StorageError
+from exactstream.errors import ConfigurationError
 from exactstream.formats.registry import (
     find_format_by_extension,
     get_companion_path,
+    holds_columns,
     remove_extension,
 )
 from exactstream.formats.token_options import TokenFileOptions
@@ -23,31 +24,22 @@ from exactstream.index.layout import INDEX_OBJECT_PATH
 from exactstream.index.selection import companions, globs
 from exactstream.index.selection.commands import format_index_command
 from exactstream.index.selection.conflicts import Conflict, find_conflicts
+from exactstream.index.selection.first_rows import FirstRowReader
 from exactstream.index.selection.json_files import (
     JsonContent,
     classify_json_files,
     has_ambiguous_extension,
+    read_schemas,
 )
 from exactstream.index.selection.manifests import find_superseded_paths
-from exactstream.storage import ObjectVersion, StorageOptions, Store, open_store
+from exactstream.index.selection.parent_tables import find_superseded_in_parents
+from exactstream.index.selection.unreadable_files import find_unreadable_files
+from exactstream.storage import ObjectVersion, StorageOptions, Store
 from exactstream.threads import map_requests
 
 _MAX_LISTED_CONFLICTS = 20
 # Hugging Face datasets writes the results of `map` and `filter` to cache files beside the data.
 _CACHE_FILE = re.compile(r"(^|/)cache-[0-9a-f]{16}[^/]*\.arrow\Z")
-# Files that hold rows but cannot be read. Group 1 is the path that a readable copy would have.
-_UNREADABLE_FILES = (
-    (
-        r"(.*\.(?:jsonl|ndjson|json))\.(?:bz2|xz|lzma|lz4|br|snappy|deflate|zip|7z|tgz|tar(\.\w+)?)",
-        "JSON Lines in an archive or a compression other than gzip and zstd (unpack them)",
-    ),
-    (
-        r"(.*)\.(?:part|partial|incomplete|crdownload|download|tmp|gstmp)",
-        "unfinished downloads (complete them)",
-    ),
-)
-# A partition of a table, or the data directory of an Iceberg table.
-_TABLE_SUBDIRECTORY = re.compile(r"(.*?[^/])/((?:data/)?(?:[^/=]+=[^/]*/)*)")
 
 
 class SelectionRequest(NamedTuple):
@@ -102,9 +94,9 @@ def select_files(store: Store, request: SelectionRequest) -> FileSelection:
     selector.remove_directory_markers()
     selector.apply_companions()
     if not request.patterns:
-        array_paths = selector.classify_json_files()
+        json_contents = selector.classify_json_files()
         selector.apply_token_rules()
-        selector.check_conflicts(array_paths)
+        selector.check_conflicts(json_contents)
     return selector.get_selection()
 
 
@@ -119,6 +111,8 @@ class _Selector:
         self._entries = {e.name: e for e in entries if not INDEX_OBJECT_PATH.search(e.name)}
         self._selected = dict(self._entries)
         self._excluded_paths: set[str] = set()
+        self._superseded_paths: set[str] = set()
+        self._reader = FirstRowReader(store, self._entries)
         self._ignored_files: list[IgnoredFile] = []
 
     def _ignore_file(self, path: str, reason: str) -> None:
@@ -140,38 +134,26 @@ class _Selector:
 
     def apply_name_rules(self) -> None:
         for path in list(self._selected):
-            if patterns := self._request.patterns:
-                if not any(globs.matches_pattern(path, pattern) for pattern in patterns):
-                    self._ignore_file(path, "no pattern matches")
-            elif globs.is_hidden_path(path):
+            patterns = [p for p in self._request.patterns if globs.matches_pattern(path, p)]
+            if self._request.patterns and not patterns:
+                self._ignore_file(path, "no pattern matches")
+            elif not patterns and globs.is_hidden_path(path):
                 self._ignore_file(path, "hidden name")
-            elif _CACHE_FILE.search(path):
+            elif _CACHE_FILE.search(path) and not any("cache" in basename(p) for p in patterns):
                 self._ignore_file(path, "cached result of map or filter")
-            elif not find_format_by_extension(path) and not has_ambiguous_extension(path):
+            elif not patterns and not _has_data_extension(path):
                 self._ignore_file(path, "unknown extension")
 
     def apply_manifests(self) -> None:
+        store, index_location = self._store, self._request.index_location
         sizes = {path: entry.size for path, entry in self._entries.items()}
-        self._ignore_superseded_files(self._store, "", sizes)
-        match = _TABLE_SUBDIRECTORY.fullmatch(f"{self._store.location}/")
-        if (
-            not match
-            or not match[2]
-            or "parquet" not in map(find_format_by_extension, self._selected)
-        ):
-            return
-        with closing(open_store(match[1], self._request.storage_options)) as table_store:
-            if _is_table(table_store):
-                self._ignore_superseded_files(
-                    table_store, match[2], dict(table_store.list_objects())
-                )
-
-    def _ignore_superseded_files(self, store: Store, prefix: str, sizes: dict[str, int]) -> None:
-        """Apply the manifests in `store`, in which the data location is the directory `prefix`."""
-        paths = [prefix + path for path in self._selected]
-        writers = find_superseded_paths(store, sizes, paths, self._request.index_location)
-        for path in writers.keys() & paths:
-            self._ignore_file(path[len(prefix) :], f"not listed in the {writers[path]} manifest")
+        writers = find_superseded_paths(store, sizes, self._selected, index_location)
+        writers |= find_superseded_in_parents(
+            store, sizes, self._selected, index_location, self._request.storage_options
+        )
+        self._superseded_paths = set(writers)
+        for path, writer in writers.items():
+            self._ignore_file(path, f"not listed in the {writer} manifest")
 
     def remove_directory_markers(self) -> None:
         """A listing shows the marker `a.parquet/` of an empty directory as an empty `a.parquet`."""
@@ -206,21 +188,28 @@ class _Selector:
         ):
             self._ignore_file(path, "array beside a corpus in another format")
 
-    def classify_json_files(self) -> list[str]:
-        """Ignore the ambiguous files that are not JSON Lines. Return the large arrays' paths."""
-        contents = classify_json_files(self._store, self._selected)
+    def classify_json_files(self) -> dict[str, JsonContent]:
+        """Ignore the ambiguous files that are not JSON Lines. Return the content of each."""
+        contents = classify_json_files(self._store, self._selected, self._reader)
         for path, content in contents.items():
             if content is not JsonContent.ROWS:
                 self._ignore_file(path, "not JSON Lines")
-        return [path for path, content in contents.items() if content is JsonContent.LARGE_ARRAY]
+        return contents
 
-    def check_conflicts(self, array_paths: list[str]) -> None:
+    def check_conflicts(self, json_contents: dict[str, JsonContent]) -> None:
         if not (paths := list(self._selected)):
             return
+        ignored_paths = sorted({file.path for file in self._ignored_files} - self._excluded_paths)
         readable_conflicts = list(companions.find_other_families(self._selected))
         family_paths = sorted(set(paths).difference(*(item.paths for item in readable_conflicts)))
-        readable_conflicts += find_conflicts(self._store, family_paths, self._entries)
-        conflicts = readable_conflicts + self._find_unreadable_files(array_paths)
+        readable_conflicts += find_conflicts(self._store, family_paths, self._entries, self._reader)
+        for conflict in self._find_omitted_shards(ignored_paths, json_contents):
+            readable_conflicts.append(conflict)
+            paths = sorted([*paths, *conflict.paths])
+        array_paths = [p for p in ignored_paths if json_contents.get(p) is JsonContent.DATA_ARRAY]
+        conflicts = readable_conflicts + find_unreadable_files(
+            self._entries, self._selected, ignored_paths, array_paths
+        )
         if not conflicts:
             return
         lines = [f"{self._store.location} is not one complete corpus. It also has:"]
@@ -231,18 +220,15 @@ class _Selector:
             )
         format_command = partial(self._request.format_command, self._store.location)
         if readable_conflicts:
-            patterns = sorted(
-                {
-                    "**/*" + (path[len(remove_extension(path)) :] or Path(path).suffix)
-                    for path in paths
-                }
-            )
+            patterns = sorted(set(map(_derive_pattern, paths)))
             other_paths = [
                 file.path
                 for file in self._ignored_files
                 if any(globs.matches_pattern(file.path, pattern) for pattern in patterns)
             ]
-            exclusions = globs.derive_exclusions(other_paths, paths, ["**/cache-*.arrow"])
+            exclusions = globs.derive_exclusions(
+                set(other_paths).difference(paths), paths, ["**/cache-*.arrow"]
+            )
             lines.append("To index all readable files together, pass pattern:")
             lines.append(f"  {format_command(pattern=patterns, exclude=exclusions)}")
         excluded_paths = {path for conflict in conflicts for path in conflict.paths}
@@ -257,33 +243,36 @@ class _Selector:
         lines += ["To leave the listed files out, pass exclude:", f"  {command}"]
         raise ConfigurationError("\n".join(lines))
 
-    def _find_unreadable_files(self, array_paths: list[str]) -> list[Conflict]:
-        """Return the ignored files that hold rows, unless a readable copy is selected."""
-        stems = set(map(remove_extension, self._selected))
-        paths = sorted({file.path for file in self._ignored_files} - self._excluded_paths)
-        visible_paths = [path for path in paths if not globs.is_hidden_path(path)]
-
-        def lacks_copy(path: str) -> bool:
-            return (stem := remove_extension(path)) != path and stem not in stems
-
+    def _find_omitted_shards(
+        self, ignored_paths: list[str], json_contents: dict[str, JsonContent]
+    ) -> list[Conflict]:
+        """Return the readable files that are ignored, although they may belong to the corpus."""
+        hidden_paths = [
+            path
+            for path in filter(globs.is_hidden_path, ignored_paths)
+            if _has_data_extension(path)
+            and path not in self._superseded_paths
+            and not re.search(r"(^|/)(\.|_temporary/)", path)
+        ]
+        rows = self._reader.read_files(filter(holds_columns, hidden_paths))
+        schemas = read_schemas(self._reader, self._selected, self._selected) if rows else set()
+        formats = set(map(find_format_by_extension, self._selected))
         conflicts = [
             Conflict(
-                "JSON arrays (convert them to JSON Lines)", list(filter(lacks_copy, array_paths))
+                "files like those of the corpus, but with a hidden name",
+                [
+                    path
+                    for path in hidden_paths
+                    if (path in rows and rows[path].columns in schemas)
+                    or (path not in rows and find_format_by_extension(path) in formats)
+                ],
             ),
-            Conflict("output of an unfinished Spark job", self._find_uncommitted_paths(paths)),
+            Conflict(
+                "files that may be JSON Lines with damage or with one row",
+                [p for p in ignored_paths if json_contents.get(p) is JsonContent.UNDECIDED],
+            ),
         ]
-        for pattern, description in _UNREADABLE_FILES:
-            matches = map(re.compile(pattern, re.IGNORECASE).fullmatch, visible_paths)
-            conflicts.append(
-                Conflict(description, [m[0] for m in matches if m and lacks_copy(m[1])])
-            )
         return [conflict for conflict in conflicts if conflict.paths]
-
-    def _find_uncommitted_paths(self, paths: Iterable[str]) -> list[str]:
-        matches = (re.fullmatch(r"(|.*?/)_temporary/.*/part-[^/]+", path) for path in paths)
-        return [
-            match[0] for match in matches if match and f"{match[1]}_SUCCESS" not in self._entries
-        ]
 
     def get_selection(self) -> FileSelection:
         ignored_files = sorted(self._ignored_files, key=lambda file: (-file.size, file.path))
@@ -304,13 +293,16 @@ class _Selector:
         )
 
 
-def _is_table(store: Store) -> bool:
-    """Return whether a parent of the data location has a table's manifest, and may be listed."""
-    with suppress(StorageError):
-        if any(map(store.list_objects, ("_delta_log", "_spark_metadata", ".hoodie"))):
-            return True
-        return any(name.endswith(".metadata.json") for name, _ in store.list_objects("metadata"))
-    return False
+def _has_data_extension(path: str) -> bool:
+    return bool(find_format_by_extension(path)) or has_ambiguous_extension(path)
+
+
+def _derive_pattern(path: str) -> str:
+    """Return a glob for all files with the extension of `path`, and its hidden names if any."""
+    extension = path[len(remove_extension(path)) :] or Path(path).suffix
+    if not globs.is_hidden_path(path):
+        return f"**/*{extension}"
+    return "/".join("_*" if globs.is_hidden_path(n) else "*" for n in path.split("/")) + extension
 
 
 def _create_empty_location_error(

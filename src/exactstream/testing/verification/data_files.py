@@ -5,11 +5,13 @@ import json
 import re
 import zlib
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from itertools import chain
 from typing import IO, Any, TypeAlias
 
 from exactstream.errors import DataError, StorageError
 from exactstream.formats.json_rows import check_value_counts
+from exactstream.formats.json_scan import detect_format
 from exactstream.formats.registry import find_format_by_name, get_companion_path
 from exactstream.formats.token_options import TokenFileOptions
 from exactstream.index.selection import SelectionRequest, select_files
@@ -58,7 +60,9 @@ def iterate_file_rows(
     token_options = token_options or TokenFileOptions()
     try:
         with open_object(store, file.name, file.size) as stream:
-            magic = stream.peek(4)[:4]
+            read_range = partial(store.read_range, file.name)
+            format_name = format_name or detect_format(file.name, file.size, stream, read_range)
+            magic = b"" if format_name == "jsonl" else stream.peek(4)[:4]
             if format_name == "megatron":
                 table = store.read_object(get_companion_path(file.name))
                 yield from token_files.iterate_megatron_rows(stream, table, token_options)
