@@ -1,5 +1,7 @@
 """The files and directories that tokenization tools write give each token exactly once."""
 
+import base64
+import json
 import shlex
 import struct
 
@@ -16,7 +18,9 @@ from tests.token_formats.files import (
     EOS_TOKEN_ID,
     generate_documents,
     read_rows,
+    read_verifier_rows,
     write_flat_array,
+    write_mds,
     write_megatron,
 )
 from tests.token_formats.test_files import DOCUMENTS, UINT16_OPTIONS, check_token_rows
@@ -219,3 +223,65 @@ def test_merge_of_some_datasets_is_refused_with_a_command(tmp_path, merged_indic
     assert main(shlex.split(str(refusal.value).splitlines()[-1])[1:]) == 0
     with open_index(tmp_path / "index") as index:
         assert index.row_count == 20 * len({*range(4), *merged_indices})
+
+
+@pytest.mark.parametrize(
+    ("token_id", "run_length", "kept_count"),
+    [(77, 5000, 5000), (EOS_TOKEN_ID, 3, 3), (EOS_TOKEN_ID, 900, 1)],
+)
+def test_lit_gpt_file_with_a_successor_keeps_its_tokens(tmp_path, token_id, run_length, kept_count):
+    tokens = np.concatenate([*DOCUMENTS, [5] + [token_id] * run_length]).astype("<u2")
+    for number in (9, 10):
+        data = HEADERS["lit-gpt uint16"][1](len(tokens)) + tokens.tobytes()
+        (tmp_path / f"web_3_{number:010}.bin").write_bytes(data)
+    expected = np.concatenate([tokens[: len(tokens) - run_length + n] for n in (kept_count, 1)])
+    for read in (read_rows, read_verifier_rows):
+        rows = read(tmp_path, token_files=UINT16_OPTIONS)
+        assert np.array_equal(np.concatenate([row["token_ids"] for row in rows]), expected)
+
+
+@pytest.mark.parametrize("names", [("a_000.bin", "a_001.bin"), ("09.part.bin", "10.part.bin")])
+def test_file_inside_a_document_needs_a_predecessor(tmp_path, names):
+    first_path, last_path = (tmp_path / name for name in names)
+    documents = [*DOCUMENTS, np.arange(1000, 1090, dtype="<u2")]
+    write_flat_array(last_path, documents[-1:])
+    with pytest.raises(DataError, match="does not occur"):
+        read_rows(tmp_path, token_files=UINT16_OPTIONS)
+    write_flat_array(first_path, DOCUMENTS)
+    check_token_rows(tmp_path, documents, UINT16_OPTIONS)
+    for failed_download in (b"404: Not Found", bytes(4096)):
+        last_path.write_bytes(failed_download)
+        with pytest.raises(DataError, match="does not occur"):
+            read_rows(tmp_path, token_files=UINT16_OPTIONS)
+
+
+@pytest.mark.parametrize("has_index", [False, True])
+def test_encrypted_litdata_chunk_is_refused(tmp_path, has_index):
+    ciphertext = np.random.default_rng(0).bytes(999)
+    (tmp_path / "train").mkdir()
+    if has_index:
+        (tmp_path / "train/index.json").write_text(
+            json.dumps({"chunks": [{"chunk_bytes": 998}] * 8})
+        )
+    else:
+        ciphertext = base64.urlsafe_b64encode(b"\x80" + bytes(8) + ciphertext)
+    (tmp_path / "train/chunk-2-7.bin").write_bytes(ciphertext[:998])
+    options = TokenFileOptions("uint16", row_length=8)
+    with pytest.raises(DataError, match="LitData chunk"):
+        read_rows(tmp_path, paths=["train/chunk-2-7.bin"], token_files=options)
+
+
+@pytest.mark.parametrize("name", ["b.mds", "b.mds.zstd"])
+@pytest.mark.parametrize("other_texts", [[b"one", b"three"], [b"x" * 14]], ids=["size", "count"])
+def test_mds_shard_that_differs_from_its_listing_is_damaged(tmp_path, name, other_texts):
+    for shard_name in ("a.mds", name):
+        write_mds(tmp_path / shard_name, [b"one", b"two"])
+    listing = json.loads((tmp_path / "index.json").read_text())
+    for shard in listing["shards"]:
+        shard["samples"], shard["raw_data"]["bytes"] = 2, (tmp_path / "a.mds").stat().st_size
+    write_mds(tmp_path / name, other_texts)
+    (tmp_path / "index.json").write_text(json.dumps(listing))
+    with pytest.raises(DataError, match=rf"{name}: .*index\.json lists 2"):
+        read_rows(tmp_path)
+    assert read_rows(tmp_path, allow_damaged=True) == [{"text": "one"}, {"text": "two"}]
+    assert len(read_rows(tmp_path, paths=[name])) == len(other_texts)

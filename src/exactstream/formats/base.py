@@ -140,6 +140,13 @@ class CompanionFile(NamedTuple):
     read_range: Callable[[int, int], bytes]
 
 
+class ShardListing(NamedTuple):
+    """The uncompressed size and the sample count that `index.json` states for an MDS shard."""
+
+    size: int | None
+    sample_count: int | None
+
+
 @dataclass
 class FileScan:
     """The inputs of `Format.scan_file`, and `file_context`, which the format may set.
@@ -155,6 +162,8 @@ class FileScan:
         path: The file's path, relative to the data location.
         sidecar_level: The zstd level for the sidecar of JSON Lines.
         hash_lines: Receives all rows of JSON Lines, so that no block is read again to hash it.
+        read_other_head: Takes a path and a size. Returns that many first bytes of the file, or
+            nothing if it is shorter or absent.
     """
 
     stream: BinaryIO
@@ -167,9 +176,11 @@ class FileScan:
     read_range: Callable[[int, int], bytes] = field(kw_only=True)
     path: str = ""
     companion: CompanionFile | None = None
+    shard_listing: ShardListing | None = None
     token_files: TokenFileOptions | None = None
     sidecar_level: int = field(kw_only=True)
     hash_lines: Callable[[list[bytes]], None] = field(kw_only=True)
+    read_other_head: Callable[[str, int], bytes] = field(kw_only=True)
 
 
 class BlockDecoder(Protocol):

@@ -64,6 +64,7 @@ def scan_file(scan: FileScan) -> Iterator[BlockRecord]:
             raise DamagedFileError(f"truncated or invalid {extension} data: {error}") from error
         stream, size = io.BytesIO(data), len(data)
     offsets, columns = _read_header(stream, size)
+    _check_listing(scan, len(offsets) - 1, offsets.item(-1))
     for name, encoding in zip(columns.column_names, columns.column_encodings, strict=True):
         if not find_value_decoder(encoding):
             raise DataError(f"the column {name!r} has the unknown MDS encoding {encoding!r}")
@@ -75,6 +76,18 @@ def scan_file(scan: FileScan) -> Iterator[BlockRecord]:
     if size != (stop := offsets.item(-1)):
         raise DamagedFileError(
             f"{'truncated: ' * (size < stop)}it has {size} bytes, but its samples end at {stop}"
+        )
+
+
+def _check_listing(scan: FileScan, sample_count: int, size: int) -> None:
+    """Raise unless this is the shard that `index.json` lists. `size` is that before truncation."""
+    if (listing := scan.shard_listing) and (
+        listing.sample_count not in (None, sample_count) or listing.size not in (None, size)
+    ):
+        raise DamagedFileError(
+            f"it has {sample_count} samples in {size} bytes, but index.json lists "
+            f"{listing.sample_count} in {listing.size}, so it was overwritten. Restore it, or "
+            "ignore index.json by listing the shards with paths (--paths-from)"
         )
 
 

@@ -59,6 +59,15 @@ def get_companion_path(path: str) -> str:
     return path[:-3] + ("IDX" if path.endswith("BIN") else "idx")
 
 
+def list_adjacent_paths(path: str, offset: int) -> list[str]:
+    """Return `path` with `offset` added to the last number of its name, padded and unpadded."""
+    match = re.search(r"(\d+)[^/\d]*\Z", path)
+    if not match or (number := int(match[1]) + offset) < 0:
+        return []
+    numbers = sorted({str(number), str(number).zfill(len(match[1]))})
+    return [path[: match.start()] + digits + path[match.end(1) :] for digits in numbers]
+
+
 def find_format_by_name(path: str, has_companion: bool, has_token_options: bool) -> str | None:
     """Return the format of a file whose first bytes may look like any magic number, or None."""
     if has_companion:

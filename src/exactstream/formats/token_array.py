@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import re
 from collections.abc import Iterator
 from typing import Any
 
@@ -12,10 +13,15 @@ from numpy.typing import NDArray
 from exactstream.errors import DataError
 from exactstream.formats.base import BlockRecord, DamagedFileError, FileScan, create_extent
 from exactstream.formats.json_scan import MAX_ROW_BYTES
-from exactstream.formats.registry import describe_missing_token_options
+from exactstream.formats.registry import describe_missing_token_options, list_adjacent_paths
 from exactstream.formats.sized_rows import group_rows
 from exactstream.formats.token_blocks import TokenDecoder, set_token_layout
-from exactstream.formats.token_headers import LIT_GPT_MAGIC, ArrayHeader, read_array_header
+from exactstream.formats.token_headers import (
+    HEAD_BYTES,
+    LIT_GPT_MAGIC,
+    ArrayHeader,
+    read_array_header,
+)
 from exactstream.formats.token_options import TokenFileOptions
 
 create_decoder = TokenDecoder
@@ -28,7 +34,7 @@ _MAX_VOCABULARY_SIZE = 1 << 21  # Published tokenizers have at most about half a
 
 def scan_file(scan: FileScan) -> Iterator[BlockRecord]:
     options = scan.token_files or TokenFileOptions()
-    head = scan.stream.read(64 << 10)
+    head = scan.stream.read(HEAD_BYTES)
     scan.stream.seek(0)
     dtype, shape = _read_header(scan, head, options)
     eos_token_id, row_length = options.eos_token_id, options.row_length
@@ -64,8 +70,27 @@ def _count_padding_tokens(scan: FileScan, dtype: np.dtype[Any], eos_token_id: in
             run_length += int(is_different.argmax())
             break
         stop, run_length = start, run_length + len(is_different)
-    min_length = 1 if last_token == eos_token_id else _MIN_PADDING_TOKEN_COUNT
-    return run_length - 1 if run_length >= min_length else 0
+    is_separator, is_long = last_token == eos_token_id, run_length >= _MIN_PADDING_TOKEN_COUNT
+    if run_length < 2 or not (is_separator or is_long):
+        return 0
+    # Many separators are padding even before another file, which an earlier run may have left.
+    is_padding = (is_separator and is_long) or not _has_adjacent_file(scan, 1)
+    return run_length - 1 if is_padding else 0
+
+
+def _has_adjacent_file(scan: FileScan, offset: int) -> bool:
+    paths = list_adjacent_paths(scan.path, offset)
+    return any(scan.read_other_head(path, 1) for path in paths)
+
+
+def _may_continue_document(scan: FileScan) -> bool:
+    """Return whether the file may lie inside a document that its predecessor began.
+
+    The first file of the series then validates the options. Text and zeros are a failed download.
+    """
+    head = scan.read_range(0, min(scan.size, HEAD_BYTES))
+    is_failed_download = re.fullmatch(rb"[\s -~]*|\0*", head)
+    return not is_failed_download and _has_adjacent_file(scan, -1)
 
 
 def _read_header(scan: FileScan, head: bytes, options: TokenFileOptions) -> ArrayHeader:
@@ -144,7 +169,7 @@ def _cut_blocks(
                 yield BlockRecord(len(block_offsets) - 1, len(view), (extent,))
                 size += len(view)
         data, data_offset = data[size:], data_offset + size
-        if is_last_chunk and not has_row_end:
+        if is_last_chunk and not has_row_end and not _may_continue_document(scan):
             raise DamagedFileError(
                 f"eos_token_id={eos_token_id} does not occur in it with dtype {dtype}; check both"
             )

@@ -7,6 +7,8 @@ from __future__ import annotations
 
 import re
 import struct
+from collections.abc import Callable
+from posixpath import dirname, join
 from tokenize import TokenError
 from typing import Any, TypeAlias
 
@@ -20,6 +22,8 @@ from exactstream.formats.megatron import DTYPES_BY_CODE
 ArrayHeader: TypeAlias = "tuple[np.dtype[Any], tuple[int, ...]]"
 """An array's dtype and shape."""
 
+HEAD_BYTES = 64 << 10
+
 _NUMPY_MARKERS = (npy_format.MAGIC_PREFIX, b"'descr'", b"'fortran_order'")
 # 256 int32 values: a date as the magic number, a version, the token count, and zeros.
 _LLM_C_HEADER = struct.Struct("<3I1012x")
@@ -30,6 +34,7 @@ LIT_GPT_MAGIC = b"LITPKDS"
 _LITDATA_CHUNK_NAME = re.compile(r"(?:^|/)chunk-\d+-\d+(?P<compression>\.zstd[:\d]*)?\.bin\Z")
 _UNSUPPORTED_CONTAINERS = {
     "a LitData chunk": rb"LDFZ01\0\0",
+    "Fernet ciphertext, such as an encrypted LitData chunk": rb"gAAAAA[-\w]{90}",
     "an archive of torch.save or numpy.savez": rb"PK\x03\x04.{26}[^\0]*(data\.pkl|\.npy)",
     "a safetensors file": rb'.{4}\0{4}\{".*"data_offsets"',
     "an HDF5 file": rb"\x89HDF\r\n\x1a\n",
@@ -43,35 +48,61 @@ def read_array_header(scan: FileScan, head: bytes) -> ArrayHeader | None:
     """
     if head.startswith((b"version https://git-lfs", b"<?xml ", b"<!DOCTYPE ", b"<html")):
         raise DamagedFileError(f"it is text that starts with {head[:24]!r}; download it again")
-    if container := _find_unsupported_container(scan, head):
+    container = find_container(scan.path, scan.size, head, scan.read_range)
+    if not container and _has_litdata_index(scan):
+        container = "a LitData chunk"
+    if container:
         raise DataError(
             f"it is {container}, not a flat token array. Load the tokens with that library and "
             "write them with numpy.save, or leave the file out with exclude (--exclude)"
         )
+    readers = {
+        "NumPy": _read_numpy_header,
+        "lit-gpt": _read_lit_gpt_header,
+        "llm.c": _read_llm_c_header,
+    }
+    return readers[header_type](scan) if (header_type := find_header_type(head)) else None
+
+
+def find_header_type(head: bytes) -> str | None:
+    """Return the writer of the flat array's header with which `head` starts."""
     if sum(marker in head[:128] for marker in _NUMPY_MARKERS) >= 2:  # One may be damaged.
-        return _read_numpy_header(scan)
+        return "NumPy"
     if head.startswith(LIT_GPT_MAGIC):
-        return _read_lit_gpt_header(scan)
+        return "lit-gpt"
     if int.from_bytes(head[:4], "little") // 10_000 == 2024 and head[64:1024] == bytes(960):
-        return _read_llm_c_header(scan)
+        return "llm.c"
     return None
 
 
-def _find_unsupported_container(scan: FileScan, head: bytes) -> str | None:
+def find_container(
+    path: str, size: int, head: bytes, read_range: Callable[[int, int], bytes]
+) -> str | None:
+    """Describe the file, if its content shows that it is not a flat array."""
     for container, pattern in _UNSUPPORTED_CONTAINERS.items():
         if re.match(pattern, head, re.DOTALL):
             return container
-    return "a LitData chunk" if _is_litdata_chunk(scan, head) else None
+    return "a LitData chunk" if _is_litdata_chunk(path, size, head, read_range) else None
 
 
-def _is_litdata_chunk(scan: FileScan, head: bytes) -> bool:
+def _is_litdata_chunk(
+    path: str, size: int, head: bytes, read_range: Callable[[int, int], bytes]
+) -> bool:
     """A chunk starts with uint32 values: its item count, each item's offset, and the end offset."""
-    name_match = _LITDATA_CHUNK_NAME.search(scan.path)
+    name_match = _LITDATA_CHUNK_NAME.search(path)
     item_count, table_stop = struct.unpack_from("<2I", head.ljust(8, b"\0"))
-    if table_stop != 4 * item_count + 8 or table_stop > scan.size:
+    if table_stop != 4 * item_count + 8 or table_stop > size:
         return bool(name_match and name_match["compression"])
-    end_offset = int.from_bytes(scan.read_range(table_stop - 4, table_stop), "little")
-    return end_offset == scan.size or bool(name_match)  # An Arrow footer can follow the items.
+    end_offset = int.from_bytes(read_range(table_stop - 4, table_stop), "little")
+    return end_offset == size or bool(name_match)  # An Arrow footer can follow the items.
+
+
+def _has_litdata_index(scan: FileScan) -> bool:
+    """Only its `index.json` identifies a chunk whose encryption has no signature."""
+    if not _LITDATA_CHUNK_NAME.search(scan.path):
+        return False
+    head = scan.read_other_head(join(dirname(scan.path), "index.json"), 128)
+    return b'"chunks"' in head and b'"chunk_bytes"' in head
 
 
 def _read_numpy_header(scan: FileScan) -> ArrayHeader:

@@ -10,10 +10,11 @@ from typing import NamedTuple
 import msgspec
 from xxhash import xxh3_64_intdigest, xxh3_128
 
-from exactstream.errors import ConfigurationError
+from exactstream.errors import ConfigurationError, StorageError
+from exactstream.formats.base import ShardListing
 from exactstream.index.selection import IgnoredFile, SelectionRequest, select_files
 from exactstream.index.selection.companions import look_up_companions
-from exactstream.storage import ObjectVersion, Store, open_object
+from exactstream.storage import ObjectChangedError, ObjectVersion, Store, open_object
 from exactstream.threads import map_requests
 
 _HASHED_CHUNK_BYTES = 2 << 20
@@ -26,6 +27,7 @@ class DataFile(NamedTuple):
         version: Changes when the file is rewritten, or is empty before `add_content_versions`.
         source_path: The first path of the corpus that links to the same file.
         companion: The `.idx` file, if this is the `.bin` file of a Megatron dataset.
+        shard_listing: What `index.json` states, if this is an MDS shard.
     """
 
     path: str
@@ -33,6 +35,7 @@ class DataFile(NamedTuple):
     version: str
     source_path: str
     companion: ObjectVersion | None = None
+    shard_listing: ShardListing | None = None
 
     def compute_version_key(self, data_location: str) -> int:
         """Return a hash that changes when the file is rewritten."""
@@ -44,9 +47,35 @@ def list_data_files(
     store: Store, request: SelectionRequest, paths: Sequence[str] | None
 ) -> tuple[list[DataFile], list[IgnoredFile]]:
     """Return the data files sorted by path, and all other files. `paths` replaces the selection."""
+    try:
+        return _list_files(store, request, paths)
+    except FileNotFoundError as error:
+        raise create_deleted_file_error(error) from None
+    except StorageError:
+        raise
+    except OSError as error:  # Links and change times are read without the store.
+        raise StorageError(f"cannot list {store.location}: {error}") from None
+
+
+def create_deleted_file_error(error: FileNotFoundError) -> ObjectChangedError:
+    return ObjectChangedError(
+        f"a data file was deleted or renamed after its listing; run the build again: {error}"
+    )
+
+
+def _list_files(
+    store: Store, request: SelectionRequest, paths: Sequence[str] | None
+) -> tuple[list[DataFile], list[IgnoredFile]]:
     if paths is None:
-        entries, ignored_files, companions = select_files(store, request)
-        return _add_companions(store, _create_data_files(store, entries), companions), ignored_files
+        entries, ignored_files, companions, listings = select_files(store, request)
+        files = _add_companions(store, _create_data_files(store, entries), companions)
+        # A link does not share the scan of a shard, because its listing may differ.
+        return [
+            file._replace(source_path=file.path, shard_listing=listings[file.path])
+            if file.path in listings
+            else file
+            for file in files
+        ], ignored_files
     if request.patterns or request.exclusions or isinstance(paths, str) or not paths:
         raise ConfigurationError(
             "paths must be a non-empty list of relative paths, without pattern or exclude"
@@ -72,7 +101,10 @@ def add_content_versions(store: Store, files: list[DataFile]) -> list[DataFile]:
         version = file.version or hash_content(file.path, file.size)
         return file._replace(version=version, companion=companion)
 
-    return map_requests(add_version, files, is_concurrent=not all(f.version for f in files))
+    try:
+        return map_requests(add_version, files, is_concurrent=not all(f.version for f in files))
+    except FileNotFoundError as error:
+        raise create_deleted_file_error(error) from None
 
 
 def _add_companions(

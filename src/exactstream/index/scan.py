@@ -38,11 +38,18 @@ from exactstream.index.layout import (
     encode_object,
     get_sidecar_prefix,
 )
-from exactstream.index.listing import DataFile
+from exactstream.index.listing import DataFile, create_deleted_file_error
 from exactstream.index.pages import COLUMN_COUNT, describe_block
 from exactstream.index.row_digests import RowHasher
 from exactstream.index.row_samples import write_samples
-from exactstream.storage import Location, ObjectChangedError, StorageOptions, Store, open_object
+from exactstream.storage import (
+    Location,
+    ObjectChangedError,
+    ObjectVersion,
+    StorageOptions,
+    Store,
+    open_object,
+)
 from exactstream.storage.temporary_file import open_temporary_file
 from exactstream.threads import map_requests
 
@@ -312,7 +319,6 @@ def scan_file(
     """Cut `file` into blocks and hash its rows. Without `index_store`, nothing is stored."""
     if file.size == 0 and not file.companion:
         return ScannedFile(damage=describe_failed_download(file.path, 0, b""))
-    full_path = f"{data_store.location}/{file.path}"
     with ExitStack() as resources:
         sidecar = _Sidecar(resources, file.path)
         stream = resources.enter_context(_ProgressReader(data_store, file, report_bytes))
@@ -325,14 +331,17 @@ def scan_file(
             max_block_bytes=options.max_block_bytes,
             read_range=stream.read_range,
             path=file.path,
+            shard_listing=file.shard_listing,
             token_files=options.token_files,
             sidecar_level=_choose_sidecar_level(options),
             hash_lines=hasher.add_lines,
+            read_other_head=partial(_read_head, data_store),
         )
-        if file.companion:
-            name, size, _ = file.companion
-            read_range = partial(data_store.read_range, name, object_size=size)
-            scan.companion = CompanionFile(name, size, read_range)
+        if companion := file.companion:
+            if not file.version:  # The caller accepts any version of the pair.
+                companion = companion._replace(version="")
+            read_range = partial(_read_listed_range, data_store, companion)
+            scan.companion = CompanionFile(companion.name, companion.size, read_range)
 
         def read_extent(extent: Extent) -> bytes:
             return (sidecar if extent.is_in_sidecar else stream.recent_reads).read_extent(extent)
@@ -342,11 +351,27 @@ def scan_file(
         except ObjectChangedError:
             raise
         except DataError as error:
-            raise DataError(f"cannot index {full_path}: {error}") from error
+            raise DataError(f"cannot index {data_store.location}/{file.path}: {error}") from error
         result.sidecar_name = sidecar.upload_content(index_store) if index_store else ""
         result.sidecar_byte_count = sidecar.size
     report_bytes(stream.unreported_byte_count)
     return result
+
+
+def _read_listed_range(store: Store, file: ObjectVersion, start: int, stop: int) -> bytes:
+    """Read only the listed version of `file`, since later builds reuse its scan by that version."""
+    options = {"object_version": file.version} if file.version and store.is_remote else {}
+    try:
+        return store.read_range(file.name, start, stop, object_size=file.size, **options)
+    except FileNotFoundError as error:
+        raise create_deleted_file_error(error) from None
+
+
+def _read_head(store: Store, path: str, size: int) -> bytes:
+    try:
+        return store.read_range(path, 0, size, object_size=None)
+    except (FileNotFoundError, ObjectChangedError):
+        return b""
 
 
 def _choose_sidecar_level(options: ScanOptions) -> int:
@@ -371,7 +396,9 @@ class _RecentReads:
             self._byte_count > _MAX_RECENT_READ_BYTES or len(self._ranges) == _MAX_RECENT_READ_COUNT
         ):
             self._byte_count -= len(self._ranges.pop()[1])
-        data = self._store.read_range(name, start, stop, object_size=object_size)
+        data = _read_listed_range(
+            self._store, ObjectVersion(name, object_size, self._file.version), start, stop
+        )
         self._ranges.appendleft((start, data))
         return data
 

@@ -98,7 +98,7 @@ class StorageStatistics(NamedTuple):
 
 
 class ObjectChangedError(DataError):
-    """An object does not have the size that the reader expects."""
+    """An object does not have the size or the version that the reader expects."""
 
 
 class Store(Protocol):
@@ -137,12 +137,19 @@ class Store(Protocol):
         """Return the whole object."""
 
     def read_range(
-        self, name: str, start: int, stop: int, *, object_size: int | None = None
+        self,
+        name: str,
+        start: int,
+        stop: int,
+        *,
+        object_size: int | None = None,
+        object_version: str = "",
     ) -> bytes:
         """Return exactly the bytes from offset `start` up to `stop`.
 
         Raises `ObjectChangedError` if the object ends before `stop`, or if `object_size` is given
-        and differs from its size. An empty range returns `b""` without I/O.
+        and differs from its size, or if `object_version` is an ETag other than the response's. An
+        empty range returns `b""` without I/O.
         """
 
     def get_object_size(self, name: str) -> int:

@@ -117,7 +117,9 @@ class PosixStore(RetryingStore):
         for name in names:
             self._run_on_path("delete", name, self._delete_file)
 
-    def _read_range(self, name: str, start: int, stop: int, object_size: int | None) -> bytes:
+    def _read_range(
+        self, name: str, start: int, stop: int, object_size: int | None, object_version: str
+    ) -> bytes:
         start_time = time.perf_counter()
         data = self._run_on_path(
             "read", name, lambda path: _read_file_range(path, start, stop, object_size)

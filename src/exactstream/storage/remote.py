@@ -13,6 +13,7 @@ from obstore.exceptions import AlreadyExistsError, GenericError, NotSupportedErr
 
 from exactstream.storage import client_errors
 from exactstream.storage.base import (
+    ObjectChangedError,
     ObjectVersion,
     StorageOptions,
     check_object_name,
@@ -140,15 +141,19 @@ class RemoteStore(RetryingStore):
             keys = [self._get_key(name) for name in names[start : start + _DELETE_BATCH_SIZE]]
             self._run_request("delete", names[start], partial(self._request_delete, keys))
 
-    def _read_range(self, name: str, start: int, stop: int, object_size: int | None) -> bytes:
+    def _read_range(
+        self, name: str, start: int, stop: int, object_size: int | None, object_version: str
+    ) -> bytes:
         part_count = min((stop - start) // _MIN_READ_PART_BYTES, _MAX_READ_PART_COUNT)
         if part_count <= 1:
-            return self._read_part(name, start, stop, object_size)
+            return self._read_part(name, start, stop, object_size, object_version)
         # Cloud stores limit the throughput of each connection.
         offsets = [start + (stop - start) * index // part_count for index in range(part_count + 1)]
         futures = [
             self._client.thread_pool.submit_task(
-                partial(copy_context().run, self._read_part, name, *part, object_size)
+                partial(
+                    copy_context().run, self._read_part, name, *part, object_size, object_version
+                )
             )
             for part in pairwise(offsets)
         ]
@@ -163,7 +168,9 @@ class RemoteStore(RetryingStore):
             metadata = self._backend.get(key).meta  # Only the body of a GET has the error code.
         return ObjectVersion(key, metadata["size"], metadata["e_tag"] or "")
 
-    def _read_part(self, name: str, start: int, stop: int, object_size: int | None) -> bytes:
+    def _read_part(
+        self, name: str, start: int, stop: int, object_size: int | None, object_version: str
+    ) -> bytes:
         key, path = self._get_key(name), f"{self.location}/{name}"
 
         def request_range() -> bytes:
@@ -178,6 +185,7 @@ class RemoteStore(RetryingStore):
                 if (response := self._backend.get(key)).meta["size"] > stop:
                     raise
             check_object_size(path, response.meta["size"], stop, object_size)
+            _check_etag(path, response.meta["e_tag"], object_version)
             return self._read_body(response)
 
         return self._run_request("read", name, request_range, hedge_bytes=stop - start)
@@ -298,6 +306,15 @@ class RemoteStore(RetryingStore):
 
     def _describe_error(self, error: Exception) -> str:
         return self._client.describe_error(error)
+
+
+def _check_etag(path: str, etag: str | None, expected_version: str) -> None:
+    """A version can also be a time or a hash. Azure's listing has ETags without their quotes."""
+    match = re.fullmatch(r'(?:W/)?"(.*)"|(0x[0-9A-F]+)', expected_version)
+    if etag and match and etag.removeprefix("W/").strip('"') != (match[2] or match[1]):
+        raise ObjectChangedError(
+            f"{path} has changed: its ETag is {etag!r}, expected {expected_version!r}"
+        )
 
 
 def _remove_directory_markers(objects: list[ObjectVersion]) -> list[ObjectVersion]:

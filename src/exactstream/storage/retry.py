@@ -59,7 +59,13 @@ class RetryingStore(ABC):
         self._closed.set()
 
     def read_range(
-        self, name: str, start: int, stop: int, *, object_size: int | None = None
+        self,
+        name: str,
+        start: int,
+        stop: int,
+        *,
+        object_size: int | None = None,
+        object_version: str = "",
     ) -> bytes:
         if not 0 <= start <= stop:
             raise ConfigurationError(f"expected 0 <= start <= stop, got start={start}, stop={stop}")
@@ -67,7 +73,7 @@ class RetryingStore(ABC):
             return b""
         self.running_reads.add(read := (time.monotonic(), name, current_priority.get()))
         try:
-            return self._read_range(name, int(start), int(stop), object_size)
+            return self._read_range(name, int(start), int(stop), object_size, object_version)
         finally:
             self.running_reads.discard(read)
 
@@ -100,7 +106,9 @@ class RetryingStore(ABC):
         """Send a conditional create and return whether the store accepted it."""
 
     @abstractmethod
-    def _read_range(self, name: str, start: int, stop: int, object_size: int | None) -> bytes:
+    def _read_range(
+        self, name: str, start: int, stop: int, object_size: int | None, object_version: str
+    ) -> bytes:
         """Read a range that is not empty."""
 
     @abstractmethod

@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterator, Mapping
 from contextlib import suppress
 
 from exactstream.errors import ConfigurationError, DataError
+from exactstream.formats.base import ShardListing
 from exactstream.formats.registry import (
     MEGATRON_MAGIC,
     describe_missing_token_options,
@@ -85,8 +86,10 @@ def list_mds_indexes(paths: Collection[str], entries: Entries) -> set[str]:
     return {f"{prefix}index.json" for prefix in collect_directories(shard_paths)} & entries.keys()
 
 
-def find_unlisted_shards(store: Store, selected: Entries, entries: Entries) -> list[str]:
-    """Return the MDS shards that no `index.json` lists, or whose decompressed copy is selected.
+def find_listed_shards(
+    store: Store, selected: Entries, entries: Entries
+) -> dict[str, ShardListing]:
+    """Return the MDS shards that an `index.json` lists, unless their decompressed copy is selected.
 
     Raises:
         DataError: An `index.json` is missing or damaged, or lists a shard that does not exist.
@@ -100,30 +103,33 @@ def find_unlisted_shards(store: Store, selected: Entries, entries: Entries) -> l
                 "have finished. Complete the copy, or list the shards with paths (--paths-from)"
             )
 
-    def list_shards(prefix: str) -> list[str]:
-        shard_paths = []
-        for names in _read_shard_names(store, prefix):
+    def list_shards(prefix: str) -> list[tuple[str, ShardListing]]:
+        shards = []
+        for names, listing in _read_shard_entries(store, prefix):
             if not any(name in entries for name in names):
                 raise DataError(
                     f"{store.location}/{prefix}index.json lists {names[-1]!r}, which does not "
                     "exist. Complete the copy, or list the shards with paths (--paths-from)"
                 )
-            shard_paths += [name for name in names if name in selected][:1]
-        return shard_paths
+            shards += [(name, listing) for name in names if name in selected][:1]
+        return shards
 
     groups = map_requests(list_shards, sorted(prefixes), is_concurrent=store.has_high_latency)
-    return sorted(set(paths).difference(*groups))
+    return {path: listing for group in groups for path, listing in group}
 
 
-def _read_shard_names(store: Store, prefix: str) -> list[list[str]]:
-    """Return each shard's uncompressed path, followed by its compressed one if it has that."""
+def _read_shard_entries(store: Store, prefix: str) -> list[tuple[list[str], ShardListing]]:
+    """Return each shard's uncompressed path and its compressed one, together with its listing."""
     data = store.read_object(f"{prefix}index.json")
     try:
         return [
-            [
-                posixpath.normpath(prefix + file["basename"])
-                for file in (shard["raw_data"], shard["zip_data"] or shard["raw_data"])
-            ]
+            (
+                [
+                    posixpath.normpath(prefix + file["basename"])
+                    for file in (shard["raw_data"], shard["zip_data"] or shard["raw_data"])
+                ],
+                ShardListing(shard["raw_data"].get("bytes"), shard.get("samples")),
+            )
             for shard in json.loads(data)["shards"]
         ]
     except (ValueError, KeyError, TypeError) as error:

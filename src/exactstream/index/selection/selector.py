@@ -13,6 +13,7 @@ from typing import NamedTuple
 import msgspec
 
 from exactstream.errors import ConfigurationError
+from exactstream.formats.base import ShardListing
 from exactstream.formats.registry import (
     find_format_by_extension,
     get_companion_path,
@@ -73,6 +74,7 @@ class FileSelection(NamedTuple):
     files: list[ObjectVersion]
     ignored_files: list[IgnoredFile]
     companions: dict[str, ObjectVersion]  # The `.idx` file of each Megatron `.bin` path.
+    shard_listings: dict[str, ShardListing]  # By the path of each MDS shard.
 
 
 def select_files(store: Store, request: SelectionRequest) -> FileSelection:
@@ -112,6 +114,7 @@ class _Selector:
         self._selected = dict(self._entries)
         self._excluded_paths: set[str] = set()
         self._superseded_paths: set[str] = set()
+        self._shard_listings: dict[str, ShardListing] = {}
         self._reader = FirstRowReader(store, self._entries)
         self._ignored_files: list[IgnoredFile] = []
 
@@ -177,8 +180,11 @@ class _Selector:
                     "be indexed. To train on all tokens, pass exclude (--exclude '**/*.loss'). To "
                     "keep the mask, write the tokens and a loss_mask column to Parquet"
                 )
-        for path in companions.find_unlisted_shards(self._store, self._selected, self._entries):
-            self._ignore_file(path, "not listed in index.json, or also present uncompressed")
+        listings = companions.find_listed_shards(self._store, self._selected, self._entries)
+        for path in list(self._selected):
+            if find_format_by_extension(path) == "mds" and path not in listings:
+                self._ignore_file(path, "not listed in index.json, or also present uncompressed")
+        self._shard_listings = listings
 
     def apply_token_rules(self) -> None:
         paths = [file.path for file in self._ignored_files if file.reason == "unknown extension"]
@@ -282,7 +288,9 @@ class _Selector:
             used_paths = {entry.name for entry in companion_files.values()}
             used_paths.update(companions.list_mds_indexes(self._selected, self._entries))
             ignored_files = [file for file in ignored_files if file.path not in used_paths]
-            return FileSelection(list(self._selected.values()), ignored_files, companion_files)
+            return FileSelection(
+                list(self._selected.values()), ignored_files, companion_files, self._shard_listings
+            )
         patterns = ", ".join(map(repr, self._request.patterns))
         rule = f"matches pattern={patterns}" if patterns else "is in a known format"
         examples = "".join(f", {file.path!r} ({file.reason})" for file in ignored_files[:3])

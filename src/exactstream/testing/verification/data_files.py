@@ -5,6 +5,7 @@ import json
 import re
 import zlib
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from functools import partial
 from itertools import chain
 from typing import IO, Any, TypeAlias
@@ -12,7 +13,11 @@ from typing import IO, Any, TypeAlias
 from exactstream.errors import DataError, StorageError
 from exactstream.formats.json_rows import check_value_counts
 from exactstream.formats.json_scan import detect_format
-from exactstream.formats.registry import find_format_by_name, get_companion_path
+from exactstream.formats.registry import (
+    find_format_by_name,
+    get_companion_path,
+    list_adjacent_paths,
+)
 from exactstream.formats.token_options import TokenFileOptions
 from exactstream.index.selection import SelectionRequest, select_files
 from exactstream.index.selection.companions import look_up_companions
@@ -67,7 +72,8 @@ def iterate_file_rows(
                 table = store.read_object(get_companion_path(file.name))
                 yield from token_files.iterate_megatron_rows(stream, table, token_options)
             elif format_name == "token_array":
-                yield from token_files.iterate_array_rows(stream, token_options)
+                is_last_file = partial(_is_last_file, store, file.name)
+                yield from token_files.iterate_array_rows(stream, token_options, is_last_file)
             elif format_name == "mds":
                 yield from token_files.iterate_mds_rows(stream, file.name, columns)
             elif format_name == "webdataset":
@@ -80,6 +86,14 @@ def iterate_file_rows(
         raise
     except Exception as error:  # Each decompressor and pyarrow have their own exception types.
         raise DataError(f"cannot read {store.location}/{file.name}: {error}") from error
+
+
+def _is_last_file(store: Store, path: str) -> bool:
+    for next_path in list_adjacent_paths(path, 1):
+        with suppress(FileNotFoundError):
+            store.get_object_size(next_path)
+            return False
+    return True
 
 
 class _DecompressedFile(io.RawIOBase):

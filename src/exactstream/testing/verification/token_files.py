@@ -5,7 +5,7 @@ import json
 import re
 import struct
 import tarfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import groupby, pairwise
 from typing import IO, Any
 
@@ -41,8 +41,10 @@ def iterate_megatron_rows(stream: IO[bytes], table: bytes, options: TokenFileOpt
         yield _create_token_row(np.frombuffer(data, dtype), options)
 
 
-def iterate_array_rows(stream: IO[bytes], options: TokenFileOptions) -> Rows:
-    """Yield the rows of a flat token array."""
+def iterate_array_rows(
+    stream: IO[bytes], options: TokenFileOptions, is_last_file: Callable[[], bool]
+) -> Rows:
+    """Yield the rows of a flat token array. `is_last_file` tells whether it ends its series."""
     dtype, row_length, head = options.dtype, options.row_length, stream.read(4096)
     stream.seek(0)
     if head.startswith(b"\x93NUMPY") and b"'descr'" in head:
@@ -53,7 +55,7 @@ def iterate_array_rows(stream: IO[bytes], options: TokenFileOptions) -> Rows:
         dtype = _MEGATRON_DTYPES[stream.read(24)[15]]
         values = np.frombuffer(data := stream.read(), dtype, len(data) // np.dtype(dtype).itemsize)
         run = values[len(np.trim_zeros(values != values[-1:], "b")) :]
-        if len(run) >= 256 or options.eos_token_id in run:
+        if (any if is_last_file() else all)([len(run) >= 256, options.eos_token_id in run]):
             data = values[: len(values) - len(run) + 1].tobytes()
         stream = io.BytesIO(data)
     elif head[:4] in _LLM_C_DTYPES and not any(head[64:1024]):
