@@ -160,6 +160,7 @@ class _RecordingConnection:
 
 
 _TRANSPORT = Mock()
+_TRANSPORT.get_extra_info.return_value.setsockopt.side_effect = OSError  # As for a Unix socket.
 TARGETS = {
     "message": fuzz_message,
     "framing": fuzz_framing,

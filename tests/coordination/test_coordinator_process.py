@@ -9,7 +9,8 @@ import psutil
 import pytest
 
 from exactstream import Loader, LoaderOptions, RunSupersededError, TimeoutOptions, list_checkpoints
-from exactstream.coordination.transport import connector, coordinator_process, host, network
+from exactstream.coordination import worker_channel
+from exactstream.coordination.transport import coordinator_process, host, network
 from exactstream.errors import ConfigurationError, CoordinationError
 from exactstream.ipc.child_process import ChildProcess
 from exactstream.storage import open_store
@@ -96,7 +97,7 @@ def test_process_survives_preemption_signals(loaders):
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=lambda s: s.name)
 def test_every_rank_raises_if_the_process_dies_or_hangs(loaders, signal_number, monkeypatch):
-    monkeypatch.setattr(connector, "_REFUSAL_SECONDS", 0.5)
+    monkeypatch.setattr(worker_channel, "_REFUSAL_SECONDS", 0.5)
     monkeypatch.setattr(coordinator_process, "_PING_SECONDS", 0.5)
     monkeypatch.setattr(coordinator_process, "_HANG_SECONDS", 0.5)
     list_coordinators()[0].send_signal(signal_number)

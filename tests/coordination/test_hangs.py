@@ -19,7 +19,7 @@ from exactstream import (
     TimeoutOptions,
     list_checkpoints,
 )
-from exactstream.coordination.transport import connector
+from exactstream.coordination import worker_channel
 from exactstream.coordination.transport.announcer import Announcer
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
 from exactstream.coordination.transport.server import CoordinatorServer
@@ -34,7 +34,7 @@ pytestmark = pytest.mark.timeout(120)
 
 @pytest.fixture(autouse=True)
 def shorten_fixed_waits(monkeypatch):
-    monkeypatch.setattr(connector, "_REFUSAL_SECONDS", 1)
+    monkeypatch.setattr(worker_channel, "_REFUSAL_SECONDS", 1)
     monkeypatch.setattr(run, "_ERROR_CHECKPOINT_SECONDS", 0.5)
 
 

@@ -56,7 +56,7 @@ INVALID_JOINS = [
     ({"worker": 0}, "rank 0 is already claimed"),
     ({"worker": 3}, "outside a run of 3 workers"),
     ({"worker": -1}, "outside a run of 3 workers"),
-    ({"protocol_version": PROTOCOL_VERSION + 1}, "protocol version mismatch"),
+    ({"worker": 0, "protocol_version": PROTOCOL_VERSION + 1}, "rank 0 is already claimed"),
     ({"settings": replace(SETTINGS, world_size=0)}, "world_size mismatch"),
     ({"settings": replace(SETTINGS, replica_count=2)}, "replica_count mismatch"),
 ]
@@ -105,6 +105,24 @@ def test_bad_requests_are_rejected_and_the_run_continues(run, store, is_started)
         assert expected_reason in read_rejection(run, encode_message(create_join(token, **changes)))
     check_run_commits(run, store)
     assert [channel.connection for channel in channels] == connections
+
+
+@pytest.mark.parametrize("version", [PROTOCOL_VERSION - 1, PROTOCOL_VERSION + 1])
+def test_worker_of_another_release_fails_the_launch(run, version):
+    join = create_join(run.rendezvous.find_address().token, worker=2, protocol_version=version)
+    with run.open_connection() as connection:
+        connection.sendall(encode_message(join))
+        assert b"protocol version mismatch" in connection.recv(4096)
+    run.start_worker()
+    for worker in run.workers:
+        assert f"rank 2 has {version}. Install one release" in str(worker.finished.result(60))
+
+
+def test_worker_of_another_release_does_not_end_a_started_run(run, store):
+    run.start_all_workers()
+    join = create_join(run.rendezvous.find_address().token, protocol_version=PROTOCOL_VERSION + 1)
+    assert "already claimed" in read_rejection(run, encode_message(join))
+    check_run_commits(run, store)
 
 
 def test_coordinator_replaces_the_late_address_of_a_dead_one(run, store):

@@ -8,6 +8,7 @@ from exactstream.coordination.membership import Member, Membership
 from exactstream.coordination.messages import Heartbeat, Leave, RunSettings
 from exactstream.coordination.stalls import StallCollector
 from exactstream.metrics import Stall
+from exactstream.options import TimeoutOptions
 from exactstream.order.events import Progress
 from exactstream.order.planner import Planner
 from exactstream.order.resume import create_initial_state
@@ -22,7 +23,7 @@ READING = Heartbeat(8, stall=Stall("store", 2, "s3://bucket/file", 2))
 def collect_stall(heartbeats, exited_worker=None, seconds=4, healthy_times=()):
     """Every worker but the last has reported its progress to the planner."""
     settings = RunSettings(JOB, len(heartbeats))
-    membership = Membership(settings, "token")
+    membership = Membership(settings, "token", TimeoutOptions())
     planner = Planner(JOB, create_initial_state(JOB), len(heartbeats), lambda *_: None)
     for worker in range(len(heartbeats)):
         member = membership.members[worker] = Member(worker, "", f"gpu-{worker}", -1)

@@ -1,86 +1,144 @@
 """A machine without power ends the run long before `peer_seconds`, and a paused process does not.
 
-Dropping packets needs privileges, so these tests inject the errors that the kernel reports then.
+These tests shorten `UNREACHABLE_SECONDS` and the heartbeat interval. Those without a network
+namespace inject the errors that the kernel reports for dropped packets.
 """
 
 import asyncio
 import errno
+import shutil
 import signal
 import socket
+import time
+from contextlib import ExitStack
 from itertools import islice
 
 import pytest
 
 from exactstream import Loader, LoaderOptions, TimeoutOptions
-from exactstream.coordination.transport import connector
-from exactstream.coordination.transport.framing import UNREACHABLE_SECONDS
+from exactstream.coordination import channel, close_reasons
+from exactstream.coordination.transport.rendezvous import StoreRendezvous
 from exactstream.errors import CoordinationError
+from tests.coordination.namespaces import create_unshare_command
 from tests.coordination.worker_process import IDLE_PROGRAM
 from tests.support.loader_jobs import wait_until
 
 pytestmark = pytest.mark.timeout(120)
 
+PAUSE_SECONDS = 6  # It exceeds the sum of the shortened timeouts.
+
 
 @pytest.fixture
 def job(arguments, start_worker, rank, monkeypatch):
-    """A loader of `rank`, and the other rank's paused process."""
-    monkeypatch.setattr(connector, "UNREACHABLE_SECONDS", 0)
-    program = f"{IDLE_PROGRAM}    loader.save_checkpoint().result()"
+    """A loader of `rank`, and the other rank's process, which is paused after a second report."""
+    program = "    import socket; socket.SOMAXCONN = 1" + IDLE_PROGRAM.replace(
+        "wait_for_test()", "future = loader.save_checkpoint(); wait_for_test(); future.result()"
+    )
+    monkeypatch.setattr(close_reasons, "UNREACHABLE_SECONDS", 2)
+    monkeypatch.setattr(channel, "_MAX_HEARTBEAT_SECONDS", 0.2)
     worker = start_worker(program, rank=1 - rank, world_size=2, epoch_count=None)
-    options = LoaderOptions(timeouts=TimeoutOptions(reconnect_seconds=0.2))
+    options = LoaderOptions(timeouts=TimeoutOptions(reconnect_seconds=1))
     with Loader(**arguments, rank=rank, world_size=2, epoch_count=None, options=options) as loader:
         list(islice(loader, 3))
         loader.save_checkpoint().result()
         worker.wait_until_blocked()
+        if rank == 0:
+            wait_until(lambda: loader._run._network._host.server.coordinator._collector._pending)
         worker.send_signal(signal.SIGSTOP)
         yield loader, worker
 
 
-def fail_connections(loader, monkeypatch, error, success_count):
-    """Disconnect, and fail each later attempt after `success_count`. Return the attempts."""
-    attempts, create_connection = [], asyncio.BaseEventLoop.create_connection
-
-    async def connect_or_fail(*arguments):
-        attempts.append(arguments)
-        if len(attempts) > success_count:
-            raise error
-        return await create_connection(*arguments)
-
-    def disconnect():
-        network._handle_close(network.session.channel.connection, "it does not answer")
-
-    monkeypatch.setattr(asyncio.BaseEventLoop, "create_connection", connect_or_fail)
+def reset_connection(loader):
     network = loader._run._network
-    wait_until(lambda: network.call_soon(disconnect) or len(attempts) > success_count)
-    return attempts
+    network.call_soon(network.session.channel.connection._transport.abort)
+
+
+def resume_worker(worker):
+    time.sleep(PAUSE_SECONDS)
+    worker.send_signal(signal.SIGCONT)
+    worker.unblock_program()
 
 
 @pytest.mark.parametrize("rank", [0])
-@pytest.mark.parametrize("error_number", [errno.ETIMEDOUT, errno.EHOSTUNREACH])
+@pytest.mark.parametrize("error_number", [errno.ETIMEDOUT, errno.EHOSTUNREACH, errno.ENETDOWN])
 def test_rank_0_raises_when_the_machine_of_a_worker_is_unreachable(job, error_number):
     network = (loader := job[0])._run._network
     transport = network._host.server.coordinator.membership.members[1].channel.connection._transport
-    get_option = transport.get_extra_info("socket").getsockopt
-    assert get_option(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) == 1000 * UNREACHABLE_SECONDS
     network.call_soon(transport._fatal_error, OSError(error_number, "injected"))
     with pytest.raises(CoordinationError, match="rank 1 exited"):
         list(loader)
 
 
 @pytest.mark.parametrize("rank", [1])
-@pytest.mark.parametrize("error", [TimeoutError(), OSError(errno.EHOSTUNREACH, "injected")])
-def test_worker_raises_when_the_machine_of_rank_0_is_unreachable(job, error, monkeypatch):
-    fail_connections(loader := job[0], monkeypatch, error, success_count=0)
-    with pytest.raises(CoordinationError, match=r"rank 0 .* has been unreachable"):
+@pytest.mark.parametrize(
+    ("error_numbers", "expected_text"),
+    [
+        ([errno.ETIMEDOUT], "has been unreachable"),
+        ([errno.EHOSTUNREACH], "has been unreachable"),
+        ([errno.EACCES], "has been unreachable"),  # IPv6 reports this for a prohibited route.
+        ([errno.ECONNREFUSED, errno.ETIMEDOUT], "has exited"),
+    ],
+)
+def test_worker_raises_when_the_machine_of_rank_0_is_unreachable(
+    job, error_numbers, expected_text, monkeypatch
+):
+    async def fail_to_connect(*_):
+        raise OSError(next(remaining_numbers, error_numbers[-1]), "injected")
+
+    remaining_numbers = iter(error_numbers)
+    monkeypatch.setattr(asyncio.BaseEventLoop, "create_connection", fail_to_connect)
+    reset_connection(loader := job[0])
+    with pytest.raises(CoordinationError, match=f"rank 0 .* {expected_text}"):
         list(loader)
 
 
 @pytest.mark.parametrize("rank", [1])
-def test_paused_rank_0_with_a_full_backlog_is_not_unreachable(job, monkeypatch):
+@pytest.mark.parametrize("is_reset", [False, True])
+def test_paused_rank_0_with_a_full_backlog_is_not_unreachable(job, is_reset):
     loader, worker = job
-    with monkeypatch.context() as patch:
-        attempts = fail_connections(loader, patch, TimeoutError(), success_count=1)
-        wait_until(lambda: len(attempts) > 15)  # Their intervals exceed `reconnect_seconds`.
-    worker.send_signal(signal.SIGCONT)
-    worker.unblock_program()
+    if is_reset:
+        worker_channel = loader._run._network.session.channel
+        old_connection = worker_channel.connection
+        reset_connection(loader)
+        wait_until(lambda: worker_channel.connection not in (None, old_connection))
+    (entry,) = StoreRendezvous(loader._resources.checkpoint_store, "").list_entries()
+    with ExitStack() as stack, pytest.raises(TimeoutError):
+        for _ in range(200):
+            stack.enter_context(socket.create_connection(("127.0.0.1", entry.address.port), 0.5))
+    resume_worker(worker)
     assert loader.save_checkpoint().result().step == 3
+
+
+@pytest.mark.parametrize("rank", [0])
+def test_paused_worker_with_a_full_receive_window_is_not_unreachable(job):
+    loader, worker = job
+    loader.save_checkpoint("x" * 1_000_000).result()
+    member = loader._run._network._host.server.coordinator.membership.members[1]
+    get_option = member.channel.connection._transport.get_extra_info("socket").getsockopt
+    assert not get_option(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT)
+    resume_worker(worker)
+    assert not member.has_exited
+    assert worker.wait() == 0
+
+
+@pytest.mark.skipif(not shutil.which("ip"), reason="this test needs iproute2")
+def test_both_ranks_raise_when_their_network_is_down(start_worker):
+    program = """
+        import pytest
+        from exactstream import LoaderOptions, TimeoutOptions
+        from exactstream.coordination import close_reasons
+        from exactstream.errors import CoordinationError
+
+        close_reasons.UNREACHABLE_SECONDS = 20
+        arguments["options"] = LoaderOptions(timeouts=TimeoutOptions(reconnect_seconds=1))
+        assert os.system("ip link set lo up") == 0
+        loaders = [Loader(**arguments, rank=rank) for rank in range(2)]
+        assert [next(loader).step for loader in loaders] == [0, 0]
+        assert os.system("ip link set lo down") == 0
+        loaders[0].request_stop()  # The coordinator now has unacknowledged data too.
+        for loader, text in zip(loaders, ["rank 1 exited", "has been unreachable"]):
+            with pytest.raises(CoordinationError, match=text):
+                list(loader)
+    """
+    command = create_unshare_command("--net")
+    assert start_worker(program, command, world_size=2, epoch_count=None).wait() == 0

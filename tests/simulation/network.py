@@ -1,5 +1,7 @@
 """Simulated TCP connections: ordered frames, with latency, stalls, loss and resets."""
 
+from exactstream.coordination.close_reasons import HANGUP_REASON, RESET_REASON
+
 
 class Endpoint:
     """One end of a connection. It implements `Connection`."""
@@ -10,6 +12,7 @@ class Endpoint:
         self.is_closed = False
         self.is_dropping = False  # Nothing more from this end arrives, and nobody is told.
         self.delivery_time = 0.0  # Nothing more from this end arrives earlier.
+        self.keepalive_time = process.scheduler.time
         self._handle_frame = handle_frame
         self._handle_close = handle_close
         process.endpoints.append(self)
@@ -24,11 +27,11 @@ class Endpoint:
             self.process.endpoints.remove(self)
             self._transmit(self.peer._receive_close)
 
-    def reset(self):
+    def reset(self, reason=RESET_REASON):
         """Discard the frames in transit to this end, and report the connection as lost."""
         if not self.is_closed:
             self.close()
-            self._handle_close(self, "it closed the connection")
+            self._handle_close(self, reason)
 
     def _transmit(self, function, *arguments):
         sender, receiver = self.process, self.peer.process
@@ -47,4 +50,4 @@ class Endpoint:
 
     def _receive_close(self):
         if not self.peer.is_dropping:
-            self.reset()
+            self.reset(HANGUP_REASON)

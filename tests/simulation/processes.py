@@ -6,6 +6,7 @@ from functools import partial
 from exactstream.checkpoint.history import append_rollback
 from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.coordination.channel import decode_frame, get_idle_timeout_seconds
+from exactstream.coordination.close_reasons import UNREACHABLE_REASON, UNREACHABLE_SECONDS
 from exactstream.coordination.coordinator import Coordinator
 from exactstream.coordination.messages import ErrorDescription, Leave
 from exactstream.coordination.transport.server import _LINGER_SECONDS
@@ -18,7 +19,6 @@ from tests.simulation.scheduler import TIMER_SECONDS, Process
 from tests.simulation.store import SimulatedStore
 
 _RETRY_SECONDS = 0.4
-_REFUSAL_COUNT = 3
 
 
 class CoordinatorHost:
@@ -94,8 +94,7 @@ class CoordinatorHost:
         self.coordinator.receive_frame(endpoint, frame, self.process.get_time())
 
     def _handle_close(self, endpoint, reason):
-        self.coordinator.membership.record_hangup(endpoint, self.process.get_time())
-        self.coordinator.reject_connection(endpoint, reason)
+        self.coordinator.reject_connection(endpoint, reason, self.process.get_time())
         self.process.exit_if_finished()
 
 
@@ -116,7 +115,6 @@ class WorkerProcess(Process):
         )
         self.host = self.target_host = None if worker else CoordinatorHost(self)
         self._is_connecting = self._is_leaving = False
-        self._refusal_count = 0
         self._schedule_connect(0)
         self.call_later(TIMER_SECONDS, self._check_timers)
 
@@ -164,6 +162,7 @@ class WorkerProcess(Process):
 
     def _check_timers(self):
         self.call_later(TIMER_SECONDS, self._check_timers)
+        self._check_keepalives()
         self.session.check_timers(self.get_time())
         if self.host:
             self.host.check_timers()
@@ -171,15 +170,23 @@ class WorkerProcess(Process):
         self._schedule_connect(0)
         self.exit_if_finished()
 
+    def _check_keepalives(self):
+        """The kernel ends a connection whose other end is gone, even if nothing announced that."""
+        for endpoint in self.list_remote_endpoints():
+            if endpoint.peer.process.is_alive:
+                endpoint.keepalive_time = self.scheduler.time
+            elif self.scheduler.time - endpoint.keepalive_time > UNREACHABLE_SECONDS:
+                endpoint.reset(UNREACHABLE_REASON)
+
     def _follow_address(self):
         if not (self.host or self.session.is_started or self.session.is_finished):
             host = self.simulation.addresses.get(self.launch.rendezvous_key)
             if host is not self.target_host:
                 self.target_host = host
-                self.session.detach_connection("it does not answer")
+                self.session.channel.detach_connections("it does not answer")
 
     def _schedule_connect(self, seconds):
-        if not (self._is_connecting or self.session.channel.connection or self.session.is_finished):
+        if self.session.needs_connection and not self._is_connecting:
             self._is_connecting = True
             seconds *= self.simulation.random.uniform(0.1, 1.9)
             self.call_later(seconds + self.simulation.draw_latency(), self._connect)
@@ -188,17 +195,15 @@ class WorkerProcess(Process):
         self._is_connecting = False
         self._follow_address()
         host, session = self.target_host, self.session
-        if host and not session.is_finished and self._can_reach(host.process):
+        if host and session.needs_connection and self._can_reach(host.process):
             if host.process.is_alive:
                 endpoint = Endpoint(self, self._receive_frame, self._handle_close)
                 host.accept_connection(endpoint)
                 session.attach_connection(endpoint, host.token, self.get_time())
                 state = "worker: reconnect" if session.is_started else "worker: connect"
                 self.simulation.faults.enter_state(state, self)
-            elif session.is_started:
-                self._refusal_count += 1
-                if self._is_leaving or self._refusal_count >= _REFUSAL_COUNT:
-                    session.finish_session(CoordinationError("the coordinator has exited"))
+            else:
+                session.channel.record_refusal("the connection was refused")
         self._schedule_connect(_RETRY_SECONDS)
 
     def _can_reach(self, other):
@@ -208,11 +213,12 @@ class WorkerProcess(Process):
         )
 
     def _receive_frame(self, endpoint, frame):
-        self.session.receive_frame(frame, self.get_time())
+        if endpoint is self.session.channel.connection:
+            self.session.receive_frame(frame, self.get_time())
         self._schedule_connect(_RETRY_SECONDS)
 
     def _handle_close(self, endpoint, reason):
-        self.session.detach_connection(reason)
+        self.session.channel.detach_connection(endpoint, reason)
         self._schedule_connect(_RETRY_SECONDS)
 
 

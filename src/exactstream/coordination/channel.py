@@ -5,6 +5,7 @@ from typing import Protocol
 
 import msgspec
 
+from exactstream.coordination import close_reasons
 from exactstream.coordination.messages import CoordinatorMessage, WorkerMessage
 from exactstream.errors import CoordinationError
 from exactstream.options import TimeoutOptions
@@ -54,8 +55,24 @@ def get_overdue_seconds(timeouts: TimeoutOptions) -> float:
 
 
 def get_idle_timeout_seconds(timeouts: TimeoutOptions) -> float:
-    """Return the time without a frame after which a connection counts as cut."""
+    """Return how long a new connection, or one of a run that has not started, may be silent."""
     return _SILENT_HEARTBEAT_COUNT * get_heartbeat_seconds(timeouts)
+
+
+def get_reset_timeout_seconds(timeouts: TimeoutOptions) -> float:
+    """Return how long the coordinator waits after a reset, which the worker may not have seen."""
+    return max(timeouts.reconnect_seconds, get_idle_timeout_seconds(timeouts))
+
+
+def get_answer_timeout_seconds(timeouts: TimeoutOptions) -> float:
+    """Return the time without a frame after which an admitted worker opens another connection."""
+    seconds = get_reset_timeout_seconds(timeouts) - 2 * get_heartbeat_seconds(timeouts)
+    return min(seconds, get_idle_timeout_seconds(timeouts))
+
+
+def get_partition_timeout_seconds(timeouts: TimeoutOptions) -> float:
+    """Return how long either side waits for a connection without any sign of the other's exit."""
+    return close_reasons.UNREACHABLE_SECONDS + timeouts.reconnect_seconds
 
 
 class Channel:
@@ -66,6 +83,11 @@ class Channel:
         self._unacknowledged: deque[WorkerMessage | CoordinatorMessage] = deque()
         self._sent_count = 0
         self._received_count = 0
+
+    @property
+    def has_delivered_message(self) -> bool:
+        """Whether a numbered message is known to have arrived, in either direction."""
+        return bool(self._received_count) or len(self._unacknowledged) < self._sent_count
 
     def send_message(self, message: WorkerMessage | CoordinatorMessage) -> None:
         self._sent_count += 1

@@ -3,6 +3,8 @@
 from concurrent.futures import Future
 from functools import partial
 
+from msgspec.structs import replace
+
 from exactstream.checkpoint.run_log import ResumePoint, RunLog
 from exactstream.checkpoint.status import RunStatus
 from exactstream.coordination.audited_planner import AuditedPlanner
@@ -20,6 +22,7 @@ from exactstream.coordination.liveness import LivenessCheck
 from exactstream.coordination.log_writer import LogWriter, SubmitTask
 from exactstream.coordination.membership import Member, Membership, describe_difference
 from exactstream.coordination.messages import (
+    PROTOCOL_VERSION,
     Abort,
     CursorReport,
     ErrorDescription,
@@ -34,8 +37,11 @@ from exactstream.coordination.messages import (
     ReassignmentReply,
     Reconnection,
     Rejection,
+    Release,
     ReplayReport,
     RunSettings,
+    SessionEnd,
+    SettingsRequest,
     Shutdown,
     StatusReply,
     StatusRequest,
@@ -78,9 +84,10 @@ class Coordinator:
         submit_task: SubmitTask,
         submit_maintenance: SubmitTask | None = None,
     ) -> None:
-        self.membership = Membership(settings, token)
+        self.membership = Membership(settings, token, timeouts)
         self.error: ErrorDescription | None = None
         self._settings = settings
+        self._settings_digest = settings.compute_digest()
         self._timeouts = timeouts
         self._run_log = run_log
         self._submit_task = submit_task
@@ -129,10 +136,14 @@ class Coordinator:
                     return
                 if not isinstance(envelope.message, Join):
                     raise CoordinationError("the first message must be Join")
-                member = self.membership.admit_worker(connection, envelope.message)
+                if not (join := self._expand_join(envelope.message)):
+                    connection.send_frame(encode_frame(Envelope(0, 0, SettingsRequest())))
+                    return
+                envelope = replace(envelope, message=join)
+                member = self.membership.admit_worker(connection, join)
             is_new = member.channel.accept_envelope(envelope)
         except CoordinationError as error:
-            self.reject_connection(connection, str(error))
+            self.reject_connection(connection, str(error), now)
             return
         member.receive_time = now
         self.membership.unanswered_workers.discard(member.worker)
@@ -142,12 +153,13 @@ class Coordinator:
             except Exception as error:
                 self.abort_run(error)
 
-    def reject_connection(self, connection: Connection, reason: str) -> None:
+    def reject_connection(self, connection: Connection, reason: str, now: float) -> None:
+        """Close `connection`. The transport also calls this for one that is lost."""
         connection.send_frame(encode_frame(Envelope(0, 0, Rejection(reason))))
-        self.membership.remove_connection(connection)
+        self.membership.remove_connection(connection, now, reason)
 
     def check_timers(self, now: float) -> None:
-        self.membership.remove_idle_connections(now - get_idle_timeout_seconds(self._timeouts))
+        self.membership.remove_idle_connections(now, get_idle_timeout_seconds(self._timeouts))
         self._awaited = None
         if self.error or self._is_shut_down or not (self._collector and self._departures):
             return
@@ -166,16 +178,21 @@ class Coordinator:
                 self._writer.check_fence()
                 self.publish_status(now)
 
-    def disconnect_waiting_workers(self) -> None:
+    def disconnect_waiting_workers(self, now: float) -> None:
         """Make the workers of a run that has not started look for the newest coordinator."""
         for member in list(self.membership.members.values()):
             if member.worker and member.channel.connection and not self.membership.is_fixed:
-                self.reject_connection(member.channel.connection, "a newer launch is starting")
+                self.reject_connection(member.channel.connection, "a newer launch is starting", now)
 
     def remove_exited_workers(self, now: float, *, is_urgent: bool) -> None:
-        if self._departures and self.membership.hangup_times and not self._is_shut_down:
-            seconds = _URGENT_EXIT_SECONDS if is_urgent else self._timeouts.reconnect_seconds
-            self._departures.remove_exited_workers(now - seconds)
+        if not self._departures or self._is_shut_down:
+            return
+        if is_urgent:
+            members = self.membership.take_hung_up_members(now - _URGENT_EXIT_SECONDS)
+        else:
+            members = self.membership.take_overdue_members(now)
+        if members:
+            self._departures.remove_exited_workers(members)
             self._advance_run()
 
     def shut_down_run(self) -> None:
@@ -197,6 +214,15 @@ class Coordinator:
     def publish_status(self, now: float) -> None:
         if self._writer and (status := self._create_status(now)):
             self._writer.write_status(status)
+
+    def _expand_join(self, join: Join) -> Join | None:
+        """Return `join` with complete settings, or None if the worker must send them."""
+        if not join.settings_digest:
+            return join
+        self.membership.check_join(join)
+        if join.settings_digest == self._settings_digest or join.worker in self.membership.members:
+            return replace(join, settings=self._settings)
+        return None
 
     def _abort_launch(self, worker: int, error: ErrorDescription) -> None:
         name = self._settings.describe_workers([worker])
@@ -244,7 +270,9 @@ class Coordinator:
         elif isinstance(message, Heartbeat):
             self._handle_heartbeat(member, message, now)
         elif isinstance(message, Reconnection) and member.channel.connection:
-            self.membership.remove_connection(member.channel.connection)
+            self.membership.remove_connection(member.channel.connection, now)
+        elif isinstance(message, SessionEnd):
+            member.has_finished = True
         elif self.error or self._is_shut_down or member.has_exited:
             return
         elif isinstance(message, Leave) and self._replay_collector:
@@ -276,7 +304,16 @@ class Coordinator:
         self._advance_run()
 
     def _handle_join(self, member: Member, join: Join) -> None:
-        if join.settings.constructor_error:
+        if join.protocol_version != PROTOCOL_VERSION:
+            member.has_finished = True  # Its release may have no `SessionEnd`.
+            self.abort_run(
+                LaunchError(
+                    f"protocol version mismatch: rank 0 has {PROTOCOL_VERSION}, "
+                    f"{self._settings.describe_workers([member.worker])} has "
+                    f"{join.protocol_version}. Install one release of exactstream on all workers"
+                )
+            )
+        elif join.settings.constructor_error:
             self._abort_launch(member.worker, join.settings.constructor_error)
         elif join.settings != self._settings:
             name = self._settings.describe_workers([member.worker])
@@ -291,6 +328,8 @@ class Coordinator:
         elif member.has_exited:
             error = CoordinationError("the run ended without this rank, which reconnected too late")
             member.channel.send_unnumbered(Abort(ErrorDescription.from_error(error)))
+        elif member.is_released:
+            member.channel.send_unnumbered(Release())
 
     def _handle_heartbeat(self, member: Member, heartbeat: Heartbeat, now: float) -> None:
         member.heartbeat = heartbeat

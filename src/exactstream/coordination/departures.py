@@ -36,9 +36,8 @@ class Departures:
         self._collector.close_worker(member.worker)
         self._stop_collector.close_worker(member.worker)
 
-    def remove_exited_workers(self, cutoff_time: float) -> None:
-        """Treat workers that hung up before `cutoff_time`, and did not reconnect, as gone."""
-        for member in self._membership.take_exited_members(cutoff_time):
+    def remove_exited_workers(self, members: list[Member]) -> None:
+        for member in members:
             member.is_released = True
             if not member.leave:
                 member.has_exited = True

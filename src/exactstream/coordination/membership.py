@@ -1,15 +1,21 @@
 """Which process holds each rank of a run."""
 
 import hmac
+import math
 from dataclasses import dataclass, field
 from itertools import takewhile
 
 from msgspec import Struct
 from msgspec.structs import asdict
 
-from exactstream.coordination.channel import Channel, Connection
+from exactstream.coordination.channel import (
+    Channel,
+    Connection,
+    get_partition_timeout_seconds,
+    get_reset_timeout_seconds,
+)
+from exactstream.coordination.close_reasons import HANGUP_REASON, RESET_REASON, UNREACHABLE_REASON
 from exactstream.coordination.messages import (
-    PROTOCOL_VERSION,
     CoordinatorMessage,
     Heartbeat,
     HeartbeatRequest,
@@ -19,6 +25,7 @@ from exactstream.coordination.messages import (
 )
 from exactstream.errors import CoordinationError
 from exactstream.metrics import Stall
+from exactstream.options import TimeoutOptions
 
 WRONG_TOKEN_REASON = "the token does not belong to this coordinator"
 
@@ -33,8 +40,8 @@ class Member:
     heartbeat: Heartbeat = field(default_factory=Heartbeat)
     leave: Leave | None = None
     is_released: bool = False
-    has_hung_up: bool = False  # Its connection closed without `Reconnection`, as when it exits.
-    has_exited: bool = False  # It hung up without `Leave`, and did not reconnect in time.
+    has_finished: bool = False  # It has sent `SessionEnd`.
+    has_exited: bool = False  # It sent no `Leave`, and did not reconnect in time.
 
 
 def describe_difference(expected: Struct, actual: Struct, worker_name: str) -> str:
@@ -50,20 +57,28 @@ class Membership:
     """The workers that have joined.
 
     Until `is_fixed` is set, a worker that disconnects frees its rank for another process. From then
-    on, only the process that holds a rank may reconnect with it.
+    on, only the process that holds a rank may reconnect with it, and only until a deadline.
 
     Attributes:
         unanswered_workers: Those from which nothing has arrived since `request_heartbeats`.
-        hangup_times: By worker, oldest first, until it reconnects or counts as exited.
+        hangup_times: When a connection ended as it does at an exit or a power loss. By worker,
+            oldest first, until it reconnects or counts as exited.
     """
 
-    def __init__(self, settings: RunSettings, token: str) -> None:
+    def __init__(self, settings: RunSettings, token: str, timeouts: TimeoutOptions) -> None:
         self.members: dict[int, Member] = {}
         self.is_fixed = False
         self.unanswered_workers: set[int] = set()
         self.hangup_times: dict[int, float] = {}
         self._settings = settings
         self._token = token
+        self._partition_seconds = get_partition_timeout_seconds(timeouts)
+        self._hangup_seconds = {
+            HANGUP_REASON: timeouts.reconnect_seconds,
+            RESET_REASON: get_reset_timeout_seconds(timeouts),
+            UNREACHABLE_REASON: timeouts.reconnect_seconds,
+        }
+        self._reconnect_deadlines: dict[int, float] = {}
         self._connections: dict[Connection, Member] = {}
 
     @property
@@ -91,63 +106,68 @@ class Membership:
 
     def admit_worker(self, connection: Connection, join: Join) -> Member:
         """Bind `connection` to its rank, or raise `CoordinationError` with the reason."""
-        self._check_join(join)
+        self.check_join(join)
         member = self.members.setdefault(
             join.worker, Member(join.worker, join.nonce, join.host_name)
         )
-        if member.nonce != join.nonce:
-            name = self._settings.describe_workers([join.worker])
-            raise CoordinationError(f"{name} is already claimed by another process")
         if member.channel.connection:
             del self._connections[member.channel.connection]
             member.channel.close_connection()
         member.channel.connection = connection
-        member.has_hung_up = False
+        self._reconnect_deadlines.pop(member.worker, None)
         self.hangup_times.pop(member.worker, None)
         self._connections[connection] = member
         return member
 
-    def remove_connection(self, connection: Connection) -> None:
+    def remove_connection(self, connection: Connection, now: float, reason: str = "") -> None:
         connection.close()
-        if member := self._connections.pop(connection, None):
-            member.channel.connection = None
-            if not self.is_fixed:
-                del self.members[member.worker]
-
-    def record_hangup(self, connection: Connection, now: float) -> None:
-        """Note that the peer closed `connection`. Call this before `remove_connection`."""
-        if self.is_fixed and (member := self._connections.get(connection)):
-            member.has_hung_up = True
+        if not (member := self._connections.pop(connection, None)):
+            return
+        member.channel.connection = None
+        if not self.is_fixed:
+            del self.members[member.worker]
+            return
+        seconds = self._hangup_seconds.get(reason, self._partition_seconds)
+        self._reconnect_deadlines[member.worker] = now + seconds
+        if reason in self._hangup_seconds:
             self.hangup_times[member.worker] = now
 
-    def take_exited_members(self, cutoff_time: float) -> list[Member]:
+    def may_need_messages(self, member: Member, now: float) -> bool:
+        """Return whether `member` is connected, or may still reconnect without having left."""
+        deadline = self._reconnect_deadlines.get(member.worker, -math.inf)
+        may_reconnect = now <= deadline and not member.leave
+        return not member.has_finished and bool(member.channel.connection or may_reconnect)
+
+    def take_overdue_members(self, now: float) -> list[Member]:
+        """Return, once, each member that has not reconnected by its deadline."""
+        deadlines = self._reconnect_deadlines.items()
+        return self._take_members([worker for worker, deadline in deadlines if deadline < now])
+
+    def take_hung_up_members(self, cutoff_time: float) -> list[Member]:
         """Return, once, each member that hung up before `cutoff_time` and has not reconnected."""
-        hangups = list(takewhile(lambda item: item[1] < cutoff_time, self.hangup_times.items()))
-        for worker, _ in hangups:
-            del self.hangup_times[worker]
-        return [self.members[worker] for worker, _ in hangups]
+        hangups = takewhile(lambda item: item[1] < cutoff_time, self.hangup_times.items())
+        return self._take_members([worker for worker, _ in hangups])
 
     def request_heartbeats(self) -> None:
         self.unanswered_workers = {w for w, member in self.members.items() if not member.leave}
         for worker in self.unanswered_workers:
             self.members[worker].channel.send_unnumbered(HeartbeatRequest())
 
-    def remove_idle_connections(self, cutoff_time: float) -> None:
+    def remove_idle_connections(self, now: float, timeout_seconds: float) -> None:
         """Free the ranks of silent workers. Once fixed, keep them connected to see them exit."""
         if self.is_fixed:
             return
         for connection, member in list(self._connections.items()):
-            if member.receive_time < cutoff_time:
-                self.remove_connection(connection)
+            if now - member.receive_time > timeout_seconds:
+                self.remove_connection(connection, now)
 
     def check_token(self, token: str) -> None:
         if not hmac.compare_digest(token.encode(), self._token.encode()):
             raise CoordinationError(WRONG_TOKEN_REASON)
 
-    def _check_join(self, join: Join) -> None:
+    def check_join(self, join: Join) -> None:
         self.check_token(join.token)
         for name, expected, actual in (
-            ("protocol version", PROTOCOL_VERSION, join.protocol_version),
             ("world_size", self._settings.world_size, join.settings.world_size),
             ("replica_count", self._settings.replica_count, join.settings.replica_count),
         ):
@@ -159,3 +179,12 @@ class Membership:
             raise CoordinationError(
                 f"worker {join.worker} is outside a run of {self._settings.worker_count} workers"
             )
+        if (member := self.members.get(join.worker)) and member.nonce != join.nonce:
+            name = self._settings.describe_workers([join.worker])
+            raise CoordinationError(f"{name} is already claimed by another process")
+
+    def _take_members(self, workers: list[int]) -> list[Member]:
+        for worker in workers:
+            del self._reconnect_deadlines[worker]
+            self.hangup_times.pop(worker, None)
+        return [self.members[worker] for worker in workers]

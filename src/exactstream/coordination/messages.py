@@ -5,6 +5,7 @@ from enum import Enum
 from itertools import groupby
 
 import msgspec
+import xxhash
 
 from exactstream import errors
 from exactstream.checkpoint.bad_rows import BadRowChunk
@@ -15,7 +16,8 @@ from exactstream.metrics import Stall
 from exactstream.order.events import Message, PlannerEvent, SequencerEvent
 from exactstream.order.state import BlockRecords, JobSettings, JobState, SourceCursors
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
+NO_JOB = JobSettings(sources=(), global_batch_size=1, default_split_count=1)
 # Descriptions are sent to every worker, so a complete list would make the traffic quadratic.
 _MAX_RANK_LIST_CHARACTERS = 400
 
@@ -47,11 +49,14 @@ class RunSettings(msgspec.Struct, frozen=True):
     replica_count: int = 1
     saves_checkpoints: bool = True
     requested_checkpoint_id: str | None = None
-    constructor_error: ErrorDescription | None = None  # If set, `job` is a placeholder.
+    constructor_error: ErrorDescription | None = None  # If set, `job` is `NO_JOB`.
 
     @property
     def worker_count(self) -> int:
         return self.world_size * self.replica_count
+
+    def compute_digest(self) -> str:
+        return xxhash.xxh3_128_hexdigest(msgspec.json.encode(self))
 
     def get_ranks(self, workers: Iterable[int]) -> list[int]:
         return sorted({worker % self.world_size for worker in workers})
@@ -90,6 +95,11 @@ class Join(Message, frozen=True):
     nonce: str
     settings: RunSettings
     host_name: str = ""
+    settings_digest: str = ""  # Set for large settings. `settings` then has only the worker counts.
+
+
+class SettingsRequest(Message, frozen=True):
+    """Asks for a `Join` with complete settings, because their digest differs from rank 0's."""
 
 
 class Heartbeat(Message, frozen=True):
@@ -102,6 +112,10 @@ class Heartbeat(Message, frozen=True):
 
 class Reconnection(Message, frozen=True):
     """The worker closes this connection to open another, and is not exiting."""
+
+
+class SessionEnd(Message, frozen=True):
+    """The worker closes this connection, and needs no further message."""
 
 
 class CursorReport(Message, frozen=True):
@@ -234,6 +248,7 @@ WorkerMessage = (
     | StatusRequest
     | Heartbeat
     | Reconnection
+    | SessionEnd
     | CursorReport
     | Leave
     | StopProposal
@@ -243,6 +258,7 @@ WorkerMessage = (
 )
 CoordinatorMessage = (
     Rejection
+    | SettingsRequest
     | Assignment
     | Reassignment
     | LivenessReply

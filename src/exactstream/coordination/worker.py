@@ -3,19 +3,20 @@
 import math
 from typing import Protocol
 
+import msgspec
 from msgspec.structs import replace
 
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.skip_replay import ReplayTask
 from exactstream.coordination.channel import (
-    Channel,
     Connection,
     decode_frame,
     get_heartbeat_seconds,
-    get_idle_timeout_seconds,
     get_overdue_seconds,
 )
+from exactstream.coordination.membership import WRONG_TOKEN_REASON
 from exactstream.coordination.messages import (
+    NO_JOB,
     PROTOCOL_VERSION,
     Abort,
     Assignment,
@@ -31,16 +32,18 @@ from exactstream.coordination.messages import (
     Leave,
     Reassignment,
     ReassignmentReply,
-    Reconnection,
     Rejection,
     Release,
     ReplayReport,
     RunSettings,
+    SessionEnd,
+    SettingsRequest,
     Shutdown,
     StopDecision,
     StopQuery,
 )
 from exactstream.coordination.stopping import StopParticipant
+from exactstream.coordination.worker_channel import WorkerChannel
 from exactstream.errors import (
     CheckpointError,
     CheckpointOutcomeUnknownError,
@@ -60,8 +63,8 @@ from exactstream.order.events import (
 )
 from exactstream.order.state import JobSettings, JobState
 
-# A leaving worker stops waiting for a coordinator that has been silent for this long.
-_LEAVE_IDLE_SECONDS = 40.0
+# A `Join` has only the digest of larger settings, such as long schedules.
+_MAX_JOIN_SETTINGS_BYTES = 64 << 10
 
 
 class WorkerListener(Protocol):
@@ -109,27 +112,27 @@ class WorkerSession:
         now: float,
         host_name: str = "",
     ) -> None:
-        self.channel = Channel()
+        self.channel = WorkerChannel(timeouts, now)
         self.stop_participant = StopParticipant()
-        self.is_admitted = False
         self.is_started = False
         self.is_closing = self.is_failing = False
         self.is_finished = False
         self.error: Exception | None = None  # The argument of `finish_session`.
-        self.admission_count = 0
         self.confirmed_round = 0
         self.replay_count = 0  # The finished ones. It is the same on all workers.
         self.token = ""  # The secret of the attached coordinator, which identifies its run.
-        self.connection_problem = "it has published no address"
+        self.start_hint = ""  # A possible cause for the error at `join_seconds`.
         self.stall: Stall | None = None  # That of the job.
         self._reported_cause: str | None = None
         self._settings = settings
-        self._worker = worker
-        self._nonce = nonce
-        self._host_name = host_name
+        self._join = Join(PROTOCOL_VERSION, "", worker, nonce, settings, host_name)
+        if len(msgspec.msgpack.encode(settings)) > _MAX_JOIN_SETTINGS_BYTES:
+            counts = RunSettings(NO_JOB, settings.world_size, settings.replica_count)
+            digest = settings.compute_digest()
+            self._join = replace(self._join, settings=counts, settings_digest=digest)
         self._timeouts = timeouts
         self._listener = listener
-        self._create_time = self._attach_time = self._receive_time = self._heartbeat_time = now
+        self._create_time = self._receive_time = self._heartbeat_time = now
         self._timer_time = self._commit_time = now
         self._leave_time: float | None = None
         self._replay_report_time: float | None = None  # Until the next `Reassignment`.
@@ -145,41 +148,41 @@ class WorkerSession:
 
     @property
     def needs_connection(self) -> bool:
-        return not (self.channel.connection or self._final_error)
+        return self.channel.needs_connection and not self._final_error
 
     def attach_connection(self, connection: Connection, token: str, now: float) -> None:
-        self.detach_connection("it does not answer")
-        self.channel.connection, self.token = connection, token
-        self._attach_time = now
-        join = Join(
-            PROTOCOL_VERSION, token, self._worker, self._nonce, self._settings, self._host_name
-        )
-        self.channel.send_unnumbered(join)
+        self.channel.attach_connection(connection, now)
+        self.token, self._join = token, replace(self._join, token=token)
+        self.channel.send_unnumbered(self._join)
         self.channel.resend_messages()
 
-    def detach_connection(self, problem: str) -> None:
-        self.channel.send_unnumbered(Reconnection())
-        self.channel.close_connection()
-        self.is_admitted = False
-        self.connection_problem = problem
-
     def receive_frame(self, frame: bytes, now: float) -> None:
-        """Process a frame from the attached connection."""
+        """Process a frame from `channel.connection`."""
         try:
             envelope = decode_frame(frame)
             if isinstance(envelope.message, Rejection):
                 raise CoordinationError(envelope.message.reason)
             is_new = self.channel.accept_envelope(envelope)
         except CoordinationError as error:
-            self.detach_connection(str(error))
+            if str(error) == WRONG_TOKEN_REASON:  # Another coordinator has the port now.
+                self.channel.record_refusal(str(error))
+            elif self.channel.connection:
+                self.channel.detach_connection(self.channel.connection, str(error))
             return
-        # The coordinator sends this request also when the worker's messages do not reach it.
-        if not isinstance(envelope.message, HeartbeatRequest):
+        # The first also arrives while the worker's messages are lost, the second before admission.
+        if not isinstance(envelope.message, HeartbeatRequest | SettingsRequest):
             self._receive_time = now
-        self.admission_count += not self.is_admitted
-        self.is_admitted = True
+            self.channel.record_answer(now)
         if is_new:
             self._handle_message(envelope.message)
+
+    def find_connection_error(self) -> CoordinationError | None:
+        """Return an error if the coordinator of the started run has exited or is unreachable."""
+        is_urgent = self.is_failing or self._leave_time is not None
+        if not self.is_started or self._final_error:
+            return None
+        loss = self.channel.describe_loss(is_urgent=is_urgent)
+        return CoordinationError(f"{self.describe_awaited()} {loss}") if loss else None
 
     def send_event(self, generation: int, event: SequencerEvent) -> None:
         if generation != self._generation:
@@ -234,22 +237,18 @@ class WorkerSession:
             self.stall = (
                 Stall("rank", receive_idle_seconds, "does not answer") if is_awaited else None
             )
-        idle_seconds = min(receive_idle_seconds, now - self._attach_time)
-        if self.channel.connection and idle_seconds > get_idle_timeout_seconds(self._timeouts):
-            self.detach_connection("it does not answer")
+        self.channel.check_timers(now)
         if receive_idle_seconds > self._timeouts.checkpoint_seconds:
             self._abandon_checkpoints(f"no answer from {self.describe_awaited()}")
         self._abandon_stalled_commits(now)
-        if error := self._find_timeout(heartbeat, now):
+        if error := self.find_connection_error() or self._find_timeout(heartbeat, now):
             self.finish_session(error)
-        elif self._leave_time is not None and receive_idle_seconds > _LEAVE_IDLE_SECONDS:
-            self.finish_session(None)
 
     def finish_session(self, error: Exception | None) -> None:
         if self.is_finished:
             return
         self.is_finished, self.error = True, error
-        self.channel.close_connection()
+        self._close_channel()
         cause = str(error or "the loader is closed")
         if isinstance(error, RunSupersededError):
             self._refuse_checkpoints(error)
@@ -258,6 +257,10 @@ class WorkerSession:
             self._abandon_checkpoints(cause)
         self.stop_participant.set_decision(None, error)
         self._listener.finish_session(error)
+
+    def _close_channel(self) -> None:
+        self.channel.send_unnumbered(SessionEnd())
+        self.channel.close_connection()
 
     def _get_heartbeat(self) -> Heartbeat:
         heartbeat = self._listener.get_heartbeat()
@@ -299,12 +302,15 @@ class WorkerSession:
             self.finish_session(None)
         elif isinstance(message, HeartbeatRequest):
             self.send_heartbeat()
+        elif isinstance(message, SettingsRequest):
+            join = replace(self._join, settings=self._settings, settings_digest="")
+            self.channel.send_unnumbered(join)
         elif isinstance(message, Shutdown):
             self._handle_shutdown(message.reason)
 
     def _handle_shutdown(self, reason: str) -> None:
         """Deliver the steps that need no further confirmation, and refuse everything else."""
-        self.channel.close_connection()
+        self._close_channel()
         self._confirmation_end = self._confirmation_end or reason
         self._refuse_checkpoints(CheckpointError(f"the checkpoint was refused: {reason}"))
         self.stop_participant.set_decision(None)
@@ -350,9 +356,9 @@ class WorkerSession:
             self._listener.start_run(assignment.checkpoint, assignment.run_number or 0)
 
     def describe_awaited(self) -> str:
-        if self.is_admitted:
+        if self.channel.is_admitted:
             return self._awaited or "other ranks"
-        return f"the coordinator at rank 0 ({self.connection_problem})"
+        return f"the coordinator at rank 0 ({self.channel.problem})"
 
     def _finish_checkpoint(self, key: CheckpointKey, result: CheckpointEntry | Exception) -> None:
         del self._report_times[key]
@@ -400,4 +406,5 @@ class WorkerSession:
             return None
         return CoordinationError(
             f"{operation} waited longer than {name}={limit:g} for {self.describe_awaited()}"
+            + (f". {self.start_hint}" if self.start_hint and not self.is_started else "")
         )

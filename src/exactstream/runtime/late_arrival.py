@@ -4,7 +4,7 @@ import itertools
 import time
 
 from exactstream.coordination.messages import RunSettings
-from exactstream.coordination.transport.failure_record import compute_settings_digest, read_failure
+from exactstream.coordination.transport.failure_record import read_failure
 from exactstream.coordination.transport.rendezvous import Rendezvous
 from exactstream.errors import ExactStreamError, LaunchError
 from exactstream.runtime.environment import was_launched_before
@@ -44,7 +44,7 @@ class LateArrivalCheck:
         if is_late and self._is_first_launch and was_launched_before(record.failure_time):
             name = self._settings.describe_workers([record.worker])
             raise LaunchError(f"{name} closed before this rank arrived, after {record.error}")
-        is_equal = record.settings_digest == compute_settings_digest(self._settings)
+        is_equal = record.settings_digest == self._settings.compute_digest()
         if is_equal and (run_log := create_run_log(self._resources, self._settings)):
             try:
                 run_log.read_resume_point()

@@ -10,16 +10,13 @@ from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import replace
 
-from exactstream.coordination.messages import ErrorDescription, Heartbeat, RunSettings
+from exactstream.coordination.messages import NO_JOB, ErrorDescription, Heartbeat, RunSettings
 from exactstream.coordination.transport.network import NetworkThread
 from exactstream.options import LoaderOptions
-from exactstream.order.state import JobSettings
 from exactstream.runtime.configuration import Topology
 from exactstream.runtime.late_arrival import launch_counter
 from exactstream.runtime.launch import choose_rendezvous
 from exactstream.storage import Location, open_store
-
-_NO_JOB = JobSettings(sources=(), global_batch_size=1, default_split_count=1)
 
 logger = logging.getLogger(__name__)
 
@@ -56,7 +53,7 @@ def broadcast_errors(
     except Exception as error:
         next(launch_counter)
         settings = RunSettings(
-            _NO_JOB,
+            NO_JOB,
             topology.world_size,
             topology.replica_count,
             saves_checkpoints,

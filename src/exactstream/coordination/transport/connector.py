@@ -3,26 +3,18 @@
 import asyncio
 import itertools
 import logging
-import math
 from collections.abc import Callable
 from contextlib import closing
 
-from exactstream.coordination.membership import WRONG_TOKEN_REASON
 from exactstream.coordination.transport.address import Address
 from exactstream.coordination.transport.event_loop import SupervisedLoop
-from exactstream.coordination.transport.framing import (
-    UNREACHABLE_ERROR_NUMBERS,
-    UNREACHABLE_SECONDS,
-    SocketConnection,
-)
+from exactstream.coordination.transport.framing import SocketConnection
 from exactstream.coordination.transport.lookup import AddressLookup, Backoff, SharedAddressLookup
 from exactstream.coordination.transport.rendezvous import Rendezvous
 from exactstream.coordination.worker import WorkerSession
-from exactstream.errors import CoordinationError
+from exactstream.coordination.worker_channel import NO_ANSWER_PROBLEM
 
 _CONNECT_SECONDS = 4.0
-# A coordinator listens for as long as it lives, so refusals for this long mean that it has exited.
-_REFUSAL_SECONDS = 10.0
 # How long a coordinator that accepted the connection may take to answer before polling resumes.
 _ADMISSION_SECONDS = 1.0
 # The store is polled too after this time, since rank 0 may be outside the process group.
@@ -36,8 +28,7 @@ class Connector:
     """Follows the published address until the run starts, and then reconnects only to that one.
 
     Use it in the event loop's thread, and call `handle_session_change` after each call into the
-    session. A task of `loop` raises `CoordinationError` if the coordinator has exited, or if its
-    machine has been unreachable for `UNREACHABLE_SECONDS + reconnect_seconds`.
+    session. A task of `loop` raises the session's `find_connection_error`.
     """
 
     def __init__(
@@ -46,10 +37,7 @@ class Connector:
         worker_count: int,
         loop: SupervisedLoop,
         create_connection: Callable[[], SocketConnection],
-        reconnect_seconds: float,
     ) -> None:
-        self._unreachable_seconds = UNREACHABLE_SECONDS + reconnect_seconds
-        self._unreachable_deadline = math.inf
         self._session = session
         self._worker_count = worker_count
         self._clock = loop.clock
@@ -74,8 +62,10 @@ class Connector:
             self._lookup_tasks.append(self._start_task(coroutine))
 
     def handle_session_change(self) -> None:
-        if not self._session.channel.connection:
+        if self._session.needs_connection:
             self._disconnected.set()
+        else:
+            self._disconnected.clear()
         while self._lookup_tasks and (self._session.is_started or self._session.is_finished):
             self._lookup_tasks.pop().cancel()
 
@@ -104,7 +94,7 @@ class Connector:
     async def _wait_until_unanswered(self) -> None:
         while self._address:
             await asyncio.sleep(_CHECK_SECONDS)
-            if self._session.is_admitted:
+            if self._session.channel.is_admitted:
                 await self._disconnected.wait()
                 return
             if self._clock.get_time() >= self._admission_deadline:
@@ -115,38 +105,34 @@ class Connector:
             if self._connect_task:
                 self._connect_task.cancel()
             self._address = address
-            self._session.detach_connection("it does not answer")
+            self._session.channel.detach_connections(NO_ANSWER_PROBLEM)
             # A machine that lost power never answers, so polling resumes during the attempt.
             connect_seconds = Backoff(self._worker_count).take_interval()
             self._admission_deadline = self._clock.get_time() + connect_seconds
             self._connect_task = self._start_task(self._stay_connected(address))
 
     async def _stay_connected(self, address: Address) -> None:
-        session, hosts = self._session, itertools.cycle(address.hosts)
-        backoff, refusal_deadline = Backoff(self._worker_count), 0.0
-        while session.needs_connection:
-            host, admission_count = next(hosts), session.admission_count
-            is_refused = await self._use_connection(host, address)
-            self._admission_deadline = now = self._clock.get_time()
-            if session.admission_count > admission_count:
+        channel, hosts = self._session.channel, itertools.cycle(address.hosts)
+        backoff = Backoff(self._worker_count)
+        while True:
+            await self._wait_until_disconnected()
+            host, admission_count = next(hosts), channel.admission_count
+            await self._open_connection(host, address)
+            await self._wait_until_disconnected()
+            self._admission_deadline = self._clock.get_time()
+            if error := self._session.find_connection_error():
+                raise error
+            if channel.admission_count > admission_count:
                 hosts, backoff = itertools.cycle([host]), Backoff(self._worker_count)
-                refusal_deadline = now + _REFUSAL_SECONDS
-                self._unreachable_deadline = now + self._unreachable_seconds
                 await asyncio.sleep(_CHECK_SECONDS)
-                continue
-            if session.is_started and now > self._unreachable_deadline:
-                raise CoordinationError(
-                    f"{session.describe_awaited()} has been unreachable for "
-                    f"{self._unreachable_seconds:g} s; a larger reconnect_seconds waits longer"
-                )
-            if not (is_refused and session.is_started):
-                refusal_deadline = now + _REFUSAL_SECONDS
-            elif session.is_closing or now > refusal_deadline:
-                raise CoordinationError(f"{session.describe_awaited()} has exited")
-            await asyncio.sleep(backoff.take_interval())
+            else:
+                await asyncio.sleep(backoff.take_interval())
 
-    async def _use_connection(self, host: str, address: Address) -> bool:
-        """Connect, and wait until the connection ends. Return whether the coordinator is absent."""
+    async def _wait_until_disconnected(self) -> None:
+        self.handle_session_change()
+        await self._disconnected.wait()
+
+    async def _open_connection(self, host: str, address: Address) -> None:
         session, loop = self._session, asyncio.get_running_loop()
         try:
             async with asyncio.timeout(_CONNECT_SECONDS):
@@ -154,18 +140,12 @@ class Connector:
                     self._create_connection, host, address.port
                 )
         except (OSError, UnicodeError) as error:
-            session.detach_connection(f"{host}:{address.port}: {error!r}")
-            is_unreachable = getattr(error, "errno", None) in UNREACHABLE_ERROR_NUMBERS
-            if not (is_unreachable or isinstance(error, TimeoutError)):
-                self._unreachable_deadline = math.inf
-            return isinstance(error, ConnectionRefusedError)
-        # The machine is up. If rank 0 is paused, later attempts time out once its backlog is full.
-        self._unreachable_deadline = math.inf
-        if connection.is_closed or not session.needs_connection:
+            session.channel.problem = f"{host}:{address.port}: {error!r}"
+            if isinstance(error, ConnectionRefusedError) and session.needs_connection:
+                session.channel.record_refusal(session.channel.problem)
+            return
+        if connection.is_closed or not session.needs_connection:  # The silent one has answered.
             connection.close()
-            return False
-        self._disconnected.clear()
+            return
         session.attach_connection(connection, address.token, self._clock.get_time())
         self._admission_deadline = self._clock.get_time() + _ADMISSION_SECONDS
-        await self._disconnected.wait()
-        return session.connection_problem == WRONG_TOKEN_REASON  # Another one has the port now.

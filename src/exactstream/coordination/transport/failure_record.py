@@ -9,9 +9,8 @@ from concurrent.futures import Future
 from contextlib import suppress
 
 import msgspec
-import xxhash
 
-from exactstream.coordination.messages import ErrorDescription, RunSettings
+from exactstream.coordination.messages import ErrorDescription
 from exactstream.coordination.transport.rendezvous import StoreRendezvous, match_keys
 from exactstream.threads import DaemonThreadPool
 
@@ -27,10 +26,6 @@ class FailureRecord(msgspec.Struct, frozen=True):
     failure_time: float  # Unix time, before the wait of `launch_error_seconds`.
     worker: int  # The record's writer.
     late_workers: list[int]
-
-
-def compute_settings_digest(settings: RunSettings) -> str:
-    return xxhash.xxh3_128_hexdigest(msgspec.json.encode(settings))
 
 
 def start_writing_failure(rendezvous: StoreRendezvous, record: FailureRecord) -> Future[None]:

@@ -2,11 +2,14 @@
 
 import asyncio
 import errno
+import os
 import socket
+import struct
 from collections.abc import Callable
 from contextlib import suppress
 from typing import TYPE_CHECKING, cast
 
+from exactstream.coordination import close_reasons
 from exactstream.ipc.descriptors import close_in_forks
 
 if TYPE_CHECKING:  # A relay process starts faster without the message types.
@@ -15,19 +18,17 @@ if TYPE_CHECKING:  # A relay process starts faster without the message types.
 MAX_JOIN_BYTES = 1 << 20
 MAX_FRAME_BYTES = 1 << 30
 HEADER_BYTES = 4
-HANGUP_REASON = "it closed the connection"  # The peer's kernel did, so its machine is reachable.
-UNREACHABLE_REASON = "its machine is unreachable"
-# How long a peer's kernel may acknowledge nothing. That of a paused process goes on acknowledging.
-UNREACHABLE_SECONDS = 100
-UNREACHABLE_ERROR_NUMBERS = (errno.ETIMEDOUT, errno.EHOSTUNREACH, errno.ENETUNREACH)
 
+_UNREACHABLE_ERROR_NUMBERS = (errno.ETIMEDOUT, errno.EHOSTUNREACH, errno.ENETUNREACH, errno.EACCES)
+# `tcpi_retransmits`, `tcpi_probes` and `tcpi_last_ack_recv` of Linux's `struct tcp_info`.
+_TCP_INFO = struct.Struct("2x2B52xI")
+_CHECK_COUNT = 20  # Within `UNREACHABLE_SECONDS`.
 _MIN_READ_BYTES = 4 << 10
 _MAX_READ_BYTES = 256 << 10
 _KEEPALIVE_OPTIONS = {
     "TCP_KEEPIDLE": 10,
     "TCP_KEEPINTVL": 10,
-    "TCP_KEEPCNT": UNREACHABLE_SECONDS // 10 - 1,
-    "TCP_USER_TIMEOUT": 1000 * UNREACHABLE_SECONDS,  # Applies while data is unacknowledged.
+    "TCP_KEEPCNT": close_reasons.UNREACHABLE_SECONDS // 10 - 1,
 }
 
 FrameHandler = Callable[["Connection", bytes], None]
@@ -60,6 +61,7 @@ class SocketConnection(asyncio.BufferedProtocol):
         self._max_frame_bytes = max_first_frame_bytes
         self._buffer = bytearray()
         self._read_buffer = bytearray()
+        self._check_timer: asyncio.TimerHandle | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -72,6 +74,7 @@ class SocketConnection(asyncio.BufferedProtocol):
             connected_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             for name, value in _KEEPALIVE_OPTIONS.items():
                 connected_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+            self._check_reachability()
         if self._handle_open:
             self._handle_open(self)
 
@@ -79,12 +82,11 @@ class SocketConnection(asyncio.BufferedProtocol):
         return int(self._transport.get_extra_info("socket").fileno())
 
     def connection_lost(self, error: Exception | None) -> None:
+        if self._check_timer:
+            self._check_timer.cancel()
         if not self.is_closed:
             self.is_closed = True
-            is_hangup = error is None or isinstance(error, ConnectionError)
-            is_unreachable = getattr(error, "errno", None) in UNREACHABLE_ERROR_NUMBERS
-            reason = UNREACHABLE_REASON if is_unreachable else str(error)
-            self._handle_close(self, HANGUP_REASON if is_hangup else reason)
+            self._handle_close(self, _describe_loss(error))
 
     def get_buffer(self, sizehint: int) -> bytearray:
         """A plain `asyncio.Protocol` allocates 256 KiB for each read of a few bytes."""
@@ -120,8 +122,35 @@ class SocketConnection(asyncio.BufferedProtocol):
         self.is_closed = True
         if self._transport.get_write_buffer_size():
             self._transport.abort()  # The peer is not reading, so a flush could last forever.
-        else:
+        elif not self._transport.is_closing():
+            with suppress(OSError):  # Unread data causes a reset, which discards the last frames.
+                os.read(self.fileno(), _MIN_READ_BYTES)
             self._transport.close()
+
+    def _check_reachability(self) -> None:
+        """Detect a lost machine while data is pending, when the kernel sends no keepalive packets.
+
+        `TCP_USER_TIMEOUT` would also expire while a paused peer's receive window is full.
+        """
+        get_option = self._transport.get_extra_info("socket").getsockopt
+        info = get_option(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        *unanswered_counts, silent_milliseconds = _TCP_INFO.unpack(info)
+        seconds = close_reasons.UNREACHABLE_SECONDS
+        # Window probes are up to 120 s apart, and the answer to the last may be in transit.
+        if max(unanswered_counts) > 1 and silent_milliseconds > 1000 * seconds:
+            self.connection_lost(TimeoutError(errno.ETIMEDOUT, "no packet was acknowledged"))
+        else:
+            loop = asyncio.get_running_loop()
+            self._check_timer = loop.call_later(seconds / _CHECK_COUNT, self._check_reachability)
+
+
+def _describe_loss(error: Exception | None) -> str:
+    if isinstance(error, ConnectionResetError | ConnectionAbortedError):
+        return close_reasons.RESET_REASON
+    if error is None or isinstance(error, ConnectionError):
+        return close_reasons.HANGUP_REASON
+    is_unreachable = getattr(error, "errno", None) in _UNREACHABLE_ERROR_NUMBERS
+    return close_reasons.UNREACHABLE_REASON if is_unreachable else str(error)
 
 
 class LocalConnection:
@@ -150,4 +179,4 @@ class LocalConnection:
     def _receive_close(self) -> None:
         if not self._is_closed:
             self._is_closed = True
-            self._handle_close(self, HANGUP_REASON)
+            self._handle_close(self, close_reasons.HANGUP_REASON)

@@ -17,11 +17,7 @@ from exactstream.coordination.channel import Connection
 from exactstream.coordination.messages import ErrorDescription, Leave, RunSettings
 from exactstream.coordination.transport.connector import Connector
 from exactstream.coordination.transport.event_loop import SupervisedLoop
-from exactstream.coordination.transport.failure_record import (
-    FailureRecord,
-    compute_settings_digest,
-    start_writing_failure,
-)
+from exactstream.coordination.transport.failure_record import FailureRecord, start_writing_failure
 from exactstream.coordination.transport.framing import MAX_FRAME_BYTES, SocketConnection
 from exactstream.coordination.transport.rendezvous import Rendezvous
 from exactstream.coordination.worker import WorkerListener, WorkerSession
@@ -98,7 +94,6 @@ class NetworkThread:
             settings.worker_count,
             self._loop,
             lambda: SocketConnection(self._receive_frame, self._handle_close, MAX_FRAME_BYTES),
-            timeouts.reconnect_seconds,
         )
         self._host: CoordinatorHost | None = None
         self._has_warned = False
@@ -193,7 +188,7 @@ class NetworkThread:
     async def _list_absent_workers(self) -> list[int]:
         if self._host:
             return await self._host.server.list_absent_workers()
-        return [] if self.session.admission_count else [0]
+        return [] if self.session.channel.admission_count else [0]
 
     async def _check_absent_workers(self, check_launch: Callable[[list[int]], None]) -> None:
         await asyncio.sleep(self._options.timeouts.launch_error_seconds)
@@ -208,7 +203,7 @@ class NetworkThread:
         if self._host and session.error and (is_refusal or not session.is_started):
             error = error or ErrorDescription.from_error(session.error)
         if error and rendezvous and (workers := await self._list_absent_workers()):
-            digest = compute_settings_digest(self._settings)
+            digest = self._settings.compute_digest()
             record = FailureRecord(
                 rendezvous.key, digest, error, failure_time, self._worker, workers
             )
@@ -250,7 +245,7 @@ class NetworkThread:
 
     def _report_start_failure(self, error: BaseException) -> None:
         """Abort a run that has not started, which would otherwise wait for this rank to return."""
-        if self._worker and self.session.is_admitted and not self.session.is_started:
+        if self._worker and self.session.channel.is_admitted and not self.session.is_started:
             self.session.channel.send_message(Leave(0, ErrorDescription.from_error(error)))
 
     def _fail_run(self, error: BaseException) -> None:
@@ -298,9 +293,8 @@ class NetworkThread:
             self._handle_session_change()
 
     def _handle_close(self, connection: Connection, reason: str) -> None:
-        if connection is self.session.channel.connection:
-            self.session.detach_connection(reason)
-            self._handle_session_change()
+        self.session.channel.detach_connection(connection, reason)
+        self._handle_session_change()
 
     def _connect_locally(self, host: "CoordinatorHost") -> None:
         if self.session.needs_connection and (

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 import socket
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -18,9 +17,7 @@ from exactstream.coordination.messages import RunSettings
 from exactstream.coordination.transport.address import get_backlog, reserve_worker_descriptors
 from exactstream.coordination.transport.clock import RunningClock
 from exactstream.coordination.transport.framing import (
-    HANGUP_REASON,
     MAX_JOIN_BYTES,
-    UNREACHABLE_REASON,
     LocalConnection,
     SocketConnection,
 )
@@ -67,7 +64,7 @@ class CoordinatorServer:
         self._is_direct = asyncio.Event()  # Whether this process accepts connections itself.
         # The accept time of each connection that has sent no complete frame, oldest first.
         self._new_connections: dict[Connection, float] = {}
-        self._shutdown_time = 0.0
+        self._release_seconds = 0.0
         self._commit_thread = DaemonThreadPool(1, "commit")
         self._maintenance_thread = DaemonThreadPool(1, "maintenance")
         self._last_tasks: dict[DaemonThreadPool, asyncio.Future[Any]] = {}
@@ -80,7 +77,6 @@ class CoordinatorServer:
             partial(self._submit_task, self._maintenance_thread),
         )
         self.abort_run = self.coordinator.abort_run
-        self.disconnect_waiting_workers = self.coordinator.disconnect_waiting_workers
         self.set_start_blocker = self.coordinator.set_start_blocker
         self.set_start_blocker("the checkpoint location")
 
@@ -95,8 +91,11 @@ class CoordinatorServer:
         )
 
     def connect_locally(self, connection: LocalConnection) -> None:
-        connection.peer = LocalConnection(self._receive_frame, self.coordinator.reject_connection)
+        connection.peer = LocalConnection(self._receive_frame, self._handle_close)
         connection.peer.peer = connection
+
+    def disconnect_waiting_workers(self) -> None:
+        self.coordinator.disconnect_waiting_workers(self._clock.get_time())
 
     def check_timers(self, now: float) -> None:
         self.coordinator.check_timers(now)
@@ -108,16 +107,21 @@ class CoordinatorServer:
         """Serve until rank 0 may return from `close`. Return whether to call `finish_serving`.
 
         Args:
-            release_seconds: The timeout for the others to confirm the rounds that rank 0 consumed.
+            release_seconds: The timeout for the others to join, to confirm the rounds that rank 0
+                consumed, and to receive their last messages.
             late_worker_seconds: The timeout for absent workers to join and receive an error.
         """
         coordinator, membership = self.coordinator, self.coordinator.membership
+        self._release_seconds = release_seconds
         await self._wait_until(
-            lambda: bool(coordinator.error) or membership.is_complete, self._timeouts.peer_seconds
+            lambda: bool(coordinator.error) or membership.is_complete, release_seconds
         )
         if not coordinator.error:
             await self._shut_down_run(release_seconds)
-        await self._wait_until(lambda: not coordinator.awaits_late_workers, late_worker_seconds)
+        await self._wait_until(
+            lambda: not (coordinator.awaits_late_workers or self._has_starting_workers()),
+            late_worker_seconds if coordinator.error else release_seconds,
+        )
         coordinator.publish_status(self._clock.get_time())
         if coordinator.error:
             await self._wait_until(lambda: not membership.connection_count, _ANSWER_SECONDS)
@@ -130,10 +134,7 @@ class CoordinatorServer:
 
     def has_unfinished_workers(self) -> bool:
         """Return whether a paused or disconnected worker may still ask for its last messages."""
-        members = self.coordinator.membership.members.values()
-        return not self.coordinator.error and any(
-            member.worker and self._may_reconnect(member) for member in members
-        )
+        return not self.coordinator.error and bool(self._list_unfinished_members())
 
     async def finish_serving(self) -> None:
         await self._wait_until(
@@ -170,22 +171,25 @@ class CoordinatorServer:
             lambda: all(m.worker in membership.unanswered_workers for m in list_open_members()),
             _LINGER_SECONDS,
         )
-        self._shutdown_time = self._clock.get_time()
         coordinator.shut_down_run()
         await self._wait_until(lambda: not self.has_unfinished_workers(), 10 * _POLL_SECONDS)
 
     def _is_recently_heard(self, member: Member) -> bool:
-        """A worker that was cut off reconnects within two idle timeouts, if it can."""
-        idle_seconds = self._clock.get_time() - member.receive_time
-        return idle_seconds <= 2 * get_idle_timeout_seconds(self._timeouts)
+        """A worker that was cut off reconnects within two idle timeouts. A pause can be longer."""
+        seconds = 2 * get_idle_timeout_seconds(self._timeouts)
+        if not member.leave:
+            seconds = max(seconds, self._release_seconds)
+        return self._clock.get_time() - member.receive_time <= seconds
 
-    def _may_reconnect(self, member: Member) -> bool:
-        if not member.has_hung_up:
-            return self._is_recently_heard(member)
-        # A hangup before the shutdown can be a reset that the worker has yet to notice.
-        hangup_time = self.coordinator.membership.hangup_times.get(member.worker, math.inf)
-        min_time = self._clock.get_time() - self._timeouts.reconnect_seconds
-        return not member.leave and min_time < hangup_time < self._shutdown_time
+    def _list_unfinished_members(self) -> list[Member]:
+        membership, now = self.coordinator.membership, self._clock.get_time()
+        others = (member for member in membership.members.values() if member.worker)
+        members = (member for member in others if membership.may_need_messages(member, now))
+        return list(filter(self._is_recently_heard, members))
+
+    def _has_starting_workers(self) -> bool:
+        """A worker that has missed this run's start or refusal would join rank 0's next run."""
+        return not all(m.channel.has_delivered_message for m in self._list_unfinished_members())
 
     async def _wait_until(self, predicate: Callable[[], bool], timeout_seconds: float) -> None:
         start_time = self._clock.get_time()
@@ -236,9 +240,7 @@ class CoordinatorServer:
 
     def _handle_close(self, connection: Connection, reason: str) -> None:
         self._new_connections.pop(connection, None)
-        if reason in (HANGUP_REASON, UNREACHABLE_REASON):
-            self.coordinator.membership.record_hangup(connection, self._clock.get_time())
-        self.coordinator.reject_connection(connection, reason)
+        self.coordinator.reject_connection(connection, reason, self._clock.get_time())
 
     def _submit_task(
         self,

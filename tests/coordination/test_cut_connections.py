@@ -1,0 +1,180 @@
+"""A cut connection only delays a run, and does not hide the end of a process."""
+
+import signal
+import socket
+import threading
+import time
+from contextlib import closing, suppress
+from itertools import cycle, islice
+from textwrap import dedent
+
+import pytest
+
+from exactstream import Loader, LoaderOptions, TimeoutOptions
+from exactstream.coordination.membership import WRONG_TOKEN_REASON
+from exactstream.coordination.messages import Rejection
+from exactstream.coordination.transport.rendezvous import StoreRendezvous
+from exactstream.errors import CoordinationError
+from exactstream.storage import open_store
+from exactstream.threads import DaemonThreadPool
+from tests.coordination.coordinator_proxy import CoordinatorProxy
+from tests.coordination.test_live_coordinator import encode_message
+from tests.coordination.worker_process import IDLE_PROGRAM
+from tests.support.loader_jobs import wait_until
+
+pytestmark = pytest.mark.timeout(120)
+
+HEARTBEAT_CONSTANT = "exactstream.coordination.channel._MAX_HEARTBEAT_SECONDS"
+SHORT_HEARTBEAT_SECONDS = 0.2
+SAVING_PROGRAM = """
+    with Loader(**arguments) as loader:
+        next(loader)
+        loader.save_checkpoint().result()
+"""
+
+
+@pytest.fixture
+def arguments(arguments):
+    return arguments | {"world_size": 2, "epoch_count": None}
+
+
+@pytest.fixture
+def proxy(arguments):
+    with closing(CoordinatorProxy(open_store(arguments["checkpoint_location"]))) as proxy:
+        yield proxy
+
+
+@pytest.fixture
+def start_rank_1(start_worker, proxy):
+    return lambda *parts: start_worker(proxy.setup_program + "".join(map(dedent, parts)), rank=1)
+
+
+@pytest.mark.parametrize("reconnect_seconds", [1, TimeoutOptions().reconnect_seconds])
+def test_reset_that_only_rank_0_sees_is_a_delay(arguments, proxy, start_rank_1, reconnect_seconds):
+    worker = start_rank_1(IDLE_PROGRAM, "loader.save_checkpoint().result()")
+    options = LoaderOptions(timeouts=TimeoutOptions(reconnect_seconds=reconnect_seconds))
+    with Loader(**arguments, rank=0, options=options) as loader:
+        list(islice(loader, 3))
+        loader.save_checkpoint().result()
+        worker.wait_until_blocked()
+        proxy.reset_connections("coordinator")
+        worker.unblock_program()
+        loader.save_checkpoint().result()
+    assert worker.wait() == 0
+
+
+def test_rank_that_dies_while_it_reconnects_is_noticed(arguments, proxy, start_rank_1):
+    worker = start_rank_1(
+        f"import exactstream; {HEARTBEAT_CONSTANT} = {SHORT_HEARTBEAT_SECONDS}", IDLE_PROGRAM
+    )
+    options = LoaderOptions(timeouts=TimeoutOptions(reconnect_seconds=1))
+    with Loader(**arguments, rank=0, options=options) as loader:
+        list(islice(loader, 3))
+        loader.save_checkpoint().result()
+        worker.wait_until_blocked()
+        proxy.drop_data("coordinator")
+        proxy.dropped_senders.add("worker")
+        connection_count = len(proxy.connections)
+        wait_until(lambda: len(proxy.connections) > connection_count + 1)
+        worker.kill()
+        with pytest.raises(CoordinationError, match="rank 1 exited"):
+            list(loader)
+
+
+@pytest.mark.parametrize("sides", [["worker", "coordinator"], ["coordinator"]], ids="+".join)
+def test_outcome_arrives_after_a_reset_while_rank_0_closes(arguments, proxy, start_rank_1, sides):
+    worker = start_rank_1(SAVING_PROGRAM)
+    with Loader(**arguments, rank=0) as loader:
+        next(loader)
+        wait_until(lambda: proxy.has_received("worker", b"CursorReport"))
+        proxy.drop_data("coordinator")
+        loader.save_checkpoint().result()
+    proxy.reset_connections(*sides)
+    assert worker.wait() == 0
+
+
+@pytest.mark.parametrize("is_latest_refused", [False, True])
+def test_rank_that_missed_the_first_run_loads_its_state(
+    arguments, proxy, start_rank_1, is_latest_refused
+):
+    def load_state():
+        with closing(Loader(**arguments, rank=0)) as loader:
+            loader.load_state_dict(state)
+            return next(loader).step
+
+    with Loader(**arguments | {"world_size": 1}) as loader:
+        state, _ = [loader.state_dict() for batch in islice(loader, 9) if batch.step in (3, 8)]
+    if is_latest_refused:
+        arguments["global_batch_size"] = {0: 16, 5: 30}
+    proxy.drop_data("coordinator")
+    worker = start_rank_1(f"""
+        loader = Loader(**arguments)
+        loader.load_state_dict({state!r})
+        assert next(loader).step == 4
+    """)
+    with closing(DaemonThreadPool(1, "rank-0")) as thread:
+        future = thread.submit_task(load_state)
+        wait_until(lambda: proxy.has_received("worker", b"Join"))
+        time.sleep(4)
+        proxy.reset_connections("worker", "coordinator")
+        assert future.result() == 4
+    assert worker.wait() == 0
+
+
+def test_closing_rank_0_serves_a_paused_rank(arguments, start_worker, monkeypatch):
+    monkeypatch.setattr(HEARTBEAT_CONSTANT, SHORT_HEARTBEAT_SECONDS)
+    program = """
+        with Loader(**arguments) as loader:
+            next(loader)
+            futures = [loader.save_checkpoint() for _ in range(9)]
+            futures[0].result()
+            wait_for_test()
+            assert [future.result().step for future in futures] == [1] * 9
+    """
+    worker = start_worker(program, rank=1)
+    with Loader(**arguments, rank=0) as loader:
+        next(loader)
+        collector = loader._run._network._host.server.coordinator._collector
+        wait_until(lambda: len(collector._pending) == 9)
+        loader.save_checkpoint().result()
+        worker.wait_until_blocked()
+        worker.send_signal(signal.SIGSTOP)
+        for _ in range(8):
+            loader.save_checkpoint("x" * 1_000_000)
+    time.sleep(20 * SHORT_HEARTBEAT_SECONDS)
+    worker.send_signal(signal.SIGCONT)
+    worker.unblock_program()
+    assert worker.wait() == 0
+
+
+def test_worker_raises_if_another_coordinator_has_the_port(arguments, start_worker):
+    """A reset can overtake that coordinator's rejection. Here, every second one is lost."""
+
+    def reject_workers():
+        with suppress(OSError):
+            for reply in cycle([encode_message(Rejection(WRONG_TOKEN_REASON)), b""]):
+                with listener.accept()[0] as connection:
+                    connection.recv(1 << 16)
+                    connection.sendall(reply)
+
+    worker = start_worker(IDLE_PROGRAM, rank=0)
+    with Loader(**arguments, rank=1) as loader:
+        (entry,) = StoreRendezvous(loader._resources.checkpoint_store, "").list_entries()
+        worker.kill()
+        worker.wait()
+        with socket.create_server(("127.0.0.1", entry.address.port)) as listener:
+            threading.Thread(target=reject_workers, daemon=True).start()
+            with pytest.raises(CoordinationError, match=r"rank 0 .* has exited"):
+                list(loader)
+            listener.shutdown(socket.SHUT_RDWR)
+
+
+@pytest.mark.parametrize("ending", ["sys.exit(1)", "try: 1 / 0\nfinally: loader.close()"])
+def test_failing_rank_0_exits_although_a_rank_never_joined(start_worker, ending):
+    program = """
+        from exactstream import LoaderOptions, TimeoutOptions
+        options = LoaderOptions(timeouts=TimeoutOptions(launch_error_seconds=1))
+        loader = Loader(**arguments, options=options)
+        next(loader)
+    """
+    assert start_worker(dedent(program) + ending, rank=0, read_only=True).wait() == 1
