@@ -43,7 +43,7 @@ class TakedownReport:
 
 
 class IncompleteTakedownError(StorageError):
-    """The current objects are erased, but a bucket keeps earlier versions. `report` lists them."""
+    """The current objects are erased, but a bucket may keep earlier versions. See `report`."""
 
     report: TakedownReport
 
@@ -55,6 +55,7 @@ def remove_copies(
     row_ids: Iterable[int] = (),
     checkpoint_locations: Collection[Location] = (),
     fingerprint: str | None = None,
+    allow_unchecked_versions: bool = False,
     storage_options: StorageOptions | None = None,
 ) -> TakedownReport:
     """Erase files and rows from all builds of an index and from checkpoints, and verify the result.
@@ -71,13 +72,16 @@ def remove_copies(
             format 2, and the error messages in the status of failed runs.
         fingerprint: The build to which `row_ids` refer, and to which `paths` are limited. By
             default, `paths` cover the latest build, all that it replaced, and those that failed.
+        allow_unchecked_versions: Whether to only warn if earlier versions or incomplete uploads
+            cannot be listed, as on GCS and Azure. The caller has then checked them by other means.
         storage_options: Retry and connection settings for all locations.
 
     Raises:
         ConfigurationError: A path, a row ID or a checkpoint location is unknown or ambiguous, or
             other rows need the same copy. Nothing is erased then.
         CoordinationError: Another takedown is running or was interrupted.
-        IncompleteTakedownError: A bucket keeps earlier versions of the erased objects.
+        IncompleteTakedownError: A bucket keeps earlier versions of the erased objects, or they
+            cannot be listed.
         StorageError: An object still holds a row when it is read back.
 
     Example:
@@ -121,7 +125,7 @@ def remove_copies(
             [],
             warnings,
         )
-        _check_versions(store_prefixes, report)
+        _check_versions(store_prefixes, report, allow_unchecked_versions)
         return report
 
 
@@ -154,14 +158,18 @@ def _redact_store(store: Store, scope: TakedownScope) -> tuple[list[str], list[s
     return [f"{store.location}/{name}" for name in changed_names], prefixes
 
 
-def _check_versions(store_prefixes: dict[Store, list[str]], report: TakedownReport) -> None:
+def _check_versions(
+    store_prefixes: dict[Store, list[str]], report: TakedownReport, allow_unchecked: bool
+) -> None:
+    failures: list[str] = []
     for store, prefixes in store_prefixes.items():
         remnants = clean_remnants(store, prefixes)
         report.remaining_versions.extend(sorted(remnants.version_urls))
-        report.warnings.extend(
+        failures.extend(
             f"{store.location} may have earlier versions or incomplete uploads: {reason}"
             for reason in sorted(remnants.failures)
         )
+    report.warnings.extend(failures)
     for warning in report.warnings:
         logger.warning("%s", warning)
     if urls := report.remaining_versions:
@@ -169,5 +177,13 @@ def _check_versions(store_prefixes: dict[Store, list[str]], report: TakedownRepo
             f"the takedown is incomplete: {len(urls)} earlier object version(s) can hold the rows, "
             f"such as {urls[0]}. Delete them, and repeat the takedown"
         )
-        error.report = report
-        raise error
+    elif failures and not allow_unchecked:
+        error = IncompleteTakedownError(
+            f"the takedown is unverified: {failures[0]}. Repeat it once they can be listed, or "
+            "check them with the store's own tools and pass allow_unchecked_versions "
+            "(--allow-unchecked-versions)"
+        )
+    else:
+        return
+    error.report = report
+    raise error

@@ -23,6 +23,7 @@ from exactstream.storage import open_store
 from exactstream.storage.durable_file import TEMPORARY_PREFIX
 from exactstream.storage.posix import PosixStore
 from exactstream.storage.s3_config import S3Settings
+from exactstream.takedown import IncompleteTakedownError
 from tests.support.marker_search import find_markers
 
 FILE_ROW_COUNT = 400
@@ -285,7 +286,7 @@ def test_versioned_bucket_fails_until_the_listed_versions_are_deleted(location, 
 
 
 @pytest.mark.parametrize("location", ["remote"], indirect=True)
-def test_failed_version_listing_warns_and_logs_no_credential(location, bucket, caplog, monkeypatch):
+def test_failed_version_listing_fails_and_logs_no_credential(location, bucket, caplog, monkeypatch):
     create_client = S3Settings.create_botocore_client
 
     def create_rejected_client(settings):
@@ -294,9 +295,29 @@ def test_failed_version_listing_warns_and_logs_no_credential(location, bucket, c
 
     monkeypatch.setattr(S3Settings, "create_botocore_client", create_rejected_client)
     caplog.set_level("DEBUG")
-    report = remove_copies(f"{location}/index", row_ids=[7])
+    with pytest.raises(IncompleteTakedownError, match="--allow-unchecked-versions"):
+        remove_copies(f"{location}/index", row_ids=[7])
+    report = remove_copies(f"{location}/index", row_ids=[7], allow_unchecked_versions=True)
     assert "ListObjectVersions failed with SignatureDoesNotMatch" in report.warnings[-1]
     assert report.warnings[-1] in caplog.text and bucket.keys.access_key not in caplog.text
+
+
+@pytest.mark.parametrize("location", ["versioned"], indirect=True)
+@pytest.mark.parametrize("failure", ["unavailable", "reset"])
+def test_version_listing_is_retried(location, fault_proxy, failure):
+    fault_proxy.set_faults(failure=failure, failure_count=9, path_substring="?versions")
+    with pytest.raises(IncompleteTakedownError) as error:
+        remove_copies(f"{location}/index", row_ids=[7])
+    assert not error.value.report.warnings
+    assert any("/copies/" in url for url in error.value.report.remaining_versions)
+
+
+def test_version_listing_trusts_the_certificates_of_other_requests(bucket, tmp_path, monkeypatch):
+    with closing(open_store(bucket.url)) as store:
+        (path := tmp_path / "certificates.pem").touch()
+        monkeypatch.setenv("SSL_CERT_FILE", str(path))
+        with closing(store.s3_settings.create_botocore_client()) as client:
+            assert client._endpoint.http_session._verify == str(path)
 
 
 def test_show_step_before_a_takedown_gives_exact_rows_or_candidates(location, cli):

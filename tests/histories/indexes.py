@@ -2,10 +2,12 @@
 
 import itertools
 from collections import defaultdict
+from functools import partial
 
 from exactstream import Loader, Source, build_index, remove_file_copies
 from tests.histories.corpus import MAX_TOKEN_COUNT, SUBSETS, Build, File, Row
 from tests.histories.oracle import SubsetTable
+from tests.support.rebuilds import build_and_confirm
 
 
 class Corpora:
@@ -85,7 +87,13 @@ class Corpora:
         options |= {"block_bytes": random.choice([None, 200, 1000]), "process_count": 1}
         options["always_copy"] = random.random() < 0.2
         paths = [file.path for file in files]
-        summary = self._call(build_index, data_directory, index_location, paths=paths, **options)
+        options["build"] = partial(self._call, build_index)
+        summary = build_and_confirm(
+            data_directory,
+            index_location,
+            paths=paths,
+            **options,
+        )
         build = Build(data_directory, index_location, summary.fingerprint, files)
         self.builds[corpus_index].append(build)
         self.subset_table.add_build(build, [read_markers(index_location, s) for s in SUBSETS])

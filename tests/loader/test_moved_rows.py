@@ -20,10 +20,12 @@ from exactstream.errors import ConfigurationError, DataError
 from exactstream.index import open_index
 from exactstream.takedown import remove_copies
 from tests.loader.test_row_identity import STORED_CORPORA, run_job
+from tests.support.rebuilds import build_and_confirm
 from tests.token_formats.files import write_mds, write_megatron, write_tar
 
 ROW_COUNT = 1500  # The sample has every eighth of the last rows.
-rebuild_index = partial(build_index, "data", "index", pattern="*", process_count=1)
+# These tests are about the moves that a build finds, which no confirmation clears.
+rebuild_index = partial(build_and_confirm, "data", "index", pattern="*", process_count=1)
 
 
 def create_rows(marker, row_count=ROW_COUNT):
@@ -172,7 +174,7 @@ def test_exclusions_refuse_a_resharded_corpus_until_its_index_names_the_previous
     build_index("data", "second")
     with pytest.raises(ConfigurationError, match="with previous_index"):
         run_job("second")
-    build_index("data", "second", previous_index="index")
+    build_and_confirm("data", "second", previous_index="index")
     assert list_refused_paths("second", "job") == ["x.jsonl"]
 
 
@@ -263,7 +265,8 @@ def test_ranks_share_a_search_with_thinned_samples(monkeypatch, world_size, proc
     write_files({"a.jsonl": [], "z.jsonl": NEW} | MOVES["split"])
     options = {"world_size": world_size, "process_count": process_count}
     with ThreadPoolExecutor(world_size) as executor:
-        list(executor.map(lambda rank: rebuild_index(rank=rank, **options), range(world_size)))
+        run_rank = partial(build_index, "data", "index", pattern="*", **options)
+        list(executor.map(lambda rank: run_rank(rank=rank), range(world_size)))
     assert list_edited_paths() == ["x.parquet", "y.parquet"]
 
 
@@ -272,8 +275,8 @@ def test_every_new_file_is_marked_if_a_sample_is_damaged():
     for path in Path("index/samples").iterdir():
         path.write_bytes(path.read_bytes()[:-1])
     write_files({"a.jsonl": [], "x.jsonl": A[1:], "z.jsonl": NEW})
-    rebuild_index()
-    assert list_edited_paths() == ["x.jsonl", "z.jsonl"]
+    build_index("data", "index")
+    assert list_refused_paths(Source("index", subset=(0, 0.5))) == ["x.jsonl", "z.jsonl"]
 
 
 @pytest.mark.parametrize("version", ["version_1", "version_2"])

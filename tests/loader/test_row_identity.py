@@ -21,6 +21,7 @@ from exactstream import (
 )
 from exactstream.errors import ConfigurationError
 from exactstream.index import Index, open_index
+from tests.support.rebuilds import build_and_confirm
 
 STORED_CORPORA = Path(__file__).parents[1] / "compatibility"
 
@@ -270,7 +271,7 @@ def test_subsets_of_an_edited_file_are_refused_until_it_is_excluded(new_name, fi
     append_rows(f"data/{new_name}", list_keys("m", first_index, 20) + list_keys("m", 21, 60))
     for marker in "ab":  # A later build must remember the edit.
         append_rows(f"data/{marker}.jsonl", list_keys(marker, 10))
-        build_index("data", "index")
+        build_and_confirm("data", "index", build=build_index)
         with pytest.raises(ConfigurationError, match=rf"another subset.*\['{new_name}'\]"):
             run_job(Source("index", subset=(0.5, 1)), location=None)
     create_source = partial(Source, "index", subset=(0.5, 1))
@@ -278,6 +279,14 @@ def test_subsets_of_an_edited_file_are_refused_until_it_is_excluded(new_name, fi
     assert len(run_job(create_source(allow_repeated_rows=True), location=None)) > 50
     assert len(run_job("index", location=None)) == 119 - first_index
     assert len(run_job(training_source)) == 12  # It stays on its build.
+    if new_name == "renamed.jsonl":  # Its first rows do not prove that it is the excluded file.
+        with pytest.raises(ConfigurationError, match=rf"\['{new_name}'\] to excluded_paths"):
+            run_job(training_source, restarts=True)
+        training_source = {
+            "new": Source(
+                "index", subset=(0, 0.5), excluded_paths=[new_name], allow_repeated_rows=True
+            )
+        }
     assert {key[0] for key in run_job(training_source, restarts=True)} == set("abn")
 
 
@@ -314,7 +323,7 @@ def test_a_file_that_some_builds_omit_keeps_its_subset():
         append_rows(f"data/{marker}.jsonl", list_keys(marker, 10))
         build_index("data", "index")
     append_rows("data/restored.jsonl", list_keys("m", 40) + list_keys("c", 9))
-    build_index("data", "index")
+    build_and_confirm("data", "index", build=build_index)
     assert {key for key in run_job(source) if key[0] in "mn"} == expected.keys()
 
 
@@ -354,7 +363,7 @@ def test_exclusions_are_refused_if_the_search_for_their_file_stops(remedy):
     paused_sources = {"old": Source("old/index", 0)} if remedy == "weight=0" else {}
     if remedy == "previous_index":
         shutil.copy("old/data/windows.jsonl", "data/kept.jsonl")
-        build_index("data", "index", previous_index="old/index")
+        build_and_confirm("data", "index", build=build_index, previous_index="old/index")
     keys = run_job({"new": Source("index", allow_repeated_rows=True)} | paused_sources)
     assert keys >= Counter("abcde")
     assert not run_job({"new": Source("index")})

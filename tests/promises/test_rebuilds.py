@@ -11,6 +11,11 @@ def test_rebuilds_keep_subsets_and_exclusions(seed, tmp_path):
     assert check_job(seed, tmp_path)["refused_files"]
 
 
+@pytest.mark.parametrize("seed", [4, 8])
+def test_moves_that_no_sample_shows_keep_subsets_and_exclusions(seed, tmp_path):
+    assert check_job(seed, tmp_path, has_hidden_moves=True)["refused_files"]
+
+
 def test_server_without_etags_keeps_subsets_and_exclusions(tmp_path):
     assert check_job(5, tmp_path, build_count=2)["rows"]
 

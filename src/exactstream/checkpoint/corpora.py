@@ -35,6 +35,9 @@ class CorpusFiles(NamedTuple):
             Returns the source's, with its rows that the other entries have gained since.
         list_edited_paths: Takes the pinned settings. If they have a subset, returns the files whose
             rows may have been in another one in an earlier build.
+        check_erased_rows: Takes the pinned settings and the source's exclusions. Raises `DataError`
+            if those leave a row that a takedown has erased.
+        table_fingerprint: Of the build that `encode_table` reads. A pinned source has another.
     """
 
     encode_table: Callable[[], bytes]
@@ -46,6 +49,8 @@ class CorpusFiles(NamedTuple):
         [SourceSettings, JobExclusions, JobExclusions, FindTable], Exclusions
     ]
     list_edited_paths: Callable[[SourceSettings], list[str]] = lambda _: []
+    check_erased_rows: Callable[[SourceSettings, Exclusions | None], None] = lambda *_: None
+    table_fingerprint: str | None = None
 
 
 def pin_sources(
@@ -70,6 +75,7 @@ def write_file_tables(
         get_file_table_name(source.fingerprint): corpora[source.name]
         for source in settings.sources
         if source.name in corpora
+        and corpora[source.name].table_fingerprint in (None, source.fingerprint)
     }
 
     def write_table(name: str) -> None:

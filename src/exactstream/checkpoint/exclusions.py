@@ -5,7 +5,8 @@ identify rows by file and row index, so they apply to every source and build tha
 """
 
 from collections.abc import Mapping
-from functools import partial
+from functools import cache, partial
+from itertools import compress
 
 import msgspec
 from msgspec.structs import replace
@@ -15,14 +16,18 @@ from exactstream.checkpoint.encoding import (
     ObjectReference,
     compute_checksum,
     encode_object,
+    read_object,
     read_referenced_object,
 )
 from exactstream.checkpoint.manifest import Manifest
 from exactstream.checkpoint.names import EXCLUSION_DIRECTORY
 from exactstream.checkpoint.records import LogRecord
 from exactstream.errors import ConfigurationError
-from exactstream.order.state import Exclusions, JobSettings
+from exactstream.order.state import Exclusions, JobSettings, SourceSettings
 from exactstream.storage import Store
+from exactstream.threads import map_requests
+
+_FORMAT_2_HEADER = b"exactstream 2 "
 
 
 def get_inactive_key(source_name: str, fingerprint: str) -> str:
@@ -39,6 +44,36 @@ def read_exclusions(
     if expected and compute_checksum(encode_object(expected)) == last.exclusions.checksum:
         return expected
     return read_referenced_object(store, last.exclusions, JobExclusions)
+
+
+def list_format_2_exclusions(store: Store) -> list[str]:
+    """Return the names of the objects from before exclusions applied to all sources."""
+
+    def has_format_2(name: str) -> bool:
+        return store.read_range(name, 0, len(_FORMAT_2_HEADER)) == _FORMAT_2_HEADER
+
+    infos = store.list_objects(EXCLUSION_DIRECTORY)
+    names = [name for name, size in infos if size >= len(_FORMAT_2_HEADER)]
+    return list(
+        compress(names, map_requests(has_format_2, names, is_concurrent=store.has_high_latency))
+    )
+
+
+def _read_division(store: Store | None) -> JobExclusions:
+    """Return each source's last exclusions of format 2, which may divide an index between them."""
+    if store is None:
+        return {}
+    versions = [read_object(store, name, JobExclusions) for name in list_format_2_exclusions(store)]
+    entries = (item for version in versions for item in version.items())
+    return dict(sorted(entries, key=lambda item: item[1].max_row_count))
+
+
+def _select_other_parts(division: JobExclusions, source: SourceSettings) -> JobExclusions:
+    """Return the other sources' entries of `division`, if `source` has one on its build."""
+    if source.name not in division or division[source.name].fingerprint != source.fingerprint:
+        return {}
+    others = (item for item in division.items() if item[0] != source.name)
+    return {get_inactive_key(name, entry.fingerprint): entry for name, entry in others}
 
 
 def write_exclusions(
@@ -64,29 +99,40 @@ def extend_exclusions(
     """Add the loader's exclusions to `recorded`. Also return `settings` with the keys of all.
 
     A source that ran up to `manifest` inherits only what the job has excluded since. An ordinary
-    resume therefore reads no file table, and the sources of a format 2 checkpoint keep their rows.
+    resume therefore compares no file tables. Sources with exclusions of format 2 keep their rows.
 
     Raises:
         ConfigurationError: A path or a row ID is not in its source's index, an exclusion cannot be
             converted to a source's build, a source has no row left, or a subset has edited files.
+        DataError: A source does not exclude a row that a takedown has erased.
     """
     exclusions, find_table = dict(recorded), partial(find_file_table, store)
     saved_sources = manifest.settings_changes[-1].settings.sources if manifest else ()
     saved = {source.name: manifest.state.exclusions for source in saved_sources if manifest}
     sources = list(settings.sources)
+    pending_sources = [source for source in sources if source.name in corpora]
     try:
-        for source in sources:
-            if (name := source.name) in corpora:
-                _activate_build(exclusions, name, source.fingerprint)
-                if source.exclusion_key or name in exclusions:
-                    exclusions[name] = corpora[name].extend_exclusions(
-                        source, exclusions, find_table
-                    )
-        requested = dict(exclusions)
+        for is_last_pass in (False, True):
+            # A source that shares a list location is refused until another has added its own list.
+            retried_sources, pending_sources = pending_sources, []
+            for source in retried_sources:
+                _activate_build(exclusions, name := source.name, source.fingerprint)
+                try:
+                    if source.exclusion_key or name in exclusions:
+                        entry = corpora[name].extend_exclusions(source, exclusions, find_table)
+                        exclusions[name] = entry
+                except ConfigurationError:
+                    if is_last_pass:
+                        raise
+                    pending_sources.append(source)
+        requested, read_division = dict(exclusions), cache(partial(_read_division, store))
         for index, source in enumerate(sources):
             if (name := source.name) in corpora and requested:
-                inherit_exclusions = corpora[name].inherit_exclusions
-                entry = inherit_exclusions(source, requested, saved.get(name, {}), find_table)
+                exempt = saved.get(name, {})
+                others = (item for item in requested.items() if item[0] != name)
+                if name in recorded and any(exempt.get(key) != entry for key, entry in others):
+                    exempt = _select_other_parts(read_division(), source) | exempt
+                entry = corpora[name].inherit_exclusions(source, requested, exempt, find_table)
                 if name in exclusions or entry != Exclusions(source.fingerprint):
                     exclusions[name] = entry
                     sources[index] = replace(source, exclusion_key=compute_exclusion_key(entry))
@@ -94,6 +140,11 @@ def extend_exclusions(
                 _check_edited_paths(corpora[name].list_edited_paths(source), exclusions.get(name))
     except ConfigurationError as error:
         raise ConfigurationError(f"source {name!r}: {error}") from None
+    map_requests(
+        lambda source: corpora[source.name].check_erased_rows(source, exclusions.get(source.name)),
+        [source for source in sources if source.is_used and source.name in corpora],
+        is_concurrent=store is None or store.has_high_latency,
+    )
     return replace(settings, sources=tuple(sources)), dict(sorted(exclusions.items()))
 
 
@@ -102,7 +153,8 @@ def _check_edited_paths(edited_paths: list[str], exclusions: Exclusions | None) 
         raise ConfigurationError(
             f"{len(paths)} files were edited or resharded after an earlier build of the index, so "
             f"their rows may have been in another subset. Add {paths[:10]} to excluded_paths, or "
-            "pass Source(allow_repeated_rows=True) if the model has not used an earlier build"
+            "pass Source(allow_repeated_rows=True) if the model has not used an earlier build. If "
+            "their build warned of deleted files, repeat it with the confirm_deletions it names"
         )
 
 

@@ -73,6 +73,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="confirm that files edited after a takedown hold no erased row; repeatable",
     )
     parser.add_argument(
+        "--confirm-deletions",
+        metavar="KEY",
+        help="confirm that the rows of deleted files have not moved; a build prints the key",
+    )
+    parser.add_argument(
         "--previous-index",
         metavar="LOCATION",
         help="index whose file IDs and subset values to keep (default: the one in index_location)",
@@ -146,6 +151,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             token_files=create_token_options(arguments),
             allow_damaged=arguments.allow_damaged,
             cleaned_paths=arguments.cleaned_path,
+            confirm_deletions=arguments.confirm_deletions,
             previous_index=arguments.previous_index,
             allow_damaged_index=arguments.allow_damaged_index,
             block_bytes=arguments.block_bytes,

@@ -24,6 +24,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="also erase this job's quotations of the rows; repeatable",
     )
     add("--fingerprint", help="the build of the row IDs, and the only one for paths (default: all)")
+    add(
+        "--allow-unchecked-versions",
+        action="store_true",
+        help="succeed although earlier object versions cannot be listed, as on GCS and Azure",
+    )
     add_json_option(parser)
     add_storage_options(parser)
 
@@ -42,6 +47,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             row_ids=row_ids,
             checkpoint_locations=arguments.checkpoint_location,
             fingerprint=arguments.fingerprint,
+            allow_unchecked_versions=arguments.allow_unchecked_versions,
             storage_options=create_storage_options(arguments),
         )
     except IncompleteTakedownError as error:

@@ -16,9 +16,16 @@ from exactstream.formats.token_options import TokenFileOptions
 from exactstream.index import distributed
 from exactstream.index.build_plan import BuildPlan
 from exactstream.index.builder import RankBuilder, ReportProgress
-from exactstream.index.file_table import IndexedFile, ScanOptions, read_file_table
+from exactstream.index.file_table import FileTable, IndexedFile, ScanOptions, read_file_table
+from exactstream.index.history_merge import check_common_files
 from exactstream.index.kept_blocks import plan_scan_tasks
+from exactstream.index.layout import Root
 from exactstream.index.listing import DataFile, add_content_versions, list_data_files
+from exactstream.index.lost_files import (
+    compute_confirmation_key,
+    describe_confirmation,
+    list_unconfirmed_files,
+)
 from exactstream.index.previous_build import (
     find_previous_build,
     plan_digest_tasks,
@@ -30,7 +37,7 @@ from exactstream.index.selection import IgnoredFile, SelectionRequest
 from exactstream.index.shuffled.groups import find_kept_files
 from exactstream.index.shuffled.tombstones import read_tombstones
 from exactstream.index.takedown import inherit_tombstones
-from exactstream.storage import Location, StorageOptions, Store, open_store
+from exactstream.storage import Location, StorageOptions, open_store
 from exactstream.validation import (
     check_integer,
     check_number,
@@ -65,6 +72,8 @@ class IndexSummary:
         ignored_paths: The sorted paths under the data location that are not in the index.
         ignored_files: The same files with their sizes and the reasons, largest first.
         damaged_files: The files of which only the complete rows are in the index.
+        unconfirmed_paths: The files of earlier builds that are gone, and whose rows may have moved.
+        confirmation_key: The value of `confirm_deletions` for those files, or "".
     """
 
     index_location: str
@@ -80,6 +89,8 @@ class IndexSummary:
     ignored_paths: list[str]
     ignored_files: list[IgnoredFile]
     damaged_files: list[IndexedFile]
+    unconfirmed_paths: list[str]
+    confirmation_key: str
 
 
 def build_index(
@@ -93,6 +104,7 @@ def build_index(
     token_files: TokenFileOptions | None = None,
     allow_damaged: bool = False,
     cleaned_paths: str | Sequence[str] | None = None,
+    confirm_deletions: str | None = None,
     previous_index: Location | None = None,
     allow_damaged_index: bool = False,
     block_bytes: int | None = None,
@@ -131,9 +143,13 @@ def build_index(
         allow_damaged: Whether to keep the complete rows of damaged files instead of raising.
         cleaned_paths: Relative paths or `fnmatch` patterns of files that were edited after a
             takedown. The caller confirms that they hold no erased row; this is not verified.
+        confirm_deletions: The `confirmation_key` that an earlier call returned or printed. The
+            caller confirms that the rows of the files that are gone have not moved, except where a
+            build found them. Until then, all files with new rows count as edited. A key has no
+            effect on other or later deletions.
         previous_index: The location of the previous build, if that is not `index_location`.
         allow_damaged_index: Whether to build although the previous build's file identities are
-            lost. Files that were renamed or changed may then lose subset values and takedowns.
+            lost. Files that no intact object describes then count as edited.
         block_bytes: The target decoded size of a block. The default is 64 to 256 KiB, and less for
             a corpus of under 2,048 such blocks.
         prefer_in_place: Whether to read the files in place, in blocks of up to several megabytes.
@@ -165,6 +181,8 @@ def build_index(
     if token_files is not None:
         check_type("token_files", token_files, TokenFileOptions)
     cleaned_paths = _check_globs("cleaned_paths", cleaned_paths)
+    if confirm_deletions is not None:
+        check_type("confirm_deletions", confirm_deletions, str)
     inputs = TaskInputs(data_location, index_location, storage_options, {})
     with (
         closing(open_store(data_location, storage_options)) as data_store,
@@ -196,17 +214,22 @@ def build_index(
         if rank == 0:
             restore_tables(index_store)
         if previous_index is not None and rank == 0:
+            if previous and (other := previous.other_build):
+                check_common_files(
+                    *(b.table.files + b.table.absent_files for b in (previous, other))
+                )
             inherit_tombstones(index_store, previous_index, storage_options)
         # Unlike `previous`, this is the same before and after rank 0 publishes.
         imported_fingerprint = previous.imported_fingerprint if previous else ""
+        confirmations = filter(None, [*cleaned_paths, confirm_deletions])
         key = compute_key(
-            data_store.location, files, options, allow_damaged, imported_fingerprint, *cleaned_paths
+            data_store.location, files, options, allow_damaged, imported_fingerprint, *confirmations
         )
         digest_tasks = plan_digest_tasks(previous, data_store.location, files)
         own_build = previous if previous and previous.location == index_store.location else None
         kept_files = find_kept_files(own_build, data_store.location, files, options, finished_names)
         scanned_files = [file for file in files if file.path not in kept_files]
-        previous_key = previous.root.fingerprint if previous else ""
+        previous_key = previous.compute_history_key() if previous else ""
         tasks = plan_scan_tasks(
             own_build, data_store.location, scanned_files, scan_options, previous_key
         )
@@ -222,6 +245,7 @@ def build_index(
             digest_tasks,
             kept_files,
             cleaned_paths,
+            confirm_deletions or "",
         )
         RankBuilder(
             plan,
@@ -235,8 +259,12 @@ def build_index(
             process_count,
             report_progress,
         ).run_build()
-        summary = _read_summary(index_store, ignored_files)
+        root = read_root(index_store)
+        table = read_file_table(index_store, root.fingerprint)
+    summary = _create_summary(index_store.location, root, table, ignored_files)
     if rank == 0:
+        if remedy := describe_confirmation(table):
+            logger.warning("%s", remedy)
         for file in summary.damaged_files:
             logger.warning("kept %d rows of damaged %r: %r", file.row_count, file.path, file.damage)
     return summary
@@ -287,11 +315,12 @@ def choose_scan_options(
     )
 
 
-def _read_summary(store: Store, ignored_files: list[IgnoredFile]) -> IndexSummary:
-    root = read_root(store)
-    files = read_file_table(store, root.fingerprint).files
+def _create_summary(
+    location: str, root: Root, table: FileTable, ignored_files: list[IgnoredFile]
+) -> IndexSummary:
+    files = table.files
     return IndexSummary(
-        index_location=store.location,
+        index_location=location,
         data_location=root.data_location,
         fingerprint=root.fingerprint,
         row_count=root.row_count,
@@ -304,6 +333,8 @@ def _read_summary(store: Store, ignored_files: list[IgnoredFile]) -> IndexSummar
         ignored_paths=sorted(file.path for file in ignored_files),
         ignored_files=ignored_files,
         damaged_files=[file for file in files if file.damage],
+        unconfirmed_paths=sorted(file.path for file in list_unconfirmed_files(table)),
+        confirmation_key=compute_confirmation_key(table),
     )
 
 

@@ -39,6 +39,7 @@ class BuildPlan(NamedTuple):
     digest_tasks: Sequence[DigestTask]
     kept_files: Mapping[str, ScannedFile]
     cleaned_paths: Sequence[str] = ()
+    confirmation_key: str = ""
 
 
 def iterate_scanned_files(plan: BuildPlan, store: Store) -> Iterator[tuple[DataFile, ScannedFile]]:

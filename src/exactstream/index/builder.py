@@ -4,13 +4,15 @@ import os
 from collections.abc import Callable, Sequence
 from contextlib import closing
 from dataclasses import dataclass
+from itertools import chain
 
 from exactstream.errors import CoordinationError, DataError
 from exactstream.index import distributed
 from exactstream.index.build_plan import BuildPlan, collect_files
-from exactstream.index.file_identity import PreviousFiles, mark_edited_files
+from exactstream.index.file_identity import PreviousFiles, mark_ambiguous_files, mark_edited_files
 from exactstream.index.file_table import FileTable, IndexedFile, RowMove
 from exactstream.index.layout import encode_object
+from exactstream.index.lost_files import apply_confirmation, list_assumed_moves, list_deleted_ids
 from exactstream.index.moved_rows import MoveSearch, SearchTask
 from exactstream.index.previous_build import read_previous_files
 from exactstream.index.publish import publish_index
@@ -82,7 +84,8 @@ class RankBuilder:
         previous_files = PreviousFiles()
         if self.rank == 0 or self._list_pending_tasks(plan.tasks):
             self._wait_for_tasks(plan.digest_tasks)
-            previous_files = read_previous_files(plan.previous_build, plan.digest_tasks, store)
+            with distributed.share_data_errors(plan, store, self.world_size):
+                previous_files = read_previous_files(plan.previous_build, plan.digest_tasks, store)
             row_counts = previous_files.map_digests_to_row_counts()
             self.inputs = self.inputs._replace(previous_row_counts=row_counts)
         self._run_own_tasks(plan.tasks)
@@ -100,24 +103,43 @@ class RankBuilder:
         plan, store, layout = self.plan, self.index_store, None
         with distributed.share_data_errors(plan, store, self.world_size):
             files, summaries = collect_files(plan, previous_files, store)
-            moves = self._find_moves(previous_files, files)
-            files = mark_edited_files(files, moves, previous_files)
-            table = FileTable(plan.options, files, "", previous_files.list_absent_files(files))
-            if build := plan.previous_build:
-                table.imported_fingerprint = build.imported_fingerprint
-                table.moves = build.table.moves + moves
-            check_edited_files(plan, previous_files, table, summaries, store, self.inputs)
+            table = self._create_file_table(previous_files, files, summaries)
+            table.deleted_ids += check_edited_files(
+                plan, previous_files, table, summaries, store, self.inputs
+            )
         if self._needs_copy(summaries):
-            layout, groups = plan_copy(plan, files, summaries)
+            layout, groups = plan_copy(plan, table.files, summaries)
             write_group_manifests([GroupManifest(item.group, item.files) for item in groups], store)
             self._send_work("groups", groups)
             self._run_own_tasks(tasks := _list_copy_tasks(groups))
             self._wait_for_tasks(tasks)
         publish_index(plan, table, summaries, layout, store)
 
+    def _create_file_table(
+        self, previous: PreviousFiles, files: list[IndexedFile], summaries: Sequence[ScannedFile]
+    ) -> FileTable:
+        """Add the history to the results of `collect_files`."""
+        build, prefix_digests = self.plan.previous_build, [s.prefix_digests for s in summaries]
+        files, moves = mark_ambiguous_files(files, prefix_digests, previous)
+        table = FileTable(
+            self.plan.options,
+            files,
+            build.imported_fingerprint if build else "",
+            previous.list_absent_files(files),
+            deleted_ids=list_deleted_ids(previous, files, set(chain(*prefix_digests))),
+            confirmation_count=previous.confirmation_count,
+        )
+        row_moves = self._find_moves(previous, files)
+        row_moves += list_assumed_moves(previous, table, row_moves)
+        table.files = mark_edited_files(files, row_moves, previous)
+        table.moves = [*previous.moves, *moves, *row_moves]
+        return apply_confirmation(table, self.plan.confirmation_key)
+
     def _find_moves(self, previous: PreviousFiles, files: Sequence[IndexedFile]) -> list[RowMove]:
         build, store = self.plan.previous_build, self.index_store
-        if build and build.location != store.location:
+        if build and build.location == store.location:
+            build = build.other_build
+        if build:
             keys = {file.sample_key for file in previous.list_absent_files(files)}
             with closing(open_store(build.location, self.inputs.storage_options)) as source:
                 map_requests(

@@ -57,11 +57,11 @@ class ExclusionTransfer:
             i for i, file in enumerate(old_files) if file.path in old_paths and file.row_count
         ]
         versions = {file.path for index in indices for file in matcher.list_versions(index)}
-        # An excluded file is usually deleted, so only evidence of its rows elsewhere is a refusal.
-        self.edited_paths |= matcher.find_move_targets(indices, needs_evidence=True)
+        self.edited_paths |= matcher.find_move_targets(indices, needs_evidence=False)
+        self.edited_paths.update(f.path for i in indices for f in matcher.list_similar_files(i))
         # A version that has received the rows of other files cannot be excluded without them.
         other_indices = set(range(len(old_files))).difference(indices)
-        mixed_paths = versions & matcher.find_move_targets(other_indices, needs_evidence=True)
+        mixed_paths = versions & matcher.find_move_targets(other_indices, needs_evidence=False)
         self.edited_paths |= mixed_paths
         self.paths |= versions - mixed_paths
 
@@ -75,7 +75,7 @@ class ExclusionTransfer:
             max_row_count = file.row_count if exclusions.compiled_lists else range_row_counts[index]
             if not max_row_count or file.path in old_paths:
                 continue
-            versions = matcher.list_versions(index)
+            versions = matcher.list_versions(index) + matcher.list_similar_files(index)
             if not (versions or matcher.move_steps):
                 continue
             if not (rows := old_rows.read_rows(index)).row_count:
@@ -107,7 +107,8 @@ class ExclusionTransfer:
             raise ConfigurationError(
                 f"the job excludes rows that {len(edited_paths)} edited, converted or resharded "
                 f"files may hold, at unknown row IDs of the index {target.fingerprint}. Add "
-                f"{edited_paths[:10]} to excluded_paths, or start in a new checkpoint_location"
+                f"{edited_paths[:10]} to excluded_paths, or start in a new checkpoint_location. If "
+                "their build warned of deleted files, repeat it with the confirm_deletions it names"
             )
         ranges = RowRanges.from_union([self.ranges, RowRanges.decode(target.row_ranges)])
         checksums = {header.checksum for header in target.compiled_lists}

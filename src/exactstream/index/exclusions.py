@@ -1,7 +1,7 @@
 """Resolves `excluded_paths` and `excluded_row_ids` against an index, and compiles long lists."""
 
 import os
-from collections.abc import Container, Iterable
+from collections.abc import Collection, Iterable
 from contextlib import closing
 from typing import NamedTuple
 
@@ -12,7 +12,7 @@ from xxhash import xxh3_128_hexdigest
 from exactstream.errors import ConfigurationError
 from exactstream.index.file_table import compute_file_offsets
 from exactstream.index.reader import Index, open_index
-from exactstream.index.row_id_lists import read_list_header, write_row_id_list
+from exactstream.index.row_id_lists import find_list_header, read_list_header, write_row_id_list
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import CompiledRowIds, Exclusions
@@ -130,11 +130,12 @@ class ExclusionRequest(NamedTuple):
         return xxh3_128_hexdigest(msgspec.msgpack.encode(fields)) if any(fields) else ""
 
     def extend_exclusions(
-        self, index: Index, recorded: Exclusions | None, job_list_checksums: Container[str]
+        self, index: Index, recorded: Exclusions | None, job_exclusions: Collection[Exclusions]
     ) -> Exclusions:
         """Return the union of this request and `recorded`. Only a new path reads the file list.
 
-        A compiled list of another build is ignored if it is one of `job_list_checksums`.
+        The list location gives its latest list for `index`. A later one for another build must be
+        in `job_exclusions`, because its rows would otherwise be delivered.
 
         Raises:
             ConfigurationError: A path, a row ID or the compiled list does not fit `index`.
@@ -152,7 +153,7 @@ class ExclusionRequest(NamedTuple):
                 self.row_ranges,
             ]
         )
-        new_headers = self._read_headers(index, job_list_checksums)
+        new_headers = self._read_headers(index, job_exclusions)
         headers = {h.checksum: h for h in (*recorded.compiled_lists, *new_headers)}
         return Exclusions(
             index.fingerprint,
@@ -163,20 +164,20 @@ class ExclusionRequest(NamedTuple):
         )
 
     def _read_headers(
-        self, index: Index, job_list_checksums: Container[str]
+        self, index: Index, job_exclusions: Collection[Exclusions]
     ) -> list[CompiledRowIds]:
         if self.list_location is None:
             return []
-        header = read_list_header(index.open_location(self.list_location))
-        if header.fingerprint != index.fingerprint:
-            if header.checksum in job_list_checksums:
-                return []
+        header = read_list_header(store := index.open_location(self.list_location))
+        if header.fingerprint == index.fingerprint:
+            return [header]
+        if all(h.checksum != header.checksum for e in job_exclusions for h in e.compiled_lists):
             raise ConfigurationError(
                 f"excluded_row_ids: {header.location} was compiled for the index with fingerprint "
                 f"{header.fingerprint}, but the job reads {index.fingerprint}; compile that "
                 f"index's row IDs with fingerprint={index.fingerprint!r}"
             )
-        return [header]
+        return list(filter(None, [find_list_header(store, index.fingerprint)]))
 
 
 def _check_row_id_range(sorted_ids: IntArray, index: Index) -> None:

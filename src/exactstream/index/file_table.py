@@ -8,7 +8,7 @@ from typing import Protocol
 import msgspec
 import numpy as np
 import zstandard
-from msgspec.structs import force_setattr
+from msgspec.structs import force_setattr, replace
 from xxhash import xxh3_64_intdigest
 
 from exactstream.formats.base import CopyMode
@@ -43,6 +43,8 @@ class IndexedFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
             an absent file without a digest, whether the search for it was incomplete.
         sample_digest: Of the row count and the sampled rows' values. A conversion keeps it.
         sample_key: Names the object with the file's sample. See `index/row_samples.py`.
+        may_be_edited: Like `is_edited`, but only by an assumed move, so a confirmation clears it.
+        earlier_versions: The row count and the digest before each append, from version 4 on.
     """
 
     path: str
@@ -58,22 +60,26 @@ class IndexedFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
     is_edited: bool = False
     sample_digest: int = 0
     sample_key: int = 0
+    may_be_edited: bool = False
+    earlier_versions: tuple[tuple[int, int], ...] = ()
 
 
 class RowMove(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """Each file of `target_ids` may hold rows of each absent file of `origin_ids`.
 
-    Without `has_evidence`, the build could only not rule that out.
+    Without `has_evidence`, the build could only not rule that out. If the move `is_assumed`, its
+    only sign is that the origins are lost. See `index/lost_files.py`.
     """
 
     origin_ids: tuple[int, ...]
     target_ids: tuple[int, ...]
     has_evidence: bool = True
+    is_assumed: bool = False
 
 
 def reverse_moves(moves: Sequence[RowMove]) -> list[RowMove]:
     """Return the series that undoes `moves`."""
-    return [RowMove(move.target_ids, move.origin_ids, move.has_evidence) for move in moves[::-1]]
+    return [replace(m, origin_ids=m.target_ids, target_ids=m.origin_ids) for m in moves[::-1]]
 
 
 def follow_moves(file_ids: Iterable[int], moves: Iterable[RowMove]) -> set[int]:
@@ -117,10 +123,13 @@ class FileTable(msgspec.Struct):
 
     options: ScanOptions
     files: list[IndexedFile]
-    imported_fingerprint: str = ""  # Of the last `previous_index` of this build or its ancestors.
+    imported_fingerprint: str = ""  # Identifies the last table that a `previous_index` supplied.
     # The files of earlier builds that this one lacks, latest first. They may return.
     absent_files: list[IndexedFile] = []
     moves: list[RowMove] = []  # Of this build and its ancestors, earliest first.
+    deleted_ids: list[int] = []  # The absent files that are not lost. See `index/lost_files.py`.
+    confirmation_count: int = 0
+    data_location: str = ""  # Only in the copy that a checkpoint location has.
 
 
 class _HasFileTable(Protocol):

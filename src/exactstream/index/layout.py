@@ -15,7 +15,8 @@ from xxhash import xxh3_64_intdigest
 from exactstream.errors import DataError
 from exactstream.formats.base import Buffer, FileRecord, IntArray
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 3  # Fingerprints and group keys hash it.
+LOG_VERSION = 4  # Of log records and roots, so that an earlier release cannot build past the log.
 ROOT_NAME = "exactstream-index"
 BACKUP_NAME = "exactstream-backup"
 COPY_DIRECTORY = "copies"
@@ -143,11 +144,11 @@ def get_page_seed(fingerprint: str, page_number: int) -> int:
     return int(fingerprint[:15], 16) + page_number
 
 
-def encode_object(value: object, seed: int = 0) -> bytes:
+def encode_object(value: object, seed: int = 0, version: int = FORMAT_VERSION) -> bytes:
     """Return `value` as MessagePack behind a versioned header with a checksum."""
     body = msgspec.msgpack.encode(value)
-    checksum = _compute_checksum(body, FORMAT_VERSION, seed)
-    return _HEADER.pack(_MAGIC, FORMAT_VERSION, len(body), checksum) + body
+    checksum = _compute_checksum(body, version, seed)
+    return _HEADER.pack(_MAGIC, version, len(body), checksum) + body
 
 
 def _compute_checksum(body: Buffer, version: int, seed: int) -> int:
@@ -160,10 +161,10 @@ def decode_object(data: Buffer, value_type: type[Value], path: str, seed: int = 
     if len(data) < _HEADER.size or data[: len(_MAGIC)] != _MAGIC:
         raise create_damage_error(path, "it has no valid header")
     _, version, body_size, checksum = _HEADER.unpack_from(data)
-    if not 1 <= version <= FORMAT_VERSION:
+    if not 1 <= version <= LOG_VERSION:
         raise DataError(
             f"the index object {path} has format version {version}, expected at most "
-            f"{FORMAT_VERSION}; upgrade exactstream or build the index again"
+            f"{LOG_VERSION}; upgrade exactstream or build the index again"
         )
     body = memoryview(data)[_HEADER.size : _HEADER.size + body_size]
     if len(body) != body_size or _compute_checksum(body, version, seed) != checksum:

@@ -2,6 +2,7 @@
 
 A build that has both absent files and new rows looks up every new row in the absent files' samples.
 Unrelated files share a few rows too, so a move needs the evidence of `_AbsentSample.find_targets`.
+A sample rules nothing out: `index/lost_files.py` covers the moves that it misses.
 """
 
 from collections import Counter
@@ -135,11 +136,8 @@ class MoveSearch:
         self, plan: BuildPlan, previous: PreviousFiles, files: Sequence[IndexedFile], store: Store
     ) -> None:
         self._plan, self._previous, self._files, self._store = plan, previous, files, store
-        latest_files = plan.previous_build.table.files if plan.previous_build else []
-        self._latest_row_counts = {file.file_id: file.row_count for file in latest_files}
-        self._new_row_counts = np.array(
-            [file.row_count - self._latest_row_counts.get(file.file_id, 0) for file in files]
-        )
+        self._latest_row_counts = previous.latest_row_counts
+        self._new_row_counts = np.array(list(map(previous.count_new_rows, files)))
         self._new_indices: list[int] = self._new_row_counts.nonzero()[0].tolist()
         self._absent_files = previous.list_absent_files(files) if self._new_indices else []
         self._samples = dict(self._read_absent_samples()) if self._absent_files else {}
@@ -210,7 +208,7 @@ class MoveSearch:
                 yield RowMove(tuple(sorted(ids)), (file.file_id,), has_evidence=False)
 
     def _list_unsearchable_moves(self, has_found_rows: bool) -> list[RowMove]:
-        """Any new row may come from a file without a sample, or from a wholly rewritten corpus."""
+        """Find evidence for a file without a sample, and for a wholly rewritten corpus."""
         removed = [file for file in self._absent_files if file.file_id in self._latest_row_counts]
         new_files = [self._files[index] for index in self._new_indices]
         if has_found_rows or any(self._latest_row_counts.get(f.file_id) for f in self._files):
@@ -224,4 +222,4 @@ class MoveSearch:
             and max(len(removed), len(new_files), len(formats)) > 1
         )
         origin_ids, target_ids = (tuple(f.file_id for f in part) for part in (removed, new_files))
-        return [RowMove(origin_ids, target_ids, has_evidence)]
+        return [RowMove(origin_ids, target_ids)] if has_evidence else []

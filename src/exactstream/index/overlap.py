@@ -21,6 +21,7 @@ from exactstream.index.file_table import (
     reverse_moves,
 )
 from exactstream.index.reader import Index
+from exactstream.index.row_samples import iterate_samples
 from exactstream.index.subsets import select_subset
 from exactstream.order.row_ranges import RowRanges
 from exactstream.storage import Store
@@ -37,6 +38,7 @@ class BuildFiles:
         table = decode_file_table(file_table, "of the file list")
         self.options, self.files, self.index = table.options, table.files, index
         self.data_store = index.data_store if index else None
+        self.data_location = index.data_location if index else table.data_location
         self.has_previous_index = bool(table.imported_fingerprint)
         self.row_offsets = compute_file_offsets(self.files).tolist()
         self.absent_files = {file.file_id: file for file in table.absent_files}
@@ -45,8 +47,13 @@ class BuildFiles:
 
     def get_url(self, file: IndexedFile) -> str | None:
         """Return the URL without its extension, which a recompression or conversion changes."""
-        store = self.data_store
-        return f"{store.location}/{remove_extension(file.path)}" if store else None
+        location = self.data_location
+        return f"{location}/{remove_extension(file.path)}" if location else None
+
+    def has_uniform_head(self, file: IndexedFile) -> bool:
+        """Return whether the file's sample shows that its first 16 rows are all equal."""
+        samples = iterate_samples(self.index.index_store, [file]) if self.index else ()
+        return any(len(np.unique(sample[:16, 0])) == 1 for _, sample in samples)
 
     def find_files(self, key: Hashable) -> list[int]:
         """Return file indices by URL, stem, head digest, sample digest or `(size, row_count)`."""
@@ -104,7 +111,9 @@ class FileMatcher:
         self.move_steps += [move for move in new.moves if move not in shared_moves]
         self.matches: dict[int, int] = {}
         self._unmatched = {index: file for index, file in enumerate(new.files) if file.row_count}
+        self._compared_indices: set[int] = set()
         self.undecided_files: dict[int, IndexedFile] = {}
+        self._unverified_files: defaultdict[int, list[int]] = defaultdict(list)
         self._failed_scan_count = 0
         for get_key in _MATCH_KEYS:
             queues: defaultdict[Hashable, deque[int]] = defaultdict(deque)
@@ -118,35 +127,44 @@ class FileMatcher:
     def find_match(self, old_index: int) -> int | None:
         """Return the index of the new build's file that is the old build's file `old_index`."""
         old_file = self.old.files[old_index]
-        if old_index in self.matches or old_file.file_id in self.new.absent_files:
+        is_compared = old_index in self.matches or old_index in self._compared_indices
+        if is_compared or old_file.file_id in self.new.absent_files:
             return self.matches.get(old_index)
+        self._compared_indices.add(old_index)
         likely, possible = self._list_candidates(old_file)
         for index in dict.fromkeys(likely + possible):
             if index not in likely and self._failed_scan_count == _MAX_FAILED_SCAN_COUNT:
                 self.undecided_files.setdefault(old_index, self.new.files[index])
                 break
-            if self._compare_rows(old_file, self.new.files[index]):
+            if is_equal := self._compare_rows(old_file, self.new.files[index]):
                 self._add_match(old_index, index)
                 self._failed_scan_count = 0
                 self.undecided_files.pop(old_index, None)
                 return index
+            if is_equal is None and index in likely:
+                self._unverified_files[old_index].append(index)
             if _is_scan_inconclusive(old_file, self.new.files[index]):
                 self.undecided_files[old_index] = self.new.files[index]
             self._failed_scan_count += index not in likely
         return None
 
     def list_versions(self, old_index: int) -> list[IndexedFile]:
-        """Return the match of file `old_index`, or else the similar files and those at its path."""
+        """Return the match of file `old_index`, or else its conversions and its replacements."""
         old_file, new = self.old.files[old_index], self.new
         if (new_index := self.find_match(old_index)) is not None:
             return [new.files[new_index]]
         files = self._select_unmatched(new.find_files(self.old.get_url(old_file)))
-        files += self.list_similar_files(old_index)
+        files += self._select_unmatched(new.find_files(old_file.sample_digest))
+        path = remove_extension(old_file.path)
+        equal_names = self._select_unmatched(new.find_files(_get_stem(old_file)))
+        equal_paths = [file for file in equal_names if remove_extension(file.path) == path]
+        if equal_paths and not (files or self._is_same_corpus or self.old.data_location):
+            self.undecided_files[old_index] = equal_paths[0]
         if self._is_same_corpus:
-            path = remove_extension(old_file.path)
-            equal_names = self._select_unmatched(new.find_files(_get_stem(old_file)))
-            files += [file for file in equal_names if remove_extension(file.path) == path]
-            if not files and old_file.file_id not in new.absent_files:
+            files += equal_paths
+            if not (
+                files or old_file.file_id in new.absent_files or self.list_similar_files(old_index)
+            ):
                 # No build has searched the files that the old one never had for this file's rows.
                 added = (
                     f for f in self._unmatched.values() if f.file_id not in self.old.absent_files
@@ -156,10 +174,18 @@ class FileMatcher:
         return files
 
     def list_similar_files(self, old_index: int) -> list[IndexedFile]:
-        """Return the unmatched files with the first 16 rows or the sample of file `old_index`."""
-        file = self.old.files[old_index]
-        keys = [*file.head_digests[1:2], file.sample_digest]
-        return self._select_unmatched([i for key in keys for i in self.new.find_files(key)])
+        """Return the unmatched files that begin like the unmatched file `old_index`.
+
+        They may be versions of it. A run of equal rows, such as bad lines, is no sign of that.
+        """
+        if self.find_match(old_index) is not None:
+            return []
+        new, digests = self.new, self.old.files[old_index].head_digests
+        indices = [i for key in digests[2:3] for i in new.find_files(key)]
+        head_indices = [i for key in digests[1:2] for i in new.find_files(key)]
+        if head_indices and not new.has_uniform_head(new.files[head_indices[0]]):
+            indices = head_indices
+        return self._select_unmatched(indices + self._unverified_files[old_index])
 
     def find_move_targets(self, old_indices: Iterable[int], *, needs_evidence: bool) -> set[str]:
         """Return the new build's paths to which rows of the files `old_indices` may have moved."""
@@ -195,10 +221,10 @@ class FileMatcher:
         if old.has_digests or new.has_digests or old.options != new.options:  # Checksums differ.
             equal_sizes = find_files((old_file.size, old_file.row_count))
             equal_sizes = sorted(set(equal_names).intersection(equal_sizes)) + equal_sizes
-        url = old.get_url(old_file)
-        return find_files(url), equal_sizes + ([] if url else equal_names)
+        possible = equal_sizes + ([] if old.data_store else equal_names)
+        return find_files(old.get_url(old_file)), possible
 
-    def _compare_rows(self, old_file: IndexedFile, new_file: IndexedFile) -> bool:
+    def _compare_rows(self, old_file: IndexedFile, new_file: IndexedFile) -> bool | None:
         """Scan the file with more rows, and return whether it begins with those of the other."""
         if old_file.row_count > new_file.row_count:
             return _scan_for_prefix(self.old.data_store, old_file, new_file, self.new.options)
@@ -227,8 +253,8 @@ class _PrefixStore:
 
 def _scan_for_prefix(
     store: Store | None, file: IndexedFile, prefix: IndexedFile, prefix_options: ScanOptions
-) -> bool:
-    """Return False also if `file` has been taken down, or `prefix_options` cannot index it."""
+) -> bool | None:
+    """Return None if `file` is gone or has changed, or `prefix_options` cannot index it."""
     # An ordinary start does not need the indexer's modules.
     from exactstream.index.listing import DataFile
     from exactstream.index.row_digests import RowHasher
@@ -236,7 +262,7 @@ def _scan_for_prefix(
     from exactstream.index.selection.companions import look_up_companions
 
     if store is None:
-        return False
+        return None
     companion = look_up_companions(store, [file.path]).get(file.path)
     size = file.size if prefix.digest else prefix.size
     data_file = DataFile(file.path, size, "", file.path, companion)
@@ -250,7 +276,7 @@ def _scan_for_prefix(
         scans = (scan_file(data_file, options, RowHasher({}), store) for options in variants)
         return any(scan.checksum == prefix.checksum for scan in scans)
     except (DataError, FileNotFoundError):
-        return False
+        return None
 
 
 def find_shared_file(
@@ -273,9 +299,9 @@ def find_shared_file(
             return new.files[new_index].path
     for index in unmatched_indices:
         # An edited or undecided file may repeat rows at unknown indices.
-        if files := matcher.list_similar_files(index):
-            return files[0].path
         file = matcher.undecided_files.get(index)
+        if files := matcher.list_versions(index) + matcher.list_similar_files(index):
+            return files[0].path
         if file and file.size == old.files[index].size:  # Most corpora have some equal names.
             return file.path
     return min(matcher.find_move_targets(range(len(old.files)), needs_evidence=True), default=None)

@@ -19,6 +19,7 @@ from exactstream.formats.base import Block
 from exactstream.index import layout
 from exactstream.index.file_identity import PreviousFiles
 from exactstream.index.file_table import FileTable, IndexedFile
+from exactstream.index.history_merge import merge_histories
 from exactstream.index.listing import DataFile
 from exactstream.index.reader import Index, open_index
 from exactstream.index.recovery import recover_build
@@ -42,12 +43,22 @@ _MAX_LARGER_CANDIDATE_COUNT = 64
 
 
 class PreviousBuild(NamedTuple):
-    """A published index. `imported_fingerprint` is the value for the next `FileTable`."""
+    """A published index.
+
+    Attributes:
+        imported_fingerprint: The value for the next `FileTable`.
+        other_build: One in another location, whose history the new build continues too.
+    """
 
     location: str
     root: layout.Root
     table: FileTable
     imported_fingerprint: str
+    other_build: "PreviousBuild | None" = None
+
+    def compute_history_key(self) -> str:
+        """Identify the digests that a scan looks for."""
+        return compute_key(self.root.fingerprint, self.imported_fingerprint)
 
 
 def find_previous_build(
@@ -56,7 +67,7 @@ def find_previous_build(
     options: StorageOptions | None,
     allow_damaged_index: bool,
 ) -> PreviousBuild | None:
-    """Return the build at `previous_index`, or the one in `index_store` if that is its successor.
+    """Return the build in `index_store`, with the one at `previous_index` unless it imported that.
 
     Raises:
         ConfigurationError: No index is at `previous_index`.
@@ -70,12 +81,15 @@ def find_previous_build(
         return own_build
     with closing(open_store(previous_index, options)) as store:
         build = _read_build(store, allow_damaged_index)
-    if own_build and build.root.fingerprint in (
-        own_build.root.fingerprint,
-        own_build.imported_fingerprint,
-    ):
+    key = compute_key(build.root.fingerprint, build.table)  # A fingerprint omits the history.
+    if own_build is None:
+        return build._replace(imported_fingerprint=key)
+    if build.location == own_build.location or key == own_build.imported_fingerprint:
         return own_build
-    return build._replace(imported_fingerprint=build.root.fingerprint)
+    # Only the first one gets the digests that it lacks.
+    has_digests = any(file.digest for file in build.table.files)
+    first, second = (own_build, build) if has_digests else (build, own_build)
+    return first._replace(imported_fingerprint=key, other_build=second)
 
 
 def _read_build(store: Store, allow_damaged_index: bool) -> PreviousBuild:
@@ -197,6 +211,19 @@ def read_previous_files(
     if build is None:
         return PreviousFiles()
     files = list(iterate_task_results(digest_tasks, index_store, list[IndexedFile]))
+    history = _create_history(build, files or build.table.files)
+    if other := build.other_build:
+        return merge_histories(history, _create_history(other, other.table.files))
+    return history
+
+
+def _create_history(build: PreviousBuild, files: list[IndexedFile]) -> PreviousFiles:
+    table = build.table
     return PreviousFiles(
-        build.root.data_location, (files or build.table.files) + build.table.absent_files
+        build.root.data_location,
+        files + table.absent_files,
+        {file.file_id: file.row_count for file in files},
+        table.moves,
+        frozenset(table.deleted_ids),
+        table.confirmation_count,
     )

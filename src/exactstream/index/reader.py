@@ -235,7 +235,7 @@ class Index:
         """Limit `selection`, also in `find_build`. Call it first. It needs the file table."""
         if subset != WHOLE_SUBSET and self.row_count:
             files = decode_file_table(file_table or self.encode_file_table(), self.location).files
-            self.edited_paths = [file.path for file in files if file.is_edited]
+            self.edited_paths = [f.path for f in files if f.is_edited or f.may_be_edited]
             self.selection = RowSelection(
                 self.row_count, self.row_map, subset, select_subset(files, subset)
             )

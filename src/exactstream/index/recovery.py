@@ -14,6 +14,7 @@ from exactstream.index import layout
 from exactstream.index.file_table import (
     FileTable,
     IndexedFile,
+    RowMove,
     ScanOptions,
     decode_file_table,
     read_encoded_file_table,
@@ -25,6 +26,8 @@ from exactstream.index.shuffled.objects import read_group_manifests
 from exactstream.storage import Store
 
 _FILE_TABLE_NAME = re.compile(layout.get_file_table_name("([0-9a-f]{32})"))
+# A lost file in place of all that no intact object describes.
+_UNKNOWN_FILE = IndexedFile("(files of the damaged builds)", 0, 1, 0, file_id=1)
 
 
 def write_file_table(store: Store, root: layout.Root, table_data: bytes) -> None:
@@ -69,15 +72,19 @@ def recover_build(store: Store, allow_damaged_index: bool) -> tuple[layout.Root,
                 f"the index object {store.location}/{name} is missing, damaged or of a newer "
                 f"version, and {layout.BACKUP_NAME} has no intact copy. Restore it, or pass "
                 "allow_damaged_index (--allow-damaged-index) to inherit only from the intact "
-                "objects. Files that were ever renamed or changed may then get other subset "
-                "values, so that validation rows are trained on, and their takedowns must be "
-                "repeated"
+                "objects. Files that those do not describe then count as edited, and their "
+                "takedowns must be repeated"
             ) from error
     # Appending keeps a file's ID, so its longest entry is the latest.
     entries = sorted(_iterate_intact_files(store, fingerprints), key=attrgetter("row_count"))
     files = list({file.file_id: file for file in entries if file.digest}.values())
     root = layout.Root("", "", store.location, "", compute_key(files))
-    return root, FileTable(ScanOptions(0, 0, always_copy=False), files[::-1])
+    table = FileTable(ScanOptions(0, 0, always_copy=False), files[::-1], "", [_UNKNOWN_FILE])
+    # The moves are lost too, so any file's rows may be in any edited file.
+    if edited_ids := tuple(file.file_id for file in files if file.is_edited or file.may_be_edited):
+        file_ids = tuple(file.file_id for file in files)
+        table.moves = [RowMove(file_ids, edited_ids, has_evidence=False, is_assumed=True)]
+    return root, table
 
 
 def _iterate_intact_files(store: Store, fingerprints: list[str]) -> Iterator[IndexedFile]:

@@ -1,16 +1,19 @@
 """The stored form of a compiled list of row IDs. See docs/stored-formats.md."""
 
+import re
 import threading
 from collections import OrderedDict
 from itertools import pairwise
 
 import numpy as np
+from msgspec import Struct
 from msgspec.structs import replace
 from numpy.typing import NDArray
 from xxhash import xxh3_64_digest, xxh3_128
 
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.index.layout import decode_object, encode_object, get_page_seed
+from exactstream.index.record_log import RecordLog
 from exactstream.order.row_ranges import decode_ascending, encode_ascending
 from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.order.state import CompiledRowIds
@@ -26,6 +29,18 @@ _MAX_CACHED_BYTES = 48 << 20
 _MAX_BITMAP_COUNT = 1 << 15
 _BITMAP_ROW_COUNT = 4096
 _LOCK_COUNT = 256
+_LOG_DIRECTORY = f"{HEADER_NAME}-log"
+_HEADER_NAME_PATTERN = re.compile(rf"{HEADER_NAME}-([0-9a-f]{{32}})")
+
+
+class _LatestLists(Struct, frozen=True):
+    """The fingerprint and the latest list's checksum of each index, in the order of compilation."""
+
+    checksums: tuple[tuple[str, str], ...] = ()
+
+    def add_list(self, fingerprint: str, checksum: str) -> "_LatestLists":
+        others = (pair for pair in self.checksums if pair[0] != fingerprint)
+        return _LatestLists((*others, (fingerprint, checksum)))
 
 
 def _get_pages_name(checksum: str) -> str:
@@ -69,11 +84,15 @@ def write_row_id_list(
     store.write_object(_get_pages_name(checksum), b"".join(pages))
     for name in (_get_header_name(checksum), HEADER_NAME):
         store.write_object(name, encode_object(header))
+    log = RecordLog(store, _LOG_DIRECTORY, _LatestLists())
+    log.update_state(lambda lists: lists.add_list(fingerprint, checksum))
     return replace(header, location=store.location)
 
 
 def read_list_header(store: Store, checksum: str | None = None) -> CompiledRowIds:
     """Describe a list in `store`, by default the latest. Raises `ConfigurationError` if absent."""
+    if checksum is None and (checksums := _read_latest_checksums(store)):
+        checksum = checksums.popitem()[1]
     try:
         data = store.read_object(name := _get_header_name(checksum))
     except FileNotFoundError:
@@ -83,6 +102,29 @@ def read_list_header(store: Store, checksum: str | None = None) -> CompiledRowId
         ) from None
     header = decode_object(data, CompiledRowIds, f"{store.location}/{name}")
     return replace(header, location=store.location)
+
+
+def _read_latest_checksums(store: Store) -> dict[str, str]:
+    return dict(RecordLog(store, _LOG_DIRECTORY, _LatestLists()).state.checksums)
+
+
+def find_list_header(store: Store, fingerprint: str) -> CompiledRowIds | None:
+    """Describe the latest list for the index with `fingerprint`, or return None if it has none.
+
+    Raises:
+        ConfigurationError: It has several from before version 4, whose order is not recorded.
+    """
+    if checksum := _read_latest_checksums(store).get(fingerprint):
+        return read_list_header(store, checksum)
+    matches = (_HEADER_NAME_PATTERN.fullmatch(info.name) for info in store.list_objects())
+    headers = [read_list_header(store, match[1]) for match in matches if match]
+    headers = [header for header in headers if header.fingerprint == fingerprint]
+    if len(headers) > 1:
+        raise ConfigurationError(
+            f"excluded_row_ids: {store.location} has {len(headers)} lists of unknown order for the "
+            f"index with fingerprint {fingerprint}; compile the latest one again"
+        )
+    return headers[0] if headers else None
 
 
 def find_listed_rows(store: Store, checksum: str | None, row_ids: IntArray) -> NDArray[np.bool_]:

@@ -7,6 +7,7 @@ therefore has its share of each chunk, in one or two ranges. See journal/changin
 """
 
 from collections.abc import Sequence
+from operator import eq
 from typing import NamedTuple
 
 import numpy as np
@@ -68,3 +69,8 @@ def select_subset(files: Sequence[IndexedFile], subset: tuple[float, float]) -> 
         for bound in subset
     )
     return RowRanges(starts.ravel(), stops.ravel())
+
+
+def have_equal_subset_values(first: IndexedFile, second: IndexedFile) -> bool:
+    """Return whether the rows of the shorter file have the values of the other's first rows."""
+    return all(map(eq, get_subset_parts(first), get_subset_parts(second)))

@@ -1,7 +1,7 @@
 """Refuses a build that may restore erased rows under another file ID."""
 
 import shlex
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from fnmatch import fnmatchcase
 
 from exactstream.errors import DataError
@@ -9,6 +9,7 @@ from exactstream.formats.registry import remove_extension
 from exactstream.index.build_plan import BuildPlan
 from exactstream.index.file_identity import PreviousFiles
 from exactstream.index.file_table import FileTable, IndexedFile
+from exactstream.index.lost_files import describe_confirmation
 from exactstream.index.scan import ScannedFile, TaskInputs
 from exactstream.index.shuffled.objects import read_group_manifests
 from exactstream.index.shuffled.tombstones import Tombstones, read_tombstones
@@ -26,24 +27,25 @@ def check_edited_files(
     summaries: Sequence[ScannedFile],
     store: Store,
     inputs: TaskInputs,
-) -> None:
+) -> list[int]:
     """Raise `DataError` for a file outside `plan.cleaned_paths` that may hold erased rows.
 
-    The sidecars in which the scan stored such rows are deleted first.
+    The sidecars in which the scan stored such rows are deleted first. Returns the IDs of the lost
+    files that `plan.cleaned_paths` accounts for.
     """
     if not (tombstones := read_tombstones(store)):
-        return
+        return []
     old_files = list(previous.files)
     if tombstones.keys() - {file.file_id for file in old_files}:  # Those of failed builds.
         old_files += [file for manifest in read_group_manifests(store) for file in manifest.files]
-    origins = _find_erased_origins(plan, old_files, table, summaries, tombstones)
+    all_origins = _find_erased_origins(previous, old_files, table, summaries, tombstones)
     origins = {
         path: origin
-        for path, origin in origins.items()
+        for path, origin in all_origins.items()
         if not any(path == glob or fnmatchcase(path, glob) for glob in plan.cleaned_paths)
     }
     if not origins:
-        return
+        return _list_cleaned_ids(table, all_origins.keys(), tombstones)
     names = {
         summary.sidecar_name
         for file, summary in zip(table.files, summaries, strict=True)
@@ -60,7 +62,19 @@ def check_edited_files(
         "from them and confirm that with cleaned_paths "
         f"({shlex.join(f'--cleaned-path={path}' for path in paths)}):\n"
         + "\n".join(f"  {path}: rows of the earlier {origins[path]} were erased" for path in paths)
+        + f"\n{describe_confirmation(table)}".rstrip()
     )
+
+
+def _list_cleaned_ids(
+    table: FileTable, cleaned_paths: Collection[str], tombstones: Tombstones
+) -> list[int]:
+    """Return the lost files with tombstones whose rows or path a cleaned file has."""
+    cleaned_ids = {file.file_id for file in table.files if file.path in cleaned_paths}
+    moves = (m for m in table.moves if not (m.is_assumed or cleaned_ids.isdisjoint(m.target_ids)))
+    origin_ids = {file_id for move in moves for file_id in move.origin_ids if file_id in tombstones}
+    lost_ids = {file.file_id for file in table.absent_files}.difference(table.deleted_ids)
+    return sorted(origin_ids & lost_ids)
 
 
 def _list_match_keys(file: IndexedFile) -> list[str | int]:
@@ -69,34 +83,33 @@ def _list_match_keys(file: IndexedFile) -> list[str | int]:
 
 
 def _find_erased_origins(
-    plan: BuildPlan,
+    previous: PreviousFiles,
     old_files: Sequence[IndexedFile],
     table: FileTable,
     summaries: Sequence[ScannedFile],
     tombstones: Tombstones,
 ) -> dict[str, str]:
     """Map the path of each file that may derive from one with tombstones to that file's path."""
-    latest_files = plan.previous_build.table.files if plan.previous_build else []
-    latest_ids = {file.file_id for file in latest_files}
-    new_files = []
+    latest_ids = previous.latest_row_counts.keys()
     files_by_key: dict[str | int, list[IndexedFile]] = {}
     for file, summary in zip(table.files, summaries, strict=True):
         if file.row_count and file.file_id not in latest_ids:
-            new_files.append(file)
             for key in {*_list_match_keys(file), *summary.prefix_digests}:
                 files_by_key.setdefault(key, []).append(file)
+    first_move_index = _count_inherited_moves(previous, table)
     files_by_id = {file.file_id: file for file in table.files}
-    for move in table.moves[len(plan.previous_build.table.moves) :] if plan.previous_build else ():
+    for move in table.moves[first_move_index:]:
         for origin_id in tombstones.keys() & move.origin_ids:
             files_by_key.setdefault(origin_id, []).extend(files_by_id[i] for i in move.target_ids)
-    removed_ids = latest_ids - files_by_id.keys()
     origins: dict[str, str] = {}
     for old in (file for file in old_files if file.file_id in tombstones):
         keys = [*_list_match_keys(old), old.file_id]
         matches = [file for key in keys for file in files_by_key.get(key, ())]
-        # Deleting a wholly erased file is routine. Any other file may have been resharded.
-        has_other_rows = tombstones[old.file_id].row_count < old.row_count
-        if not matches and old.file_id in removed_ids and has_other_rows:
-            matches = new_files
         origins.update((file.path, old.path) for file in matches if file.file_id != old.file_id)
     return origins
+
+
+def _count_inherited_moves(previous: PreviousFiles, table: FileTable) -> int:
+    """A confirmation in this build has removed the assumed ones."""
+    is_confirmed = table.confirmation_count > previous.confirmation_count
+    return sum(not (is_confirmed and move.is_assumed) for move in previous.moves)

@@ -78,7 +78,7 @@ class TakedownScope:
         return {key: _list_values(ranges) for key, ranges in rows.items() if ranges.row_count}
 
     def list_related_paths(self) -> list[str]:
-        """Return the files that may keep the rows, which a build found moved to or from them."""
+        """Return the files that may keep the rows, which may have moved to or from them."""
         if not self.builds:
             return []
 
@@ -113,9 +113,8 @@ class TakedownScope:
 
 
 def _read_move_series(build: Index) -> tuple[list[RowMove], list[RowMove]]:
-    """Return the moves that have evidence, and those that would undo them."""
-    table = read_file_table(build.index_store, build.fingerprint)
-    moves = [move for move in table.moves if move.has_evidence]
+    """Return all possible moves, and those that would undo them."""
+    moves = read_file_table(build.index_store, build.fingerprint).moves
     return moves, reverse_moves(moves)
 
 
@@ -176,13 +175,13 @@ def select_scope(
         remedy = "pass the fingerprint of the job's build. The first one is the latest"
         rows = identify_rows(candidates, row_ids, remedy)
         all_files = {*stored_files, *(file for build in builds for file in build.list_files())}
-        rows |= _find_moved_rows(builds[0], manifests, rows, all_files)
+        for file_id, indices in _find_moved_rows(builds[0], manifests, rows, all_files).items():
+            rows[file_id] = rows.get(file_id, set()) | indices
         for file in (file for file in all_files if file.file_id in rows):
             row_indices[file.path] |= rows[file.file_id]
         _check_no_published_sidecars(builds, row_indices, sidecars)
         sidecars |= list_sidecars(store, row_indices)
-    arrays = {file_id: np.array(sorted(indices)) for file_id, indices in rows.items()}
-    single_rows = {file_id: RowRanges(array, array + 1) for file_id, array in arrays.items()}
+    single_rows = _convert_to_ranges(rows)
     return TakedownScope(
         builds,
         manifests,
@@ -230,27 +229,31 @@ def _find_moved_rows(
 
     A repeated takedown no longer has that content, so those versions' tombstones count too.
     """
-    paths = {file.path for file in files if file.file_id in rows}
-    related_ids = {
-        i for moves in _read_move_series(latest_build) for i in follow_moves(rows, moves)
-    }
-    versions = [file for file in files if file.path in paths or file.file_id in related_ids]
-    store = latest_build.index_store
-    if not (others := _select_all_rows([f for f in versions if f.file_id not in rows])):
+    store, series = latest_build.index_store, _read_move_series(latest_build)
+    ids_by_path = defaultdict(set)
+    for file in files:
+        ids_by_path[file.path].add(file.file_id)
+    origins = defaultdict(set)  # By file ID, the other files whose named rows it may have.
+    for file_id, path in {(file.file_id, file.path) for file in files if file.file_id in rows}:
+        related_ids = ids_by_path[path].union(*(follow_moves([file_id], m) for m in series))
+        for related_id in related_ids - {file_id}:
+            origins[related_id].add(file_id)
+    if not (others := _select_all_rows([file for file in files if file.file_id in origins])):
         return {}
-    digests = {
-        xxh3_128_intdigest(row.content)
-        for row in iterate_stored_rows(
-            store, manifests, _select_all_rows([file for file in versions if file.file_id in rows])
-        )
-        if row.row_index in rows[row.file_id]
-    }
+    ids_by_digest = defaultdict(set)
+    for row in iterate_stored_rows(store, manifests, _convert_to_ranges(rows)):
+        ids_by_digest[xxh3_128_intdigest(row.content)].add(row.file_id)
     recorded = read_tombstones(store)
     moved = defaultdict(set, {i: set(_list_values(recorded[i])) for i in others if i in recorded})
     for row in iterate_stored_rows(store, manifests, others):
-        if xxh3_128_intdigest(row.content) in digests:
+        if origins[row.file_id] & ids_by_digest.get(xxh3_128_intdigest(row.content), set()):
             moved[row.file_id].add(row.row_index)
     return moved
+
+
+def _convert_to_ranges(rows: _FileRows) -> dict[int, RowRanges]:
+    arrays = {file_id: np.array(sorted(indices)) for file_id, indices in rows.items()}
+    return {file_id: RowRanges(array, array + 1) for file_id, array in arrays.items()}
 
 
 def _check_no_published_sidecars(

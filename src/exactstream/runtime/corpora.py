@@ -7,10 +7,13 @@ from functools import cache, partial
 
 from exactstream.checkpoint.corpora import CorpusFiles, FindTable, JobExclusions
 from exactstream.checkpoint.exclusions import get_inactive_key
+from exactstream.checkpoint.names import get_file_table_name
 from exactstream.errors import ConfigurationError
 from exactstream.index import Index, describe_corpus_difference
+from exactstream.index.erased_rows import check_erased_rows
 from exactstream.index.exclusion_transfer import ExclusionTransfer
 from exactstream.index.exclusions import ExclusionRequest
+from exactstream.index.file_table import encode_file_table, read_file_table
 from exactstream.index.overlap import BuildFiles, find_shared_file
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.state import Exclusions, SourceSettings
@@ -27,15 +30,24 @@ def describe_corpora(
     for name, index in indexes.items():
         corpus = _Corpus(indexes, requests[name], read_files)
         corpora[name] = CorpusFiles(
-            index.encode_file_table,
+            partial(_encode_table_with_location, index),
             partial(describe_corpus_difference, index=index),
             corpus.find_shared_file,
             partial(pin_source, index),
             corpus.extend_exclusions,
             corpus.inherit_exclusions,
             corpus.list_edited_paths,
+            corpus.check_erased_rows,
+            index.fingerprint,
         )
     return corpora
+
+
+def _encode_table_with_location(index: Index) -> bytes:
+    """A later run that omits the source still needs the URLs of its files."""
+    table = read_file_table(index.index_store, index.fingerprint)
+    table.data_location = index.data_location
+    return encode_file_table(table)
 
 
 @dataclass
@@ -50,12 +62,20 @@ class _Corpus:
         self, source: SourceSettings, other: SourceSettings, find_table: FindTable
     ) -> str | None:
         if not (old := self._find_files(source, other.name, other.fingerprint, find_table)):
-            return None
+            raise ConfigurationError(
+                f"source {source.name!r} may repeat the consumed rows of source {other.name!r}, "
+                f"whose file table {get_file_table_name(other.fingerprint)} is missing from the "
+                "checkpoint location. Restore it, add that source with weight=0, or pass "
+                "Source(allow_repeated_rows=True)"
+            )
         new = self._read_files(self._get_build(source))
         return find_shared_file(old, other.subset, new, source.subset)
 
     def list_edited_paths(self, source: SourceSettings) -> list[str]:
         return self._get_build(source).edited_paths
+
+    def check_erased_rows(self, source: SourceSettings, exclusions: Exclusions | None) -> None:
+        check_erased_rows(self._get_build(source).exclude_rows(exclusions))
 
     def extend_exclusions(
         self, source: SourceSettings, exclusions: JobExclusions, find_table: FindTable
@@ -68,7 +88,6 @@ class _Corpus:
         }
         if request.row_ranges.row_count and self._has_earlier_row_ids(source, earlier, find_table):
             request = request._replace(row_ranges=RowRanges())
-        checksums = {h.checksum for entry in exclusions.values() for h in entry.compiled_lists}
         if earlier_paths := {path for entry in earlier.values() for path in entry.paths}:
             # An unchanged argument may name a file that this build no longer has.
             earlier_paths -= {file.path for file in self._read_files(index).files}
@@ -77,7 +96,7 @@ class _Corpus:
                 path for path in request.paths if path.removeprefix(prefix) not in earlier_paths
             ]
             request = request._replace(paths=tuple(paths))
-        return request.extend_exclusions(index, exclusions.get(source.name), checksums)
+        return request.extend_exclusions(index, exclusions.get(source.name), exclusions.values())
 
     def inherit_exclusions(
         self,

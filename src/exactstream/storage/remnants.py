@@ -1,17 +1,20 @@
 """The content that a store keeps outside its listing: incomplete uploads and earlier versions."""
 
 from collections.abc import Callable, Collection
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from exactstream.errors import StorageError
 from exactstream.storage.aws_profile import call_without_botocore_logs
 from exactstream.storage.base import Store
 from exactstream.storage.durable_file import TEMPORARY_PREFIX
 from exactstream.storage.remote import RemoteStore
-from exactstream.storage.urls import StoreUrl
+from exactstream.storage.retry import TransientError
 from exactstream.threads import map_requests
+
+_TRANSIENT_STATUS_CODES = (408, 429, 500, 502, 503, 504)
 
 
 class Remnants(NamedTuple):
@@ -33,14 +36,16 @@ def clean_remnants(store: Store, prefixes: Collection[str]) -> Remnants:
                 path.unlink(missing_ok=True)
     elif store.s3_settings:
         with closing(store.s3_settings.create_botocore_client()) as client:
-            _clean_s3_remnants(client, store.url, sorted(prefixes), remnants)
+            _clean_s3_remnants(client, store, sorted(prefixes), remnants)
     else:
         remnants.failures.add("they can be listed only on S3")
     return remnants
 
 
-def _clean_s3_remnants(client: Any, url: StoreUrl, prefixes: list[str], result: Remnants) -> None:
-    from botocore.exceptions import BotoCoreError, ClientError
+def _clean_s3_remnants(
+    client: Any, store: RemoteStore, prefixes: list[str], result: Remnants
+) -> None:
+    url = store.url
 
     def list_entries(operation: str, field: str, prefix: str) -> list[dict[str, Any]]:
         paginator = client.get_paginator(operation)
@@ -60,12 +65,34 @@ def _clean_s3_remnants(client: Any, url: StoreUrl, prefixes: list[str], result: 
 
     def run_request(request: Callable[[], None]) -> None:
         try:
-            call_without_botocore_logs(request).result()
-        except ClientError as error:  # Its message can quote a credential.
-            code = error.response["Error"]["Code"]
-            result.failures.add(f"{error.operation_name} failed with {code}")
-        except BotoCoreError as error:
-            result.failures.add(type(error).__name__)
+            _send_request(store, request)
+        except StorageError as error:
+            result.failures.add(str(error))
 
-    requests = [partial(f, prefix) for f in (record_versions, abort_uploads) for prefix in prefixes]
+    functions = [record_versions, abort_uploads]
+    with suppress(StorageError):  # The listing itself may be permitted.
+        read_versioning = partial(client.get_bucket_versioning, Bucket=url.bucket)
+        if prefixes and "Status" not in _send_request(store, read_versioning):
+            functions.remove(record_versions)  # Versioning was never enabled.
+    requests = [partial(function, prefix) for function in functions for prefix in prefixes]
     map_requests(run_request, requests, is_concurrent=True)
+
+
+def _send_request(store: RemoteStore, request: Callable[[], Any]) -> Any:
+    """Call botocore with the store's retries. Its messages can quote a credential."""
+    from botocore import exceptions
+
+    def send_once() -> Any:
+        try:
+            return call_without_botocore_logs(request).result()
+        except exceptions.ClientError as error:
+            cause = f"{error.operation_name} failed with {error.response['Error']['Code']}"
+            status = error.response["ResponseMetadata"]["HTTPStatusCode"]
+            is_transient = status in _TRANSIENT_STATUS_CODES
+        except exceptions.BotoCoreError as error:
+            cause = type(error).__name__
+            is_network = isinstance(error, exceptions.ConnectionError | exceptions.HTTPClientError)
+            is_transient = is_network and not isinstance(error, exceptions.SSLError)
+        raise (TransientError if is_transient else StorageError)(cause)
+
+    return store._run_with_retries("list", "", send_once)

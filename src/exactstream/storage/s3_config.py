@@ -2,6 +2,7 @@
 
 import os
 import re
+import ssl
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, cast
 
@@ -104,10 +105,12 @@ class S3Settings:
             endpoint, style = endpoint.replace(f"://{self._bucket}.", "://", 1), "virtual"
         profile_name = self._profile.name if self._profile.exists else None
         session = create_botocore_session(profile_name, str(self.config.get("region", "")))
+        system_paths = ssl.get_default_verify_paths()  # obstore trusts these, unlike botocore.
+        ca_path = os.path.expanduser(str(self._ca_bundle)) or system_paths.cafile
         return session.create_client(
             "s3",
             endpoint_url=endpoint or None,
-            verify=os.path.expanduser(str(self._ca_bundle)) or None,
+            verify=ca_path or system_paths.capath,
             aws_access_key_id=keys.get("access_key_id"),
             aws_secret_access_key=keys.get("secret_access_key"),
             aws_session_token=keys.get("token") or keys.get("session_token"),

@@ -2,7 +2,8 @@
 
 python -m tests.promises.rebuilds START_SEED STOP_SEED
 
-Every fifth seed reads its files from an HTTP server without ETags.
+Every fifth seed reads its files from an HTTP server without ETags. Every fourth also moves too few
+rows for a build to find them, and confirms no deletion.
 """
 
 import sys
@@ -10,5 +11,10 @@ import sys
 from tests.promises.rebuilds.job import check_job
 from tests.promises.seeds import run_seeds
 
+
+def check_seed(seed, directory):
+    return check_job(seed, directory, has_hidden_moves=seed % 4 == 0)
+
+
 if __name__ == "__main__":
-    sys.exit(run_seeds(check_job, __doc__))
+    sys.exit(run_seeds(check_seed, __doc__))

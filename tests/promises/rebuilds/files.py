@@ -123,6 +123,14 @@ class ChangingCorpus:
                 self.files.append(file._replace(keys=part, may_be_refused=is_edited))
         return name
 
+    def move_few_rows(self):
+        """Delete a file, and move its rows at some stride among the new rows of another."""
+        generator = self.generator
+        keys = self.files.pop(generator.randrange(len(self.files))).keys
+        keys = keys[generator.randrange(len(keys)) :: generator.randint(2, 200)] + self.draw_keys()
+        self.files.append(File(self.draw_path(), tuple(generator.sample(keys, len(keys))), True))
+        return "move_few_rows"
+
     def revert_files(self):
         self.files, self.omitted_files = map(list, self.generator.choice(self.earlier_states))
         return "revert"

@@ -9,12 +9,16 @@ import exactstream
 from exactstream.errors import ConfigurationError
 from tests.promises import corpus
 from tests.promises.rebuilds.files import ChangingCorpus, get_key, serve_directory
+from tests.support.rebuilds import build_and_confirm
 
 SUBSETS = ((0, 0.5), (0.5, 1))
 
 
 class Job:
-    def __init__(self, seed, directory, url):
+    """Confirms every deletion, unless it `has_hidden_moves`, which a build's samples can miss."""
+
+    def __init__(self, seed, directory, url, has_hidden_moves=False):
+        self.has_hidden_moves = has_hidden_moves
         self.generator, self.directory, self.counts = random.Random(seed), directory, Counter()
         self.corpus = ChangingCorpus(self.generator, directory / "data")
         self.data_location = url if seed % 5 == 0 else directory / "data"
@@ -51,7 +55,8 @@ class Job:
             options["columns"] = choose([None, ["text"]])
         print(options, [(f.path, f.keys[0], len(f.keys)) for f in sorted(self.corpus.files)])
         options["paths"] = [file.path for file in self.corpus.files]
-        summary = exactstream.build_index(self.data_location, self.index_location, **options)
+        build = exactstream.build_index if self.has_hidden_moves else build_and_confirm
+        summary = build(self.data_location, self.index_location, **options)
         self.fingerprint = summary.fingerprint
         self.counts["builds"] += 1
 
@@ -144,6 +149,7 @@ class Job:
         data, old_files = self.corpus, set(self.corpus.files)
         changes = [data.change_file] * 8 + [data.move_rows] * 3 + [data.revert_files]
         names = [self.generator.choice(changes)() for _ in range(self.generator.randint(1, 3))]
+        names += [data.move_few_rows()] if self.has_hidden_moves else []
         print(names)
         self.counts.update(names)
         changed_files = set(data.files) - old_files
@@ -152,9 +158,9 @@ class Job:
             self.refusable_keys.update(*(file.keys for file in changed_files))
 
 
-def check_job(seed, directory, build_count=6):
+def check_job(seed, directory, build_count=6, has_hidden_moves=False):
     with serve_directory(directory / "data") as url:
-        job = Job(seed, directory, url)
+        job = Job(seed, directory, url, has_hidden_moves)
         for _ in range(build_count):
             job.build_index()
             job.check_subsets()
