@@ -1,10 +1,11 @@
-"""A `TransformFactory` is called once, by the process that runs the transform."""
+"""A `TransformFactory` is called once by each thread that runs the transform."""
 
 import os
 import pickle
 import subprocess
 import sys
 import threading
+import time
 
 import pytest
 
@@ -36,13 +37,25 @@ def read_process_ids(directory):
 
 
 @pytest.mark.parametrize(
-    "options", [{}, {"thread_count": 3}, {"process_count": 0}, {"process_count": 2}], ids=str
+    "options", [{}, {"thread_count": 1}, {"process_count": 0}, {"process_count": 2}], ids=str
 )
 def test_each_process_that_runs_it_calls_the_factory_once(arguments, factory, tmp_path, options):
     assert read_rows(arguments, factory, **options) == {i: i % 7 for i in GOOD_IDS}
     process_ids = read_process_ids(tmp_path)
     assert len(set(process_ids)) == len(process_ids) == (options.get("process_count") or 1)
     assert (os.getpid() in process_ids) == (options == {"process_count": 0})
+
+
+def test_each_thread_of_a_pool_calls_the_factory_once(arguments, tmp_path):
+    def create_thread_transform():
+        create_transform(tmp_path / "factory.log", modulus=7)
+        thread_id = threading.get_ident()
+        return lambda _: time.sleep(0.001) or (thread_id, threading.get_ident())
+
+    rows = read_rows(arguments, TransformFactory(create_thread_transform), thread_count=3)
+    assert all(creator_id == caller_id for creator_id, caller_id in rows.values())
+    assert len(set(rows.values())) == len(read_process_ids(tmp_path)) == 3
+    assert len(set(read_process_ids(tmp_path)) - {os.getpid()}) == 1
 
 
 def test_a_factory_supports_batches_and_contexts(arguments):

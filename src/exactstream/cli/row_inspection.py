@@ -5,6 +5,7 @@ from typing import Any
 
 from exactstream.cli.output import print_table
 from exactstream.errors import ExactStreamError, TransformError, format_message
+from exactstream.formats.images import load_images
 from exactstream.index import Index
 from exactstream.transform.caller import RowContext, TransformTask
 from exactstream.transform.executor import TransformPool
@@ -40,7 +41,10 @@ def inspect_row(index: Index, context: RowContext, pool: TransformPool | None) -
     row_id = context.row_id
     result = InspectedRow(row_id, *index.locate_row(row_id))
     try:
-        result.row = index.read_row(row_id)
+        row = index.read_row(row_id)
+        if pool is None:
+            load_images(row)
+        result.row = row
     except ExactStreamError:
         raise
     except ValueError as error:

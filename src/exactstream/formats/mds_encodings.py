@@ -3,17 +3,16 @@
 The exception is `pkl`, whose values stay bytes: unpickling would run code from the data.
 """
 
-import io
 import struct
 from collections.abc import Callable
 from decimal import Decimal
 from functools import cache, partial
-from importlib import import_module
 from itertools import accumulate, pairwise
 from typing import Any
 
 import numpy as np
 
+from exactstream.formats.images import import_pillow, open_image
 from exactstream.formats.json_rows import decode_line
 
 DecodeValue = Callable[[bytes], Any]
@@ -64,30 +63,12 @@ def _decode_json(data: bytes) -> Any:
     return value
 
 
-def _import_pillow() -> Any:
-    try:
-        return import_module("PIL.Image")
-    except ImportError as error:
-        error.add_note("MDS image columns need Pillow. Install it, or omit them from columns")
-        raise
-
-
 def _decode_raw_image(data: bytes) -> Any:
     width, height, mode_size = struct.unpack_from("<3I", data)
     mode, pixels = data[12 : 12 + mode_size].decode(), data[12 + mode_size :]
     if width * height > 8 * len(pixels):
         raise ValueError(f"{len(pixels)} bytes cannot hold an image of {width} x {height} pixels")
-    return _import_pillow().frombytes(mode, (width, height), pixels)
-
-
-def _decode_image_file(data: bytes) -> Any:
-    pillow = _import_pillow()
-    try:
-        return pillow.open(io.BytesIO(data))
-    except (OSError, pillow.DecompressionBombError) as error:
-        if getattr(error, "errno", None):  # A fault of this host, not of the data.
-            raise
-        raise ValueError(f"the value is not a valid image: {type(error).__name__}") from None
+    return import_pillow().frombytes(mode, (width, height), pixels)
 
 
 def _decode_list(decode_item: DecodeValue, count_offset: int, data: bytes) -> list[Any]:
@@ -107,12 +88,12 @@ _DECODERS: dict[str, DecodeValue] = {
     "str_decimal": lambda data: Decimal(data.decode()),
     "json": _decode_json,
     "pil": _decode_raw_image,
-    "jpeg": _decode_image_file,
-    "png": _decode_image_file,
+    "jpeg": open_image,
+    "png": open_image,
     "list[pil]": partial(_decode_list, _decode_raw_image, 4),
-    "list[jpeg]": partial(_decode_list, _decode_image_file, 4),
-    "list[png]": partial(_decode_list, _decode_image_file, 4),
-    "jpeg_array": partial(_decode_list, _decode_image_file, 0),
-    "jpegarray": partial(_decode_list, _decode_image_file, 0),
+    "list[jpeg]": partial(_decode_list, open_image, 4),
+    "list[png]": partial(_decode_list, open_image, 4),
+    "jpeg_array": partial(_decode_list, open_image, 0),
+    "jpegarray": partial(_decode_list, open_image, 0),
     **{name: partial(_decode_scalar, dtype) for name, dtype in _DTYPES_BY_NAME.items()},
 }

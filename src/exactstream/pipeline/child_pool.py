@@ -2,7 +2,6 @@
 
 import logging
 import threading
-from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import Future, InvalidStateError
 from contextlib import suppress
@@ -12,7 +11,6 @@ from functools import partial
 from exactstream.errors import TransformError, describe_error
 from exactstream.ipc.rpc import Link
 from exactstream.options import TransformOptions
-from exactstream.threads import DaemonThreadPool
 from exactstream.transform.call_monitor import CallTable
 from exactstream.transform.caller import TransformCaller, TransformResult, TransformTask
 from exactstream.transform.consistency_check import (
@@ -25,7 +23,6 @@ from exactstream.transform.executor import TransformPool
 from exactstream.transform.failures import FILTERED, Failure, FailureKind
 from exactstream.transform.results import load_transform
 
-_MIN_LOAD_TIMEOUT_SECONDS = 300.0
 _REPLICA_DIFFERENCE_MESSAGE = (
     "the transform gives different results on the replicas of this rank. Run the same transform on "
     "each, and derive random values from RowContext.seed"
@@ -66,7 +63,7 @@ class ChildPool(TransformPool):
     """The pool of the pipeline process. It loads the transform in the background at once.
 
     If the transform cannot be unpickled, or `check_sample` finds a difference, all tasks go to the
-    trainers. Both are known before the first row of a step is transformed.
+    trainers. A difference in a row that joins the sample after the first task raises instead.
 
     Args:
         list_trainers: Returns the link to each connected trainer.
@@ -85,12 +82,14 @@ class ChildPool(TransformPool):
         self.needs_samples = has_plain_callable
         self._list_trainers = list_trainers
         self._trainer_calls: set[_TrainerCall] = set()  # Those without a reply.
-        self._uses_trainers = False
+        self._uses_trainers = self._has_used_copy = False
         self._lock = threading.Lock()
-        self._cause_counts: Counter[str] = Counter()
         self._copy_only_causes: set[str] = set()
         load = partial(self._load_caller, pickled_caller)
-        self._loaded_caller = DaemonThreadPool(None, "load").submit_task(load)
+        self._loaded_caller = self._threads.submit_task(load)
+
+    def wait_until_loaded(self) -> None:
+        self._wait_for_caller()
 
     def check_sample(self, source_name: str, create_task: Callable[[], TransformTask]) -> None:
         if (caller := self._wait_for_caller()) is None:
@@ -108,23 +107,21 @@ class ChildPool(TransformPool):
     def check_failure(
         self, source_name: str, create_task: Callable[[], TransformTask], failure: Failure
     ) -> TransformResult | None:
-        """Have the trainer confirm the 1st, 2nd, 4th, ... failure of each cause.
+        """Have the trainer confirm each failure of a plain callable.
 
         A process-wide setting that the sample does not exercise, such as Pillow's limit of image
-        sizes, can make a row fail only here. All rows with such a cause go to the trainer.
+        sizes, can make a row fail only here. If only some failures were confirmed, the bad rows
+        would depend on the worker count.
         """
         if (caller := self._wait_for_caller()) is None:
             return None
         has_plain_filter, has_plain_transform = caller.find_plain_callables(source_name)
         if not (has_plain_filter if failure.is_in_filter else has_plain_transform):
             return None
-        self._cause_counts[cause := failure.cause] += 1
-        if self._cause_counts[cause].bit_count() > 1 and cause not in self._copy_only_causes:
-            return None
         if (result := self._run_in_trainers(create_task()))[1].get(0, FILTERED) != FILTERED:
             return None
-        if cause not in self._copy_only_causes:
-            self._copy_only_causes.add(cause)
+        if failure.cause not in self._copy_only_causes:
+            self._copy_only_causes.add(failure.cause)
             logger.warning(
                 "Rows that fail only in a child process (%s: %r) are transformed again in the "
                 "training process. %s",
@@ -140,25 +137,18 @@ class ChildPool(TransformPool):
             self._send_call(call, link)
 
     def _load_caller(self, pickled_caller: bytes) -> TransformCaller:
-        caller = load_transform(pickled_caller)
+        with self._record_task():
+            caller = load_transform(pickled_caller)
         if not self.caller:  # With a process pool, this process needs only the results' classes.
-            caller.call_factories()
             self.caller = caller
+            self._load_in_this_thread()
         return caller
 
     def _wait_for_caller(self) -> TransformCaller | None:
         """Return None if the trainers run the transform."""
         if self._uses_trainers:
             return None
-        timeout_seconds = max(self.options.timeout_seconds, _MIN_LOAD_TIMEOUT_SECONDS)
-        try:
-            error = self._loaded_caller.exception(timeout_seconds)
-        except TimeoutError:
-            raise TransformError(
-                f"unpickling or creating the transform takes over {timeout_seconds:g} s. If that "
-                "is expected, raise TransformOptions.timeout_seconds"
-            ) from None
-        if isinstance(error, TransformError | None):
+        if isinstance(error := self._loaded_caller.exception(), TransformError | None):
             return self._loaded_caller.result()
         self._select_trainers(f"a child process cannot unpickle it ({describe_error(error)})")
         return None
@@ -169,14 +159,20 @@ class ChildPool(TransformPool):
                 f"the transform cannot run with {process_count=}, because {problem}. {_REMEDY}"
             )
         with self._lock:
+            if self._has_used_copy:
+                raise TransformError(
+                    f"the transform's results may be wrong, because {problem}. {_REMEDY}"
+                )
             was_selected, self._uses_trainers = self._uses_trainers, True
         if not was_selected:
             log_fallback(problem)
 
     def _run_in_this_thread(self, task: TransformTask) -> TransformResult:
-        if self._wait_for_caller() is None:
-            return self._run_in_trainers(task)
-        return super()._run_in_this_thread(task)
+        self._wait_for_caller()
+        with self._lock:
+            uses_copy = not self._uses_trainers
+            self._has_used_copy |= uses_copy and not task.is_unbatched  # Samples are unbatched.
+        return super()._run_in_this_thread(task) if uses_copy else self._run_in_trainers(task)
 
     def _run_in_trainers(self, task: TransformTask, *, is_sample: bool = False) -> TransformResult:
         indices = set(range(len(task.rows)) if is_sample else ())

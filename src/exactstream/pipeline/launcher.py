@@ -80,9 +80,12 @@ class PipelineLauncher:
         elif process_count:
             self.pool = TransformPool(self._pickled_caller, options.transform)
         else:
-            local_caller = isolate_tokenizers(caller)
-            local_caller.call_factories()
-            self.pool = TransformPool(local_caller, options.transform)
+            self.pool = TransformPool(isolate_tokenizers(caller), options.transform)
+            try:
+                self.pool.call_factories()
+            except BaseException:
+                self.close()
+                raise
 
     def start_pipeline(
         self,

@@ -10,7 +10,8 @@ from typing import Any
 
 import numpy as np
 
-from exactstream.formats.row_table import CODEC, create_object_array
+from exactstream.formats.images import has_decoded_images, load_images
+from exactstream.formats.row_table import CODEC, create_object_array, map_values
 from exactstream.formats.token_blocks import TokenLayout, locate_tokens, remove_separator
 from exactstream.index import Index
 from exactstream.order.buffers import SkippedRows
@@ -89,6 +90,10 @@ class RowProcessor:
             source = state.phase.sources[i].settings
             has_function = pool and (source.has_filter or source.has_transform)
             self._packs_stored_tokens[i] = index.has_token_rows and not has_function
+        plain_names = {
+            s.name for s in settings.sources if not (s.has_transform or settings.packing)
+        }
+        self._delivers_decoded_rows = np.array([name in plain_names for name in names])
         self._separator = settings.packing.separator_token_id if settings.packing else None
         self._has_filters = any(source.has_filter for source in settings.sources)
         self._unfiltered_sources = {s.name for s in settings.sources if not s.has_filter}
@@ -116,7 +121,9 @@ class RowProcessor:
 
     def start_task(self, task: RowTask, notify: Callable[[Any], None] | None = None) -> None:
         """Decode the rows, and transform them or submit them to the pool, which calls `notify`."""
-        start_time, pool = time.monotonic(), self._pool
+        if pool := self._pool:
+            pool.wait_until_loaded()  # A factory can change how images are decoded.
+        start_time = time.monotonic()
         started, rows = self._decode_rows(task)
         if pool is None or not rows:
             started.results.append((rows, {}))
@@ -157,6 +164,10 @@ class RowProcessor:
             offsets = (order := task.list_delivery_order())[is_decoded[order]]
         started = _StartedTask(task, offsets, stored_tokens=stored_tokens)
         rows, errors = task.rows.take_rows(offsets).decode_rows()
+        if has_decoded_images():
+            indices = np.flatnonzero(self._delivers_decoded_rows[task.source_indices[offsets]])
+            _, image_errors = map_values(load_images, (rows[index] or {} for index in indices))
+            errors |= {indices.item(index): error for index, error in image_errors.items()}
         if errors:
             started.decode_errors = {offsets.item(index): error for index, error in errors.items()}
             started.offsets = np.delete(offsets, list(errors))

@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from exactstream.formats.images import pickle_rows
 from exactstream.formats.value_encoding import decode_value, encode_value
 from exactstream.index import Block, Index
 
@@ -25,7 +26,7 @@ class SourceRow:
         self._index = index
         self._pickled_row = b""
         with suppress(RecursionError):  # `copy_row` then decodes the row again.
-            self._pickled_row = pickle.dumps(row, protocol=5)
+            self._pickled_row = pickle_rows(row)
 
     @property
     def byte_count(self) -> int:

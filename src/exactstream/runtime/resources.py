@@ -2,12 +2,10 @@
 
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack
-from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
 
-from exactstream.batch import collate_step
 from exactstream.checkpoint.exclusions import extend_exclusions
 from exactstream.coordination.transport.network import start_coordinator_process
 from exactstream.index.exclusions import ExclusionRequest
@@ -20,7 +18,7 @@ from exactstream.pipeline.settings import PipelineSettings
 from exactstream.runtime import configuration
 from exactstream.runtime.corpora import describe_corpora
 from exactstream.storage import Location, open_store
-from exactstream.transform.isolation import copy_tokenizers
+from exactstream.transform.isolation import isolate_collate
 from exactstream.validation import check_integer
 
 
@@ -99,7 +97,7 @@ class LoaderResources:
                 caller is not None,
                 options.lists_as_numpy,
             )
-            self.collate_step = partial(collate_step, copy_tokenizers(collate)) if collate else None
+            self.collate_step = isolate_collate(collate) if collate else None
             self.close = cleanup.pop_all().close
 
     def take_coordinator_process(self) -> ChildProcess | None:

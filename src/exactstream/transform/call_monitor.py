@@ -17,12 +17,13 @@ from exactstream.ipc.shared_memory import SharedMemory
 from exactstream.options import TransformOptions
 from exactstream.reading.source_rows import describe_row
 from exactstream.threads import DaemonThreadPool
-from exactstream.transform.caller import RowKeys
+from exactstream.transform.caller import LOADING_INDEX, RowKeys
 
 _RECORD_BYTES = 1 << 20  # For 16 bytes per row of a task. Only written pages take memory.
 _HEADER_BYTES = 32
 _ROW_INDEX, _TASK_NUMBER, _KEY_BYTES, _TOTAL_NANOSECONDS = range(4)
 _SLOW_CALL_SECONDS = 1.0
+_MIN_LOAD_TIMEOUT_SECONDS = 300.0
 
 logger = logging.getLogger(__name__)
 
@@ -41,7 +42,8 @@ class CallRecord:
     """The current call of one thread, which alone calls `start_task` and `finish_task`.
 
     Attributes:
-        progress: `progress[0]` is the index of the task's row that is being transformed.
+        progress: `progress[0]` is the index of the task's row that is being transformed, or
+            `LOADING_INDEX`.
     """
 
     def __init__(self, memory: SharedMemory, offset: int) -> None:
@@ -54,13 +56,14 @@ class CallRecord:
         data = pickle.dumps(keys, protocol=5)[: len(self._keys)]
         self._keys[: len(data)] = data
         self._task_count += 1
-        self.progress[_ROW_INDEX], self.progress[_KEY_BYTES] = 0, len(data)
+        self.progress[_ROW_INDEX], self.progress[_KEY_BYTES] = LOADING_INDEX, len(data)
         self.progress[_TASK_NUMBER] = self._task_count
         self._start_time = time.monotonic_ns()
 
     def finish_task(self) -> None:
         self.progress[_TASK_NUMBER] = 0
-        self.progress[_TOTAL_NANOSECONDS] += time.monotonic_ns() - self._start_time
+        if self.progress[_ROW_INDEX] != LOADING_INDEX:
+            self.progress[_TOTAL_NANOSECONDS] += time.monotonic_ns() - self._start_time
 
     def close(self) -> None:
         """Replace the shared memory with a private copy of the counters."""
@@ -111,6 +114,7 @@ class CallMonitor:
         self.table = table
         self.slow_call_count = 0
         self._options = options
+        self._load_timeout_seconds = max(options.timeout_seconds, _MIN_LOAD_TIMEOUT_SECONDS)
         self._indexes = indexes
         self._fail_run = fail_run
         self._first_seen: dict[CallRecord, tuple[tuple[int, int], float]] = {}
@@ -125,6 +129,9 @@ class CallMonitor:
             seen_call, start_time = self._first_seen.get(record, (None, now))
             if call != seen_call:
                 self._first_seen[record] = (call, now)
+            elif call[1] == LOADING_INDEX:
+                if self._check_time <= start_time + self._load_timeout_seconds < now:
+                    self._threads.submit_task(self._report_load_timeout)
             elif self._check_time <= start_time + self._options.timeout_seconds < now:
                 self._threads.submit_task(partial(self._report_timeout, self._capture_call(record)))
             elif self._check_time <= start_time + _SLOW_CALL_SECONDS < now:
@@ -135,7 +142,7 @@ class CallMonitor:
 
     def describe_calls(self) -> str:
         """Return the rows of all unfinished calls, or an empty string. This can block on a read."""
-        records = [record for record in self.table.records if record.get_call()]
+        records = [r for r in self.table.records if r.get_call() and r.progress[_ROW_INDEX] >= 0]
         return " or ".join(self._capture_call(record)() for record in records)
 
     def _capture_call(self, record: CallRecord) -> Callable[[], str]:
@@ -148,6 +155,14 @@ class CallMonitor:
         limit = f"timeout_seconds={self._options.timeout_seconds:g}"
         self._fail_run(
             TransformError(f"the transform did not return within {limit}, at {describe_rows()}")
+        )
+
+    def _report_load_timeout(self) -> None:
+        self._fail_run(
+            TransformError(
+                f"unpickling or creating the transform takes over {self._load_timeout_seconds:g} "
+                "s. If that is expected, raise TransformOptions.timeout_seconds"
+            )
         )
 
     def _log_call(self, describe_rows: Callable[[], str]) -> None:

@@ -1,10 +1,14 @@
 """Calls the user's transform. This also runs in child processes."""
 
+import pickle
+import sys
+import traceback
 from collections.abc import Callable, Collection, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple
 
 from exactstream.errors import TransformError
+from exactstream.formats.images import pickle_rows
 from exactstream.transform.factory import TransformFactory
 from exactstream.transform.failures import (
     FILTERED,
@@ -13,8 +17,14 @@ from exactstream.transform.failures import (
     classify_error,
     format_traceback,
 )
+from exactstream.transform.result_copies import copy_result
+from exactstream.transform.tokenizer_locks import install_tokenizer_locks
 
+LOADING_INDEX = -1  # The row index in `progress` while the transform is unpickled or created.
 _MAX_TRACEBACK_COUNT = 256
+# The frames up to `transform_rows` in every thread and process. It decides which rows reach the
+# recursion limit, so a change would give stored jobs other bad rows.
+_STACK_DEPTH = 11
 
 
 class RowContext(NamedTuple):
@@ -61,6 +71,13 @@ class TransformTask(NamedTuple):
     is_filter_only: bool = False  # Whether the rows that a filter keeps get the result None.
     unfiltered_sources: Collection[str] = ()  # Their filters are not applied.
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _load_task, (pickle_rows(tuple(self)),)
+
+
+def _load_task(data: bytes) -> TransformTask:
+    return TransformTask(*pickle.loads(data))
+
 
 class _Call(NamedTuple):
     """The arguments of `transform_rows`, and its result so far."""
@@ -75,7 +92,10 @@ class _Call(NamedTuple):
 
 @dataclass
 class TransformCaller:
-    """Calls `function`, or a source's own filter and transform. None keeps the row as is."""
+    """Calls `function`, or a source's own filter and transform. None keeps the row as is.
+
+    One thread uses a caller, because a factory's settings and clients can be bound to its thread.
+    """
 
     function: RowFunction | None
     batch_size: int | None
@@ -96,13 +116,19 @@ class TransformCaller:
         predicate, function = self._get_functions(source_name)
         return is_plain_callable(predicate), is_plain_callable(function)
 
-    def call_factories(self) -> None:
+    def copy_for_thread(self) -> "TransformCaller":
+        """Return a caller that creates its own functions from the factories."""
+        return replace(self, _created_functions={})
+
+    def call_factories(self, progress: memoryview) -> None:
         """Create all functions now. Otherwise the first row that needs one creates it."""
         for function in self.list_functions():
-            self._resolve_function(function)
+            self._resolve_function(function, progress)
 
     def transform_rows(self, task: TransformTask, progress: memoryview) -> TransformResult:
         """Return a value per row, and the failures by index. `progress[0]` is the current index."""
+        if sum(1 for _ in traceback.walk_stack(sys._getframe())) < _STACK_DEPTH:
+            return self.transform_rows(task, progress)
         rows = task.rows
         call = _Call(rows, task.contexts, task.is_unbatched, progress, [None] * len(rows), {})
         if not self.source_functions:
@@ -113,7 +139,8 @@ class TransformCaller:
             predicate, function = self._get_functions(source_name)
             indices: Sequence[int] = range(start, start := start + row_count)
             if predicate is not None and source_name not in task.unfiltered_sources:
-                indices = self._call_filter(self._resolve_function(predicate), call, indices)
+                predicate = self._resolve_function(predicate, progress)
+                indices = self._call_filter(predicate, call, indices)
             if not task.is_filter_only:
                 self._call_transform(function, call, indices)
         return call.values, call.failures
@@ -122,10 +149,11 @@ class TransformCaller:
         predicate, function = self.source_functions.get(source_name, (None, None))
         return predicate, self.function if function is None else function
 
-    def _resolve_function(self, function: RowFunction) -> RowFunction:
+    def _resolve_function(self, function: RowFunction, progress: memoryview) -> RowFunction:
         if not isinstance(function, TransformFactory):
             return function
         if function not in self._created_functions:
+            progress[0] = LOADING_INDEX
             self._created_functions[function] = function.create_transform()
         return self._created_functions[function]
 
@@ -137,6 +165,7 @@ class TransformCaller:
         kept_indices = []
         for index in indices:
             progress[0] = index
+            install_tokenizer_locks()
             try:
                 if predicate(rows[index]):
                     kept_indices.append(index)
@@ -150,15 +179,17 @@ class TransformCaller:
         self, function: RowFunction | None, call: _Call, indices: Sequence[int]
     ) -> None:
         rows, contexts, is_unbatched, progress, values, failures = call
+        convert_result = self.convert_result or (None if function is None else copy_result)
         if function is None:
             function = _get_token_ids if self.convert_result else _get_row
         elif self.batch_size:
             size = 1 if is_unbatched else self.batch_size
-            self._call_batches(self._resolve_function(function), call, indices, size)
+            self._call_batches(self._resolve_function(function, progress), call, indices, size)
             return
-        function, convert_result = self._resolve_function(function), self.convert_result
+        function = self._resolve_function(function, progress)
         for index in indices:
             progress[0], row = index, rows[index]
+            install_tokenizer_locks()
             try:
                 value = function(row, contexts[index]) if contexts else function(row)
                 # The conversion copies, and must precede a call that could reuse the same array.
@@ -173,6 +204,7 @@ class TransformCaller:
         columns = [rows, contexts] if contexts else [rows]
         for batch in (indices[start : start + size] for start in range(0, len(indices), size)):
             progress[0] = batch[0]
+            install_tokenizer_locks()
             try:
                 results = function(*(list(map(column.__getitem__, batch)) for column in columns))
             except BaseException as error:
@@ -185,7 +217,7 @@ class TransformCaller:
             _check_results(results, len(batch))
             for index, value in zip(batch, results, strict=False):
                 try:
-                    values[index] = self.convert_result(value) if self.convert_result else value
+                    values[index] = (self.convert_result or copy_result)(value)
                 except Exception as error:
                     failures[index] = self._describe_error(error)
 

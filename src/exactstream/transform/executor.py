@@ -1,8 +1,9 @@
 """Runs transform tasks in the calling thread, in a thread pool or in child processes."""
 
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
+from contextlib import contextmanager
 from functools import partial
 
 from exactstream.errors import TransformError
@@ -10,11 +11,14 @@ from exactstream.options import TransformOptions
 from exactstream.threads import DaemonThreadPool
 from exactstream.transform.call_monitor import CallRecord, CallTable
 from exactstream.transform.caller import (
+    LOADING_INDEX,
+    RowKeys,
     TransformCaller,
     TransformResult,
     TransformTask,
 )
 from exactstream.transform.failures import Failure
+from exactstream.transform.isolation import isolate_tokenizers
 from exactstream.transform.pool_process import TransformProcess
 
 
@@ -26,7 +30,7 @@ class TransformPool:
         calls: The table to use instead of a new one.
 
     Attributes:
-        size: The number of tasks that can run at once. With 0, `run_task` uses the calling thread.
+        size: The number of tasks that can run at once. With 0, callers wait for each task.
         needs_samples: Whether the first step must wait for `check_sample` of every source.
     """
 
@@ -41,16 +45,24 @@ class TransformPool:
         self.size = options.pool_size
         self.needs_samples = False
         self.calls = calls or CallTable(options)
-        self._threads = DaemonThreadPool(self.size, "transform")
+        self._threads = DaemonThreadPool(max(1, self.size), "transform")
         self._unused_records = iter(self.calls.records)
         self._thread_records: dict[int, CallRecord] = {}
         self._processes: dict[CallRecord, TransformProcess] = {}
+        self._thread_callers: dict[CallRecord, TransformCaller] = {}
+
+    def call_factories(self) -> None:
+        """Create the first thread's functions now, and not when a row needs them."""
+        self._threads.submit_task(self._load_in_this_thread).result()
+
+    def wait_until_loaded(self) -> None:
+        """A pool that loads the transform in the background waits for that here."""
 
     def submit_task(self, task: TransformTask) -> Future[TransformResult]:
         return self._threads.submit_task(partial(self._run_in_this_thread, task))
 
     def run_task(self, task: TransformTask) -> TransformResult:
-        return self.submit_task(task).result() if self.size else self._run_in_this_thread(task)
+        return self.submit_task(task).result()
 
     def check_sample(self, source_name: str, create_task: Callable[[], TransformTask]) -> None:
         """A pool that runs a copy of the transform compares it with the original here."""
@@ -66,22 +78,40 @@ class TransformPool:
             process.close()
         self.calls.close()
 
-    def _run_in_this_thread(self, task: TransformTask) -> TransformResult:
-        thread_id = threading.get_ident() if self.size else 0
-        if (record := self._thread_records.get(thread_id)) is None:
-            record = self._thread_records[thread_id] = next(self._unused_records)
-            if isinstance(self.caller, bytes):
-                process = TransformProcess(self.caller, self.calls.memory, record.offset)
-                self._processes[record] = process
-        record.start_task(task.row_keys)
+    @contextmanager
+    def _record_task(self, row_keys: RowKeys | None = None) -> Iterator[CallRecord]:
+        if (record := self._thread_records.get(threading.get_ident())) is None:
+            record = self._thread_records[threading.get_ident()] = next(self._unused_records)
+        record.start_task(row_keys)
         try:
-            if isinstance(self.caller, bytes):
-                return self._processes[record].transform_rows(task)
-            return self.caller.transform_rows(task, record.progress)
-        except TransformError as error:
-            call_size = 1 if task.is_unbatched else self.options.batch_size or 1
-            row_indices = range(record.progress[0], len(task.rows))[:call_size]
-            rows = " or ".join(map(task.describe_row, row_indices))
-            raise TransformError(f"{error}, at {rows}") from None
+            yield record
         finally:
             record.finish_task()
+
+    def _get_thread_caller(self, record: CallRecord) -> TransformCaller:
+        if record not in self._thread_callers:
+            assert isinstance(self.caller, TransformCaller)
+            caller = isolate_tokenizers(self.caller) if self.size > 1 else self.caller
+            self._thread_callers[record] = caller.copy_for_thread()
+        return self._thread_callers[record]
+
+    def _load_in_this_thread(self) -> None:
+        with self._record_task() as record:
+            self._get_thread_caller(record).call_factories(record.progress)
+
+    def _run_in_this_thread(self, task: TransformTask) -> TransformResult:
+        with self._record_task(task.row_keys) as record:
+            try:
+                if not isinstance(self.caller, bytes):
+                    return self._get_thread_caller(record).transform_rows(task, record.progress)
+                if record not in self._processes:
+                    process = TransformProcess(self.caller, self.calls.memory, record.offset)
+                    self._processes[record] = process
+                return self._processes[record].transform_rows(task)
+            except TransformError as error:
+                if record.progress[0] == LOADING_INDEX:
+                    raise
+                call_size = 1 if task.is_unbatched else self.options.batch_size or 1
+                row_indices = range(record.progress[0], len(task.rows))[:call_size]
+                rows = " or ".join(map(task.describe_row, row_indices))
+                raise TransformError(f"{error}, at {rows}") from None

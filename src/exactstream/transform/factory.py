@@ -11,7 +11,7 @@ from exactstream.transform.failures import format_traceback
 class TransformFactory:
     """Stands for the transform or filter that `function(*arguments, **keywords)` returns.
 
-    Each process that runs the transform calls `function` once, before its first row, even if
+    Each thread that runs the transform calls `function` once, before its first row, even if
     several sources share the factory. Only the arguments are copied from the trainer, so the
     transform may hold a tokenizer, a client or a lock. The process imports `function` by name; one
     of `__main__`, a lambda or a nested function is copied with the variables that it uses.

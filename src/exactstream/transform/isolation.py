@@ -4,33 +4,34 @@ Each call of such a tokenizer stores its truncation and padding settings in the 
 encodes, so a call from the training thread can change the transform's result.
 
 Only the objects on a path from the transform to a tokenizer are copied, shallowly. All others, such
-as locks, files and lists of statistics, stay shared with the trainer.
+as locks, files and lists of statistics, stay shared with the trainer. A tokenizer that is not found
+or cannot be copied stays shared too, and `tokenizer_locks` serializes its calls.
 """
 
 import copy
 import gc
-import logging
 import sys
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, TypeVar, cast
 
-from exactstream.errors import format_message
+from exactstream.batch import collate_step
+from exactstream.order.steps import Step
 from exactstream.transform.caller import TransformCaller
 from exactstream.transform.native_attributes import (
     read_native_attributes,
     restore_native_attributes,
 )
 from exactstream.transform.program_code import is_installed_file, iterate_code
+from exactstream.transform.tokenizer_locks import get_tokenizer_lock, install_tokenizer_locks
 
 T = TypeVar("T")
 
 _MAX_DEPTH = 14
 _MAX_CONTAINER_LENGTH = 256  # A larger container holds data, such as a vocabulary.
-
-logger = logging.getLogger(__name__)
 
 
 class _Globals(dict[str, Any]):
@@ -136,17 +137,12 @@ class _PathCopier:
         try:
             if not isinstance(value, self._tokenizer_type):
                 return copy.copy(value)
-            tokenizer = copy.deepcopy(value)
+            with get_tokenizer_lock(value):
+                tokenizer = copy.deepcopy(value)
             for name, part in vars(tokenizer).items():
                 restore_native_attributes(part, read_native_attributes(vars(value).get(name)))
             return tokenizer
-        except Exception as error:  # For example, a tokenizer with a component written in Python.
-            logger.warning(
-                "The transform shares a tokenizer with this process, because a %s cannot be copied "
-                "(%s). Do not call that tokenizer while the loader is open",
-                value_type.__name__,
-                format_message(error),
-            )
+        except Exception:  # For example, a tokenizer with a component written in Python.
             return value
 
     def _fill_copy(self, result: Any, value: Any) -> None:
@@ -182,7 +178,20 @@ def copy_tokenizers(value: T) -> T:
     return cast(T, _PathCopier(value, tokenizer_type).copy_value(value))
 
 
+def isolate_collate(collate: Callable[[list[Any]], Any]) -> Callable[[Step], Any]:
+    """Return a function with which a background thread can collate a step."""
+    install_tokenizer_locks()
+    collate = copy_tokenizers(collate)
+
+    def collate_with_locks(step: Step) -> Any:
+        install_tokenizer_locks()
+        return collate_step(collate, step)
+
+    return collate_with_locks
+
+
 def isolate_tokenizers(caller: TransformCaller) -> TransformCaller:
+    install_tokenizer_locks()
     # A namespace, because a dict with hundreds of sources would be taken for data.
     functions = (caller.function, SimpleNamespace(**caller.source_functions))
     function, source_functions = copy_tokenizers(functions)

@@ -1,0 +1,75 @@
+"""Pillow's lazily decoded images, which are the values of MDS image columns.
+
+A transform gets the image as `Image.open` returns it: `thumbnail`, `verify` and the frames of an
+animation all behave differently once the pixels are loaded.
+"""
+
+import io
+import pickle
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import cache
+from importlib import import_module
+from typing import Any
+
+from exactstream.memory_errors import find_memory_phrase
+
+
+@cache
+def import_pillow() -> Any:
+    try:
+        return import_module("PIL.Image")
+    except ImportError as error:
+        error.add_note("MDS image columns need Pillow. Install it, or omit them from columns")
+        raise
+
+
+def has_decoded_images() -> bool:
+    """Return whether any row of this process can hold an image."""
+    return import_pillow.cache_info().currsize > 0
+
+
+def is_image_file(value: object) -> bool:
+    return isinstance(value, getattr(sys.modules.get("PIL.ImageFile"), "ImageFile", ()))
+
+
+@contextmanager
+def _translate_errors() -> Iterator[None]:
+    """Raise `ValueError` for invalid data, which Pillow's plugins report with any class."""
+    try:
+        yield
+    except Exception as error:
+        if isinstance(error, MemoryError | ImportError) or getattr(error, "errno", None):
+            raise
+        if find_memory_phrase(str(error)):
+            raise MemoryError(str(error)) from error
+        raise ValueError(f"the value is not a valid image: {type(error).__name__}") from None
+
+
+def open_image(data: bytes) -> Any:
+    """Parse the header, or raise `ValueError`."""
+    pillow = import_pillow()
+    with _translate_errors():
+        return pillow.open(io.BytesIO(data))
+
+
+def load_images(row: dict[str, Any]) -> None:
+    """Decode the pixels of a row that no transform reads, or raise `ValueError`."""
+    for value in row.values():
+        values = value if type(value) is list else [value]
+        if values and is_image_file(values[0]):
+            with _translate_errors():
+                for image in values:
+                    image.load()
+
+
+class _RowPickler(pickle.Pickler):
+    def reducer_override(self, value: Any) -> Any:
+        return (open_image, (value.fp.getvalue(),)) if is_image_file(value) else NotImplemented
+
+
+def pickle_rows(rows: object) -> bytes:
+    """Pickle unmodified rows. Pillow's own pickle would hold only the first frame's pixels."""
+    _RowPickler(stream := io.BytesIO(), protocol=5).dump(rows)
+    return stream.getvalue()

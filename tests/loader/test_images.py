@@ -1,0 +1,117 @@
+"""Every call of a transform gets the same MDS image, and no invalid image is delivered."""
+
+import io
+import struct
+from contextlib import suppress
+
+import numpy as np
+import pytest
+from PIL import Image, features
+
+from exactstream import (
+    Loader,
+    LoaderOptions,
+    Source,
+    TransformFactory,
+    TransformOptions,
+    build_index,
+    iterate_bad_rows,
+)
+from tests.token_formats.files import write_mds
+
+MODES = [{}, {"process_count": 0}, {"process_count": 2}, {"batch_size": 8}]
+TRUNCATED_IDS = [0, 41]
+
+
+def encode_image(seed, image_format="JPEG", frame_count=1):
+    pixels = np.random.default_rng(seed).integers(0, 255, (frame_count, 64, 64, 3), np.uint8)
+    first, *others = map(Image.fromarray, pixels)
+    first.save(stream := io.BytesIO(), image_format, save_all=bool(others), append_images=others)
+    return stream.getvalue()
+
+
+def index_images(directory, values, encoding="jpeg"):
+    (directory / "data").mkdir()
+    write_mds(directory / "data/shard.00000.mds", values, encoding)
+    return build_index(directory / "data", directory / "index", process_count=1).index_location
+
+
+@pytest.fixture
+def values():
+    return [encode_image(i)[: 1500 if i in TRUNCATED_IDS else None] for i in range(60)]
+
+
+def run_epoch(directory, source, transform=None, **options):
+    """Return the rows by ID, and the IDs of the bad rows."""
+    with Loader(
+        source,
+        global_batch_size=16,
+        transform=transform,
+        checkpoint_location=directory / "job",
+        options=LoaderOptions(transform=TransformOptions(**options)),
+    ) as loader:
+        rows = dict(pair for b in loader for pair in zip(b.row_ids, b.rows, strict=True))
+        loader.save_checkpoint()
+    bad_ids = sorted(row.row_id for row in iterate_bad_rows(directory / "job"))
+    assert sorted([*rows, *bad_ids]) == list(range(60))
+    return rows, bad_ids
+
+
+def create_thumbnail(row):
+    if getattr(row["text"], "n_frames", 1) > 1:
+        raise ValueError("animated")
+    row["text"].thumbnail((8, 8))
+    return row["text"].format, row["text"].tobytes()
+
+
+@pytest.mark.parametrize("mode", MODES, ids=str)
+def test_every_call_gets_the_image_of_the_file(tmp_path, values, mode):
+    values[50:53] = [encode_image(0, name, 2) for name in ("PNG", "GIF", "WEBP")]
+    transform = create_thumbnail
+    if "batch_size" in mode:
+        transform = TransformFactory(lambda: lambda rows: list(map(create_thumbnail, rows)))
+    rows, bad_ids = run_epoch(tmp_path, index_images(tmp_path, values), transform, **mode)
+    assert bad_ids == [*TRUNCATED_IDS, 50, 51, 52]
+    assert rows == {i: create_thumbnail({"text": Image.open(io.BytesIO(values[i]))}) for i in rows}
+
+
+@pytest.mark.parametrize(
+    ("functions", "process_count"),
+    [({}, None), ({"filter": bool}, None), ({"transform": dict}, None), ({"transform": dict}, 0)],
+    ids=str,
+)
+def test_an_image_that_no_transform_decodes_is_checked(tmp_path, values, functions, process_count):
+    lists = [struct.pack("<4I", 0, 2, len(values[1]), len(v)) + values[1] + v for v in values]
+    source = Source(index_images(tmp_path, lists, "list[jpeg]"), **functions)
+    rows, bad_ids = run_epoch(tmp_path, source, process_count=process_count)
+    assert bad_ids == TRUNCATED_IDS
+    for row_id, row in rows.items():
+        assert row["text"][1].tobytes() == Image.open(io.BytesIO(values[row_id])).tobytes()
+
+
+@pytest.mark.parametrize("process_count", [None, 2])
+def test_a_factory_may_accept_truncated_images(tmp_path, values, process_count):
+    def create_transform():
+        from PIL import ImageFile
+
+        ImageFile.LOAD_TRUNCATED_IMAGES = True
+        return create_thumbnail
+
+    index_location, factory = index_images(tmp_path, values), TransformFactory(create_transform)
+    assert run_epoch(tmp_path, index_location, factory, process_count=process_count)[1] == []
+
+
+@pytest.mark.skipif(not features.check("avif"), reason="Pillow has no AVIF support")
+def test_any_exception_of_a_plugin_makes_the_row_bad(tmp_path, values):
+    data = encode_image(0, "AVIF")
+
+    def raises_runtime_error(value):
+        try:
+            with suppress(OSError, ValueError):
+                Image.open(io.BytesIO(value))
+        except RuntimeError:
+            return True
+
+    damaged_values = (data[:offset] + b"\xff" + data[offset + 1 :] for offset in range(len(data)))
+    values[0] = values[30] = next(filter(raises_runtime_error, damaged_values))
+    assert run_epoch(tmp_path, index_images(tmp_path, values))[1] == [0, 30, 41]
