@@ -1,3 +1,4 @@
+import re
 import signal
 import time
 from functools import partial
@@ -7,7 +8,7 @@ import torch
 from transformers import TrainerCallback, TrainingArguments
 
 from exactstream import Loader, LoaderOptions, list_checkpoints, roll_back_to_checkpoint
-from exactstream.errors import ConfigurationError, RolledBackError
+from exactstream.errors import CheckpointError, ConfigurationError, RolledBackError
 from exactstream.integrations.huggingface import LoaderTrainer, find_last_checkpoint
 
 
@@ -69,10 +70,11 @@ def assert_trained_two_epochs(trainer, corpus):
 def test_resume_from_every_checkpoint_weights_all_rows_equally(
     create_trainer, small_corpus, tmp_path
 ):
-    create_trainer().train()
-    for step in range(15):
+    (trainer := create_trainer()).train()
+    assert_trained_two_epochs(trainer, small_corpus)
+    for step in range(1, 15):
         trainer = create_trainer(save_strategy="no")
-        trainer.train(str(tmp_path / f"model/checkpoint-{step}") if step else None)
+        trainer.train(str(tmp_path / f"model/checkpoint-{step}"))
         assert_trained_two_epochs(trainer, small_corpus)
 
 
@@ -97,6 +99,9 @@ def test_half_written_checkpoints_are_not_resumed(create_trainer, small_corpus, 
     (tmp_path / "model/checkpoint-12/trainer_state.json").unlink()
     (tmp_path / "model/checkpoint-11/trainer_state.json").write_text('{"global_step": 11')
     assert find_last_checkpoint(tmp_path / "model") == str(tmp_path / "model/checkpoint-10")
+    with pytest.raises(CheckpointError, match="checkpoint-12") as refusal:
+        create_trainer().train(True)
+    roll_back_to_checkpoint(*re.search(r"rollback (\S+) (\S+)`", str(refusal.value)).groups())
     trainer = create_trainer()
     trainer.train(find_last_checkpoint(tmp_path / "model"))
     assert_trained_two_epochs(trainer, small_corpus)
@@ -147,15 +152,16 @@ def test_checkpoint_within_a_step_excludes_its_batch(create_trainer, small_corpu
     assert_trained_two_epochs(trainer, small_corpus)
 
 
-def test_partly_overwritten_directory_is_not_resumed(create_trainer, small_corpus, tmp_path):
+def test_interrupted_save_overwrites_no_directory(create_trainer, small_corpus, tmp_path):
     class InterruptedTrainer(LoaderTrainer):
         def _save_rng_state(self, directory):
             raise InterruptedError
 
     create_trainer(max_steps=3).train()
+    files = {path: path.read_bytes() for path in tmp_path.glob("model/checkpoint-3/*")}
     with pytest.raises(InterruptedError):
         create_trainer(InterruptedTrainer).train(tmp_path / "model/checkpoint-2")
-    assert find_last_checkpoint(tmp_path / "model") == str(tmp_path / "model/checkpoint-2")
+    assert files == {path: path.read_bytes() for path in tmp_path.glob("model/checkpoint-3/*")}
     (trainer := create_trainer(save_strategy="no")).train(resume_from_checkpoint=True)
     assert_trained_two_epochs(trainer, small_corpus)
 

@@ -11,7 +11,7 @@ from transformers import LlamaConfig, LlamaForCausalLM
 
 from exactstream import Loader, PackedCollator, PackedSequence, PackingOptions
 from exactstream.errors import ConfigurationError
-from exactstream.integrations.fixed_microbatches import read_microbatches
+from exactstream.integrations.fixed_microbatches import MicrobatchReader
 from tests.support.loader_jobs import create_corpus, run_ranks
 
 SEQUENCE = PackedSequence(np.array([1, 2, 3, 4, 5, 0], np.int32), [0, 3, 5], [8, 9], [0, 0], 1)
@@ -156,7 +156,7 @@ def test_a_hugging_face_model_has_the_loss_of_the_separate_documents(tmp_path):
 
 def test_every_rank_gets_the_same_number_of_full_microbatches(tmp_path):
     def read_steps(loader):
-        return list(iter(lambda: read_microbatches(loader, 2), []))
+        return list(iter(MicrobatchReader(loader, 2).read_microbatches, []))
 
     index_location = create_corpus(tmp_path, 100)
     arguments = {"transform": tokenize_row, "packing": PackingOptions(8, None)}

@@ -153,7 +153,9 @@ class DistributedCheckpointer:
         result: str | Exception = ""
         if self._is_first_process:
             try:
-                if self._loader.resumed_checkpoint is None:
+                if checkpoint := self._loader.resumed_checkpoint:
+                    self._location.check_complete(checkpoint)
+                else:
                     self._location.check_unused()
                 result = self._location.register_writer()
             except Exception as error:  # Every process raises it.

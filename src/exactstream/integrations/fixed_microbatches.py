@@ -1,11 +1,17 @@
 """Divides steps for trainers that take a fixed number of equally large microbatches."""
 
 from collections.abc import Mapping
+from typing import Any
 
+import numpy as np
+from torch import distributed
+
+from exactstream.batch import Batch
 from exactstream.errors import ConfigurationError
 from exactstream.loader import Loader
 from exactstream.order.packing import PackedSequence
 from exactstream.order.state import PackingSettings
+from exactstream.order.token_fields import IGNORED_LABEL, LABELS_FIELD, SequenceFields
 
 Microbatches = list[list[PackedSequence]]
 
@@ -23,37 +29,67 @@ def check_position(loader: Loader, position: Mapping[str, object]) -> None:
         raise ConfigurationError(f"create_loader must pass {position} to Loader")
 
 
-def has_checkpoint_location(loader: Loader) -> bool:
-    return loader._resources.checkpoint_store is not None
+class MicrobatchReader:
+    """Reads a loader's steps. An epoch's short last step is filled up with sequences of padding.
 
+    Args:
+        gathers_fields: Whether every process reads each step, so that one without rows can get
+            the fields of its padding from the others.
 
-def read_microbatches(loader: Loader, microbatch_size: int) -> Microbatches:
-    """Return this rank's next step, or an empty list at the end of the data.
-
-    An epoch's short last step is filled up with sequences of padding.
-
-    Raises:
-        ConfigurationError: The ranks would get different numbers of sequences.
+    Attributes:
+        batch, previous_batch: The last two steps that were read.
     """
-    packing, batch_size = get_packing(loader), loader.global_batch_size
-    if batch_size % (loader.world_size * microbatch_size):
-        raise ConfigurationError(
-            f"global_batch_size={batch_size} must be a multiple of the data-parallel size "
-            f"({loader.world_size}) times the sequences of a microbatch ({microbatch_size})"
-        )
-    if loader.split_count % loader.world_size:
-        raise ConfigurationError(
-            f"equal batches need a data-parallel size that divides split_count="
-            f"{loader.split_count}, got {loader.world_size}"
-        )
-    if (batch := next(loader, None)) is None:
-        return []
-    row_count = batch_size // loader.world_size
-    if batch.max_rank_row_count > row_count:
-        raise ConfigurationError(
-            f"step {batch.step} gives a rank {batch.max_rank_row_count} sequences, but the trainer "
-            f"takes {row_count}. A job that exactstream 0.1 started keeps its uneven batches"
-        )
-    padding = PackedSequence.create_padding(packing.sequence_length, packing.padding_token_id)
-    rows = batch.rows + [padding] * (row_count - len(batch.rows))
-    return [rows[start : start + microbatch_size] for start in range(0, row_count, microbatch_size)]
+
+    def __init__(self, loader: Loader, microbatch_size: int, *, gathers_fields: bool = False):
+        self.batch: Batch | None = None
+        self.previous_batch: Batch | None = None
+        self._loader = loader
+        self._microbatch_size = microbatch_size
+        self._gathers_fields = gathers_fields
+        self._fields: SequenceFields = {}  # Of the last sequence with rows.
+
+    def read_microbatches(self) -> Microbatches:
+        """Return this rank's next step, or an empty list at the end of the data.
+
+        Raises:
+            ConfigurationError: The ranks would get different numbers of sequences.
+        """
+        loader, size = self._loader, self._microbatch_size
+        packing, batch_size = get_packing(loader), loader.global_batch_size
+        if batch_size % (loader.world_size * size):
+            raise ConfigurationError(
+                f"global_batch_size={batch_size} must be a multiple of the data-parallel size "
+                f"({loader.world_size}) times the sequences of a microbatch ({size})"
+            )
+        if loader.split_count % loader.world_size:
+            raise ConfigurationError(
+                f"equal batches need a data-parallel size that divides split_count="
+                f"{loader.split_count}, got {loader.world_size}"
+            )
+        if (batch := next(loader, None)) is None:
+            return []
+        self.previous_batch, self.batch = self.batch, batch
+        row_count = batch_size // loader.world_size
+        if batch.max_rank_row_count > row_count:
+            raise ConfigurationError(
+                f"step {batch.step} gives a rank {batch.max_rank_row_count} sequences, but the "
+                f"trainer takes {row_count}. A job that exactstream 0.1 started keeps its uneven "
+                "batches"
+            )
+        rows = batch.rows
+        self._fields = rows[0].fields if rows else self._fields
+        if batch.global_row_count < batch_size:
+            rows = rows + [self._create_padding(packing)] * (row_count - len(rows))
+        return [rows[start : start + size] for start in range(0, row_count, size)]
+
+    def _create_padding(self, packing: PackingSettings) -> PackedSequence:
+        dtypes: list[Any] = [{name: values.dtype for name, values in self._fields.items()}]
+        if self._gathers_fields:
+            dtypes *= distributed.get_world_size()
+            distributed.all_gather_object(dtypes, dtypes[0])
+        length = packing.sequence_length
+        fields = {
+            name: np.full(length, IGNORED_LABEL if name == LABELS_FIELD else 0).astype(dtype)
+            for name, dtype in max(dtypes, key=len).items()
+        }
+        return PackedSequence.create_padding(length, packing.padding_token_id, fields)

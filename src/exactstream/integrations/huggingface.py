@@ -10,22 +10,29 @@ from typing import Any, NamedTuple, cast
 
 import torch
 from transformers import GenerationMixin, Trainer
+from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_jit_checkpoint import JITCheckpointCallback
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, SaveStrategy
 
 from exactstream.batch import Batch
-from exactstream.errors import ConfigurationError, RolledBackError
+from exactstream.errors import ConfigurationError
+from exactstream.integrations.attributes import override_attribute
 from exactstream.integrations.huggingface_boundaries import check_document_boundaries
 from exactstream.integrations.huggingface_checkpoints import (
     STATE_KEY,
-    delete_trainer_checkpoint,
     find_last_checkpoint,
+    list_surplus_names,
     list_trainer_checkpoints,
 )
+from exactstream.integrations.model_directory import ModelDirectory
 from exactstream.integrations.trainer_state import (
-    DiscardedModelError,
     SavedState,
+    WrongModelError,
+    get_loader_state,
+    mark_model_saved,
     open_training_loader,
+    resume_loader,
+    run_in_first_process,
 )
 from exactstream.loader import Loader
 from exactstream.order.token_fields import IGNORED_LABEL
@@ -78,7 +85,8 @@ class LoaderTrainer(Trainer):
 
     The loader's `global_batch_size` sets the rows of an optimizer step. Each process accumulates
     its share in microbatches of up to `per_device_train_batch_size` rows, built by
-    `data_collator`. The loader resumes from the trainer's checkpoint, and from step 0 without one.
+    `data_collator`. The loader resumes from the trainer's checkpoint. Only a job that has saved
+    no model starts without one.
 
     Args:
         create_loader: Returns a loader with a `checkpoint_location`. `train` calls it.
@@ -114,11 +122,12 @@ class LoaderTrainer(Trainer):
         )
         self._loader: Loader | None = None
         self._cleanup = ExitStack()
-        self._loss_weight = 1.0
+        self._loss_weight: float | None = None  # Of the microbatch in training.
         self._applied_batch: Batch | None = None  # As of the fetch of `current_batch`.
         self._global_step_at_fetch = 0
         self._initial_loader_state: dict[str, Any] = {}
         self._saved_directory: Path | None = None
+        self._model_directory: ModelDirectory | None = None
         if callback := self.pop_callback(JITCheckpointCallback):
             manager = cast(JITCheckpointCallback, callback).jit_manager
             self.add_callback(_PreemptionCallback(manager, self._should_stop))
@@ -130,11 +139,12 @@ class LoaderTrainer(Trainer):
 
         Args:
             resume_from_checkpoint: A checkpoint directory, or True for the last complete one. If
-                a rollback discarded the last one, the rollback's target or its newest successor
-                is loaded instead.
+                the job has abandoned the last one, as after a rollback, the model that it has
+                saved or selected since is loaded instead.
 
         Raises:
             RolledBackError: A rollback discarded the checkpoint, and it is not replaced.
+            CheckpointError: The job's newest model is not among the directories.
         """
         with self._cleanup:
             self._loader = self.current_batch = self._applied_batch = None
@@ -179,22 +189,39 @@ class LoaderTrainer(Trainer):
         if self._needs_boundary_check and "cu_seq_lens_q" in first_inputs:
             check_document_boundaries(model, first_inputs["input_ids"].shape, self._prepare_inputs)
             self._needs_boundary_check = False
-        is_normalized = getattr(self, "loss_is_scaled_for_ga", None)
-        if is_normalized is None:
-            is_normalized = num_items_in_batch is not None or self.compute_loss_func is not None
         always_synchronizes = self.is_deepspeed_enabled or self.is_fsdp_enabled
         losses = []
         for index, (microbatch, weight) in enumerate(inputs.microbatches, start=1):
             is_last = index == len(inputs.microbatches)
             synchronizes = always_synchronizes or is_last
             self.accelerator.sync_gradients = is_last  # DeepSpeed steps in `backward` if it is set.
-            self._loss_weight = float(weight > 0) if is_normalized else weight
+            self._loss_weight, count = self._weigh_microbatch(
+                microbatch, weight, num_items_in_batch
+            )
             try:
                 with nullcontext() if synchronizes else self.accelerator.no_sync(model):
-                    losses.append(super().training_step(model, microbatch, num_items_in_batch))
+                    losses.append(super().training_step(model, microbatch, count))
             finally:
-                self._loss_weight = 1.0
+                self._loss_weight = None
         return torch.stack(losses).sum()
+
+    def _weigh_microbatch(
+        self, inputs: Any, row_weight: float, step_label_count: Any
+    ) -> tuple[float, Any]:
+        """Return the factor of a microbatch's loss, and its `num_items_in_batch`.
+
+        Many models accept that count but ignore it, in all or a part of their loss. Given the
+        microbatch's own count, every model returns a mean over the microbatch.
+        """
+        if is_normalized := getattr(self, "loss_is_scaled_for_ga", None):
+            return float(row_weight > 0), step_label_count
+        if step_label_count is None:
+            return row_weight, None
+        with override_attribute(self.args, "average_tokens_across_devices", False):
+            count: Any = self._get_num_items_in_batch([inputs], torch.device("cpu"))
+        share = float(count.sum()) / (float(step_label_count.max()) or 1) if row_weight else 0
+        weight = row_weight if is_normalized is False else share * self.accelerator.num_processes
+        return weight, (count * self.get_tp_size() + (count == 0)).to(step_label_count.device)
 
     def _save_checkpoint(self, model: torch.nn.Module, trial: Any) -> None:
         name = f"{PREFIX_CHECKPOINT_DIR}-{self.state.global_step}"
@@ -208,22 +235,56 @@ class LoaderTrainer(Trainer):
                 "a step would repeat its rows. Set control.should_save in a callback instead"
             )
         loader = self._get_loader()
-        # The commit comes first, so that a superseded run raises before it deletes anything.
         state = loader.state_dict(after_batch=batch) if batch else self._initial_loader_state
         self._stored_states[STATE_KEY] = SavedState(
             global_step=self.state.global_step, loader=state
         )
+        models = self._open_model_directory(self._get_output_dir(trial))
+        staging_directory = models.get_staging_directory(state)
+        with (
+            override_attribute(self, "_get_output_dir", lambda trial: str(staging_directory)),
+            override_attribute(self, "_push_from_checkpoint", lambda directory: None),
+        ):
+            super()._save_checkpoint(model, trial)
+        engine: Any = self.model_wrapped
+        if self.is_deepspeed_enabled and engine.checkpoint_engine.is_decoupled():
+            engine._commit_decoupled_checkpoint()  # DeepSpeed would do so in its next step.
+        if best_step := self.state.best_global_step:
+            best = Path(self._get_output_dir(trial), f"{PREFIX_CHECKPOINT_DIR}-{best_step}")
+            if best_step == self.state.global_step or best.exists():
+                self.state.best_model_checkpoint = str(best)
+        self._publish_checkpoint(models, staging_directory, name)
+        self._saved_directory = (models.path / name).resolve()
+        run_in_first_process(partial(mark_model_saved, loader, state, models.path / name))
+        if self.args.push_to_hub:
+            self._push_from_checkpoint(str(models.path / name))
         if self.args.should_save:
-            delete_trainer_checkpoint(directory)
-        self.accelerator.wait_for_everyone()
-        super()._save_checkpoint(model, trial)
-        self._saved_directory = directory
-        loader.mark_state_saved(state)
+            limit, best_directory = self.args.save_total_limit, self.state.best_model_checkpoint
+            models.delete_entries(*list_surplus_names(models.path / name, limit, best_directory))
 
-    def _save_rng_state(self, output_dir: str) -> None:
-        """Write a rank's last file. All must finish before rank 0 marks the directory complete."""
-        super()._save_rng_state(output_dir)
+    def _publish_checkpoint(
+        self, models: ModelDirectory, staging_directory: Path, name: str
+    ) -> None:
+        if self.args.should_save and (staging_directory / name).exists():
+            # The file that `Trainer` wrote has a staging path as `best_model_checkpoint`.
+            self.state.save_to_json(str(staging_directory / name / TRAINER_STATE_NAME))
         self.accelerator.wait_for_everyone()
+        run_in_first_process(partial(models.publish_entries, staging_directory, name))
+        if self.args.process_index and not self.args.local_process_index:
+            models.publish_node_entry(staging_directory, name)
+        self.accelerator.wait_for_everyone()
+
+    def _open_model_directory(self, path: str) -> ModelDirectory:
+        if self._model_directory is None or self._model_directory.path != Path(path).absolute():
+            self._model_directory = ModelDirectory(path, self._get_loader())
+            if not self.args.local_process_index:
+                self._model_directory.fence_earlier_runs()
+        return self._model_directory
+
+    def _finalize_training(self, *args: Any, **kwargs: Any) -> Any:
+        """Keep the last checkpoint. With a limit of 1, `Trainer` would leave only the best."""
+        with override_attribute(self.args, "save_total_limit", None):
+            return super()._finalize_training(*args, **kwargs)  # type: ignore[no-untyped-call]
 
     def _get_applied_batch(self) -> Batch | None:
         """Return this run's last batch that an optimizer step has applied."""
@@ -243,20 +304,22 @@ class LoaderTrainer(Trainer):
             raise ConfigurationError(f"{output_directory} has no complete checkpoint to resume")
         if not requested:
             return None
-        path = Path(requested).resolve()
+        path = Path(requested).absolute()  # The siblings of a link, not of its target.
         checkpoints = {c.directory: c for c in list_trainer_checkpoints(path.parent)}
+        if (checkpoint := checkpoints.get(str(path))) is None:
+            return str(requested)
+        is_explicit = str(path) != list(checkpoints)[-1]
         try:
-            if checkpoint := checkpoints.get(str(path)):
-                self._open_loader(checkpoint.state, checkpoint.global_step)
-        except DiscardedModelError as error:
+            self._resume_loader(*checkpoint, is_explicit=is_explicit)
+        except WrongModelError as error:
             by_id = {c.state["loader"]["checkpoint_id"]: c for c in checkpoints.values() if c.state}
             if not (candidates := [by_id[key] for key in error.loadable_ids if key in by_id]):
                 raise
             directory = candidates[0].directory
-            if str(path) != list(checkpoints)[-1]:
-                message = f"pass resume_from_checkpoint={directory!r}: {error}"
-                raise RolledBackError(message) from None
-            logger.warning("A rollback discarded %s. Resuming from %s", path, directory)
+            if is_explicit:
+                raise type(error)(f"pass resume_from_checkpoint={directory!r}: {error}") from None
+            logger.warning("The job does not continue %s. Resuming from %s", path, directory)
+            self._resume_loader(*candidates[0], is_explicit=False)
             return directory
         return str(requested)
 
@@ -273,6 +336,11 @@ class LoaderTrainer(Trainer):
                 f"gradient_accumulation_steps must be 1, got {step_count}: the accumulation "
                 "follows from the loader's global_batch_size and per_device_train_batch_size"
             )
+        if (size := self.get_sp_size()) > 1:
+            raise ConfigurationError(
+                f"sp_size={size} is unsupported: DeepSpeed's sequence parallelism would join the "
+                "rows of different processes into one sequence. Remove it from parallelism_config"
+            )
         if self.args.world_size > 1 and not self.args.average_tokens_across_devices:
             raise ConfigurationError(
                 "average_tokens_across_devices must be True, because ranks differ in row count"
@@ -280,15 +348,26 @@ class LoaderTrainer(Trainer):
 
     def _get_loader(self) -> Loader:
         """Open the loader on first use, when `Trainer` has restored its state."""
-        state = self._stored_states.get(STATE_KEY)
-        return self._loader or self._open_loader(state, self.state.global_step)
+        if self._loader is None:
+            state = self._stored_states.get(STATE_KEY)
+            return self._resume_loader(
+                self.state.global_step, self._saved_directory, state, is_explicit=True
+            )
+        return self._loader
 
-    def _open_loader(self, state: SavedState | None, global_step: int) -> Loader:
-        model_parallel_size = self.get_tp_size() * self.get_cp_size()
-        loader = open_training_loader(
-            self._create_loader, state, global_step, self.args.world_size, model_parallel_size
-        )
-        self._loader = self._cleanup.push(loader)
+    def _resume_loader(
+        self, global_step: int, directory: object, saved: SavedState | None, *, is_explicit: bool
+    ) -> Loader:
+        state = get_loader_state(saved, global_step)
+        if (loader := self._loader) is None:
+            size = self.get_tp_size() * self.get_cp_size()
+            loader = open_training_loader(self._create_loader, self.args.world_size, size)
+            self._loader = self._cleanup.push(loader)
+        resume_loader(loader, state, is_explicit=is_explicit, option="resume_from_checkpoint")
+        self._model_directory = None
+        self._open_model_directory(str(self.args.output_dir))
+        if state:
+            run_in_first_process(partial(mark_model_saved, loader, state, directory))
         self._initial_loader_state = loader.state_dict()
         return loader
 
@@ -312,9 +391,12 @@ class LoaderTrainer(Trainer):
     def _compute_weighted_loss(
         self, compute_loss: Callable[..., Any], *args: Any, **kwargs: Any
     ) -> Any:
-        loss = compute_loss(*args, **kwargs)
-        if self._loss_weight == 1:  # Also in evaluation, where the result can be a tuple.
-            return loss
+        if self._loss_weight is None:  # In evaluation, where the result can be a tuple.
+            return compute_loss(*args, **kwargs)
+        # With this setting, `Trainer` multiplies by the process count, which the weight includes.
+        is_normalized = bool(getattr(self, "loss_is_scaled_for_ga", None))
+        with override_attribute(self.args, "average_tokens_across_devices", is_normalized):
+            loss = compute_loss(*args, **kwargs)
         return (loss if self._loss_weight else loss.nan_to_num()) * self._loss_weight
 
 

@@ -1,15 +1,15 @@
-"""Finds and invalidates the checkpoint directories of a Hugging Face `Trainer`."""
+"""Finds and rotates the checkpoint directories of a Hugging Face `Trainer`."""
 
 import json
 import os
-import shutil
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from transformers.trainer import TRAINER_STATE_NAME
-from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
+from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, sort_checkpoints
 
+from exactstream.integrations.model_files import list_directory
 from exactstream.integrations.trainer_state import SavedState
 
 STATE_KEY = "exactstream"  # In `TrainerState.stateful_callbacks`.
@@ -24,11 +24,14 @@ class TrainerCheckpoint(NamedTuple):
 def list_trainer_checkpoints(output_directory: str | os.PathLike[str]) -> list[TrainerCheckpoint]:
     """Return the complete checkpoints, by increasing step."""
     checkpoints = []
-    for path in Path(output_directory).glob(f"{PREFIX_CHECKPOINT_DIR}-*/{TRAINER_STATE_NAME}"):
-        with suppress(json.JSONDecodeError):  # Rank 0 writes this file last, and not atomically.
-            state = json.loads(path.read_bytes())
+    for path in list_directory(Path(output_directory)):
+        if not path.name.startswith(f"{PREFIX_CHECKPOINT_DIR}-"):
+            continue
+        # `Trainer` writes this file last, and not atomically.
+        with suppress(FileNotFoundError, NotADirectoryError, json.JSONDecodeError):
+            state = json.loads((path / TRAINER_STATE_NAME).read_text("utf-8"))
             saved = (state.get("stateful_callbacks") or {}).get(STATE_KEY)
-            checkpoints.append(TrainerCheckpoint(state["global_step"], str(path.parent), saved))
+            checkpoints.append(TrainerCheckpoint(state["global_step"], str(path), saved))
     return sorted(checkpoints)
 
 
@@ -41,7 +44,13 @@ def find_last_checkpoint(output_directory: str | os.PathLike[str]) -> str | None
     return checkpoints[-1].directory if checkpoints else None
 
 
-def delete_trainer_checkpoint(directory: Path) -> None:
-    """Delete a checkpoint, starting with the file that marks it as complete."""
-    (directory / TRAINER_STATE_NAME).unlink(missing_ok=True)
-    shutil.rmtree(directory, ignore_errors=True)  # Each node's first process may do this.
+def list_surplus_names(saved: Path, limit: int | None, best_directory: str | None) -> list[str]:
+    """Return the directories that `save_total_limit` deletes once `saved` is complete.
+
+    `Trainer` protects the last one by time or by step, which after a rollback is not `saved`.
+    """
+    if not limit or limit < 0:
+        return []
+    names = [Path(path).name for path in sort_checkpoints(str(saved.parent), use_mtime=True)]
+    protected_names = {saved.name, Path(best_directory or saved).name}
+    return [name for name in names if name not in protected_names][: max(0, len(names) - limit)]

@@ -3,28 +3,37 @@
 import signal
 import sys
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, cast
-from zipfile import BadZipFile, ZipFile
 
 import torch
-from fsspec.core import url_to_fs  # type: ignore[import-untyped]
 from lightning.pytorch import LightningDataModule, Trainer
-from lightning.pytorch.plugins import AsyncCheckpointIO
 from lightning.pytorch.plugins.environments import SLURMEnvironment  # type: ignore[attr-defined]
 from lightning.pytorch.trainer.connectors.signal_connector import _HandlersCompose
+from lightning.pytorch.trainer.states import TrainerFn
 
 from exactstream.batch import Batch
-from exactstream.errors import CheckpointError, ConfigurationError, RolledBackError
+from exactstream.errors import CheckpointError, ConfigurationError
+from exactstream.integrations.lightning_checkpoints import (
+    CheckpointWriter,
+    ResumeRequest,
+    find_checkpoint_file,
+)
 from exactstream.integrations.trainer_state import (
     DiscardedModelError,
     SavedState,
+    WrongModelError,
+    get_loader_state,
+    mark_model_saved,
     open_training_loader,
+    resume_loader,
+    run_in_first_process,
 )
 from exactstream.loader import Loader
+from exactstream.runtime.state_dict import create_state_dict
 
 _MAX_UNSTARTED_BATCH_COUNT = 2  # Lightning fetches the next batch before it starts the current one.
 _UNOBSERVED_BATCH_MESSAGE = (
@@ -52,7 +61,10 @@ class _TrainingProgress:
         self._started: Batch | None = None
         self._applied: Batch | None = None
         self._applied_global_step = trainer.global_step
-        self._state = SavedState(global_step=trainer.global_step, loader=loader.state_dict())
+        self._batch_progress = trainer.fit_loop.epoch_loop.batch_progress
+        self._applied_batch_count = self._batch_progress.total.ready
+        self._updating_global_step: int | None = None  # When an optimizer last changed weights.
+        self._state = self._create_state(loader.state_dict())
         self._requeue_job = _defer_requeue_signal(loader, trainer)
 
     def iterate_epoch(self) -> Iterator[Batch]:
@@ -76,7 +88,7 @@ class _TrainingProgress:
         self._started = batch
         if batch.is_last_in_epoch:
             # With `limit_train_batches`, Lightning would discard the gradients accumulated so far.
-            self._trainer.fit_loop.epoch_loop.batch_progress.is_last_batch = True
+            self._batch_progress.is_last_batch = True
             if not self._fetch_batch():
                 self._trainer.should_stop = True
 
@@ -86,15 +98,39 @@ class _TrainingProgress:
         if self._applied_global_step != self._state["global_step"]:
             if self._applied is None:
                 raise ConfigurationError(_UNOBSERVED_BATCH_MESSAGE)
-            loader_state = self._loader.state_dict(after_batch=self._applied)
-            self._state = SavedState(global_step=self._applied_global_step, loader=loader_state)
+            self._state = self._create_state(self._loader.state_dict(after_batch=self._applied))
         return self._state
 
+    def observe_optimizer_step(self, optimizer: object, args: Any, kwargs: Any) -> Any:
+        """Note when the weights start to change, which is after the step's closure."""
+        if (closure := kwargs.get("closure")) is None:
+            self._updating_global_step = self._trainer.global_step
+            return None
+
+        def run_closure() -> Any:
+            result = closure()
+            self._updating_global_step = self._trainer.global_step
+            return result
+
+        return args, {**kwargs, "closure": run_closure}
+
+    def _create_state(self, loader_state: dict[str, Any]) -> SavedState:
+        return SavedState(
+            global_step=self._applied_global_step,
+            loader=loader_state,
+            batch_count=self._applied_batch_count,
+        )
+
     def _check_optimizer_steps(self) -> None:
-        """Raise if an exception ended `training_step` between the steps of its optimizers."""
+        """Raise if an exception ended `training_step` within or between its optimizers' steps."""
         step_count = self._trainer.global_step - self._applied_global_step
-        progress: Any = self._trainer.fit_loop.epoch_loop.batch_progress.current
+        progress: Any = self._batch_progress.current
         is_interrupted = sys.exception() and progress.processed < progress.started
+        if is_interrupted and self._updating_global_step == self._trainer.global_step:
+            raise CheckpointError(
+                "an exception interrupted optimizer.step, so the weights may include a batch that "
+                "a checkpoint would repeat. Resume from the previous checkpoint"
+            )
         if is_interrupted and 0 < step_count < len(self._trainer.optimizers):
             raise CheckpointError(
                 f"training_step raised after {step_count} of {len(self._trainer.optimizers)} "
@@ -118,8 +154,8 @@ class _TrainingProgress:
 class LoaderDataModule(LightningDataModule):
     """Passes `Batch` objects to a Lightning module, with `collated` on the module's device.
 
-    The loader resumes from the checkpoint that Lightning resumes from, and from step 0 without
-    one. Training stops when the loader ends.
+    The loader resumes from the checkpoint that Lightning resumes from. Only a job that has saved
+    no model starts without one. Training stops when the loader ends.
 
     Args:
         create_loader: Returns a loader with a `checkpoint_location`. Each process calls it once
@@ -130,12 +166,11 @@ class LoaderDataModule(LightningDataModule):
         ConfigurationError: In `Trainer.fit`, if the checkpoint has no loader state, or the
             loader's ranks and replicas do not match the trainer's processes.
         RolledBackError: In `Trainer.fit`, if a rollback discarded the checkpoint.
+        CheckpointError: In `Trainer.fit`, if the job's newest model is not found.
 
     Example:
         trainer.fit(module, datamodule=LoaderDataModule(create_loader), ckpt_path="last")
     """
-
-    trainer: Trainer
 
     def __init__(
         self,
@@ -149,6 +184,17 @@ class LoaderDataModule(LightningDataModule):
         self._progress: _TrainingProgress | None = None
         self._training_cleanup = ExitStack()
         self._validation_cleanup = ExitStack()
+
+    @property
+    def trainer(self) -> Trainer:
+        """The trainer. Its assignment is the only event before it selects a checkpoint."""
+        return self._trainer
+
+    @trainer.setter
+    def trainer(self, trainer: Trainer) -> None:
+        self._trainer = trainer
+        if trainer and trainer.state.fn == TrainerFn.FITTING:
+            self._request = ResumeRequest(trainer)
 
     def train_dataloader(self) -> Iterable[Batch]:
         """Return the training batches. Raises `ConfigurationError` without a trainer."""
@@ -181,6 +227,9 @@ class LoaderDataModule(LightningDataModule):
                 if self.trainer.interrupted:  # Lightning then skips `on_exception`.
                     self._close_loaders(error)
                 raise
+        elif self.trainer and self.trainer.training and not self.trainer.global_step:
+            # Lightning restores no empty state, and its tuners restore this one after their steps.
+            return dict(SavedState(global_step=0, loader=create_state_dict(None)))
         return dict(self._state or {})
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
@@ -201,47 +250,50 @@ class LoaderDataModule(LightningDataModule):
         if self._progress is None:
             loader = self._open_training_loader()
             self._training_cleanup.push(loader)
-            self._training_cleanup.enter_context(self._mark_saved_states(loader))
+            writer = CheckpointWriter(self.trainer, loader, type(self).__qualname__)
+            self._training_cleanup.enter_context(writer.intercept_calls())
             self._progress = _TrainingProgress(loader, self.trainer)
+            for optimizer in self.trainer.optimizers:
+                if hasattr(optimizer, "_optimizer_step_pre_hooks"):  # Some wrappers have no hooks.
+                    hook = optimizer.register_step_pre_hook(self._progress.observe_optimizer_step)
+                    self._training_cleanup.callback(hook.remove)
         return self._progress.iterate_epoch()
-
-    @contextmanager
-    def _mark_saved_states(self, loader: Loader) -> Iterator[None]:
-        """Tell `loader` of each resumable checkpoint. Lightning has no hook that follows a save."""
-        writer: Any = self.trainer.strategy
-        if isinstance(checkpoint_io := writer.checkpoint_io, AsyncCheckpointIO):
-            writer = checkpoint_io.checkpoint_io
-        save_checkpoint = writer.save_checkpoint
-
-        def save_and_mark(checkpoint: dict[str, Any], *args: Any, **kwargs: Any) -> None:
-            state = checkpoint.get(type(self).__qualname__)
-            is_resumable = "optimizer_states" in checkpoint  # Some strategies remove the key.
-            save_checkpoint(checkpoint, *args, **kwargs)
-            if state and is_resumable:
-                loader.mark_state_saved(state["loader"])
-
-        writer.save_checkpoint = save_and_mark
-        try:
-            yield
-        finally:
-            writer.save_checkpoint = save_checkpoint
 
     def _open_training_loader(self) -> Loader:
         trainer = self.trainer
         rank_count = (trainer.distributed_sampler_kwargs or {}).get("num_replicas")
-        model_parallel_size = trainer.world_size // (rank_count or trainer.world_size)
-        try:
-            return open_training_loader(
-                self._create_loader,
-                self._state,
-                trainer.global_step,
-                trainer.world_size,
-                model_parallel_size,
-            )
-        except DiscardedModelError as error:
-            if path := _find_checkpoint_file(trainer, error.loadable_ids):
-                raise RolledBackError(f"pass ckpt_path={path!r} to Trainer.fit: {error}") from None
-            raise
+        size = trainer.world_size // (rank_count or trainer.world_size)
+        with ExitStack() as cleanup:
+            loader = open_training_loader(self._create_loader, trainer.world_size, size)
+            cleanup.push(loader)
+            try:
+                self._resume_loader(loader)
+            except WrongModelError as error:
+                self._restore_other_checkpoint(error)
+                self._resume_loader(loader)
+            cleanup.pop_all()
+        return loader
+
+    def _resume_loader(self, loader: Loader) -> None:
+        trainer = self.trainer
+        state = get_loader_state(self._state, trainer.global_step)
+        # Without a file, a second `fit` continues the model in memory.
+        is_explicit = self._request.is_explicit or not trainer.ckpt_path
+        resume_loader(loader, state, is_explicit=is_explicit, option="ckpt_path")
+        if self._state and state and trainer.ckpt_path:
+            run_in_first_process(partial(mark_model_saved, loader, state, trainer.ckpt_path))
+            _rewind_batch_progress(trainer, self._state.get("batch_count"))
+
+    def _restore_other_checkpoint(self, error: WrongModelError) -> None:
+        """Replace the file that Lightning has selected by its modification time, or raise."""
+        trainer, request = self.trainer, self._request
+        find_file = partial(find_checkpoint_file, trainer, error.loadable_ids, error.model_path)
+        if (path := run_in_first_process(find_file)) is None:
+            raise error
+        is_automatic = not request.is_explicit and (request.asks_for_last or trainer.ckpt_path)
+        if isinstance(error, DiscardedModelError) or not is_automatic:
+            raise type(error)(f"pass ckpt_path={path!r} to Trainer.fit: {error}") from None
+        trainer._checkpoint_connector.restore(path, request.weights_only)
 
     def _iterate_validation_pass(self, create_loader: Callable[[], Loader]) -> Iterator[Batch]:
         self._validation_cleanup.close()  # `limit_val_batches` leaves the previous pass unfinished.
@@ -271,21 +323,17 @@ def _defer_requeue_signal(loader: Loader, trainer: Trainer) -> Callable[[], obje
     return partial(handler, number, sys._getframe())
 
 
-def _find_checkpoint_file(trainer: Trainer, checkpoint_ids: Sequence[str]) -> str | None:
-    """Return the file that holds the first of these loader checkpoints that any file holds."""
-    if not (directory := getattr(trainer.checkpoint_callback, "dirpath", None)):
-        return None
-    file_system, root = url_to_fs(directory)
-    paths: dict[str, str] = {}
-    for path in sorted(file_system.glob(f"{root}/*.ckpt")):
-        # Searching the archive's pickle avoids reading tensors and unpickling anything.
-        with (
-            suppress(OSError, BadZipFile),
-            file_system.open(path) as file,
-            ZipFile(file) as archive,
-        ):
-            data = b"".join(archive.read(n) for n in archive.namelist() if n.endswith("/data.pkl"))
-            for checkpoint_id in checkpoint_ids:
-                if checkpoint_id.encode() in data:
-                    paths.setdefault(checkpoint_id, f"{directory}/{path.rpartition('/')[2]}")
-    return next((paths[key] for key in checkpoint_ids if key in paths), None)
+def _rewind_batch_progress(trainer: Trainer, applied_count: int | None) -> None:
+    """Uncount the batches of an unfinished accumulation, which the loader delivers again."""
+    progress: Any = trainer.fit_loop.epoch_loop.batch_progress
+    if applied_count is not None:
+        excess_count = progress.total.processed - applied_count
+    elif progress.is_last_batch:  # Up to 4c9f779, checkpoints lack the count.
+        excess_count = 0
+    else:
+        excess_count = progress.current.processed % trainer.accumulate_grad_batches
+    if excess_count:
+        progress.is_last_batch &= excess_count < 0
+        for counts in (progress.total, progress.current):
+            count = max(0, counts.processed - excess_count)
+            counts.ready = counts.started = counts.processed = counts.completed = count

@@ -1,6 +1,7 @@
 """Data iterators for Megatron Core's schedules."""
 
 from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack
 from functools import partial
 from types import TracebackType
 from typing import Any, Self
@@ -8,21 +9,25 @@ from typing import Any, Self
 import torch
 from megatron.core import parallel_state
 
+from exactstream.batch import Batch
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.fixed_microbatches import (
     Microbatches,
+    MicrobatchReader,
     check_position,
-    has_checkpoint_location,
-    read_microbatches,
 )
 from exactstream.integrations.megatron_samples import SampleOptions, collate_samples
 from exactstream.integrations.pytorch import pin_results
 from exactstream.integrations.step_broadcast import StepBroadcast
+from exactstream.integrations.trainer_state import resume_loader
 from exactstream.loader import Loader
 from exactstream.runtime.lifecycle import is_failure
+from exactstream.runtime.state_dict import create_state_dict
 from exactstream.validation import check_integer
 
 __all__ = ["MegatronLoader", "MicrobatchIterator", "SampleOptions"]
+
+_OPTIONS = "its state. In Megatron-LM, pass --load and --ckpt-step, and omit --finetune"
 
 
 class MegatronLoader:
@@ -37,6 +42,7 @@ class MegatronLoader:
             `global_batch_size` sequences must be one optimizer step.
         microbatch_size: The sequences of one forward pass.
         state: The result of `state_dict` that was saved with the model, or None for a new model.
+        allow_older_state: Whether `state` may precede the model that the job has last saved.
         masks_documents: Whether `position_ids` restart with each document, and the batches have
             `cu_seqlens` and `max_seqlen` for Transformer Engine's packed attention.
         sample_options: The other settings of Megatron's `GPTDataset`.
@@ -47,7 +53,8 @@ class MegatronLoader:
     Raises:
         ConfigurationError: The loader has another position, does not pack, or its steps do not
             divide into equal microbatches on all ranks.
-        CheckpointError: `state` is unknown or expired, or a rollback discarded it.
+        CheckpointError: `state` is unknown or expired, a rollback discarded it, or it is None
+            although the job has saved a model.
     """
 
     def __init__(
@@ -56,10 +63,11 @@ class MegatronLoader:
         *,
         microbatch_size: int,
         state: Mapping[str, Any] | None,
+        allow_older_state: bool = True,
         masks_documents: bool = False,
         sample_options: SampleOptions | None = None,
     ) -> None:
-        self._microbatch_size = check_integer("microbatch_size", microbatch_size, 1)
+        check_integer("microbatch_size", microbatch_size, 1)
         options = sample_options or SampleOptions()
         self._collate = pin_results(
             partial(collate_samples, options=options, masks_documents=masks_documents)
@@ -76,10 +84,14 @@ class MegatronLoader:
         )
         self._broadcast = StepBroadcast(rank, is_sender=is_sender)
         self.loader = create_loader(**position) if is_sender else None
-        if self.loader:
-            check_position(self.loader, position)
-            if state or has_checkpoint_location(self.loader):
-                self.loader.load_state_dict(state)
+        self._reader = MicrobatchReader(self.loader, microbatch_size) if self.loader else None
+        self._saved_batch: Batch | None = None  # The last batch that `_state` covers.
+        with ExitStack() as cleanup:
+            if self.loader:
+                check_position(cleanup.push(self.loader), position)
+            resume_loader(self.loader, state, is_explicit=allow_older_state, option=_OPTIONS)
+            cleanup.pop_all()
+        self._state = create_state_dict(self.loader.resumed_checkpoint if self.loader else None)
 
     def __enter__(self) -> Self:
         return self
@@ -107,8 +119,11 @@ class MegatronLoader:
         self._iterators.append(MicrobatchIterator(self, get_microbatch_count))
         return self._iterators[-1]
 
-    def state_dict(self) -> dict[str, Any] | None:
+    def state_dict(self, *, is_step_applied: bool = True) -> dict[str, Any] | None:
         """Commit a loader checkpoint. Every process with a `loader` calls this after the same step.
+
+        Args:
+            is_step_applied: False if no optimizer step has followed the last step that was read.
 
         Returns:
             The state, or None in a process without a `loader`. Process 0 always has one, and
@@ -122,7 +137,12 @@ class MegatronLoader:
                 f"the trainer saves with {unread_count} microbatches of a step unread. The "
                 "loader's global_batch_size must equal the trainer's"
             )
-        return self.loader.state_dict() if self.loader else None
+        if not (self.loader and self._reader):
+            return None
+        batch = self._reader.batch if is_step_applied else self._reader.previous_batch
+        if batch is not self._saved_batch:
+            self._state, self._saved_batch = self.loader.state_dict(after_batch=batch), batch
+        return dict(self._state)
 
     def _read_step(self, step_count: int) -> Microbatches:
         if step_count < self._step_count:
@@ -131,11 +151,11 @@ class MegatronLoader:
                 f"{self._step_count}. Create all iterators before the first step"
             )
         if step_count > self._step_count:
-            if self.loader:
-                self._step = read_microbatches(self.loader, self._microbatch_size)
+            if self._reader:
+                self._step = self._reader.read_microbatches()
                 self._broadcast.send_step(self._step)
             else:
-                self._step = self._broadcast.receive_step()
+                self._step = self._broadcast.receive_step(step_count)
             self._step_count = step_count
         return self._step
 
@@ -151,14 +171,15 @@ class MicrobatchIterator(Iterator[dict[str, torch.Tensor]]):
         self, source: MegatronLoader, get_microbatch_count: Callable[[], int] | None
     ) -> None:
         self.microbatches: Microbatches = []  # The rest of the current step.
-        self.save_state = source.state_dict  # Megatron-LM calls it at each checkpoint.
+        self.step_count = 0  # Of this run, including the current one.
+        # Megatron-LM calls this at each checkpoint.
+        self.save_state: Callable[[], dict[str, Any] | None] = source.state_dict
         self._source = source
         self._get_microbatch_count = get_microbatch_count
-        self._step_count = 0
 
     def __next__(self) -> dict[str, torch.Tensor]:
         if not self.microbatches:
-            step = self._source._read_step(self._step_count + 1)
+            step = self._source._read_step(self.step_count + 1)
             if not step:
                 raise StopIteration
             if self._get_microbatch_count and (count := self._get_microbatch_count()) != len(step):
@@ -166,6 +187,6 @@ class MicrobatchIterator(Iterator[dict[str, torch.Tensor]]):
                     f"global_batch_size mismatch: the loader's step has {len(step)} microbatches "
                     f"per rank, the trainer's has {count}"
                 )
-            self.microbatches, self._step_count = list(step), self._step_count + 1
+            self.microbatches, self.step_count = list(step), self.step_count + 1
         batch: dict[str, torch.Tensor] = self._source._collate(self.microbatches.pop(0))
         return batch

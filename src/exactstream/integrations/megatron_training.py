@@ -3,32 +3,35 @@
 from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import replace
-from pathlib import Path
-from typing import Any
+from functools import partial
+from typing import Any, Self
 
-import torch
+from megatron.core import num_microbatches_calculator
 from megatron.core.num_microbatches_calculator import get_num_microbatches
-from megatron.training.checkpointing import get_checkpoint_tracker_filename
+from megatron.core.rerun_state_machine import RerunState, get_rerun_state_machine
+from megatron.training import training
 from megatron.training.global_vars import get_args, get_run_config, get_train_state
+from torch import distributed
 
 from exactstream.errors import ConfigurationError
+from exactstream.integrations.attributes import override_attribute
 from exactstream.integrations.fixed_microbatches import get_packing
 from exactstream.integrations.megatron import MegatronLoader, MicrobatchIterator
+from exactstream.integrations.megatron_checkpoints import MegatronCheckpoints
 from exactstream.integrations.megatron_flags import convert_flags
+from exactstream.integrations.trainer_state import run_in_first_process
 from exactstream.loader import Loader
 
-# Megatron would take an iteration's directory with an `mp_rank_00` for its legacy format.
-_STATE_DIRECTORY_NAME = "exactstream"
 # The states of 503a2e6 lack this key. That release masked the target after each row's end, whatever
 # the flags, and the jobs that it started keep those targets.
 _MASKS_ROW_ENDS_KEY = "always_masks_row_ends"
 
 
-class DatasetProvider(ExitStack[None]):
+class DatasetProvider(ExitStack[bool | None]):
     """Replaces `train_valid_test_datasets_provider`. Call `pretrain` inside its `with` block.
 
-    Megatron then stores the loader's state under `--save` before it marks a checkpoint as complete,
-    and the loader resumes at the iteration that Megatron has loaded. Flags that change a sample,
+    Megatron then stores the loader's state in each model checkpoint, and the loader resumes from
+    the model that Megatron has loaded. Flags that change a sample,
     such as `--reset-position-ids` and `--eod-mask-loss`, apply as in `GPTDataset`.
 
     Args:
@@ -55,8 +58,12 @@ class DatasetProvider(ExitStack[None]):
         super().__init__()
         self._create_loader = create_loader
         self._create_validation_loader = create_validation_loader
-        self._states: dict[str, dict[str, Any]] = {}  # By the text of Megatron's tracker file.
+        self._checkpoints = MegatronCheckpoints()
         self._always_masks_row_ends = False
+
+    def __enter__(self) -> Self:
+        self.enter_context(self._checkpoints.intercept_calls())
+        return self
 
     def __call__(
         self, sample_counts: object, vp_stage: int | None = None
@@ -71,7 +78,7 @@ class DatasetProvider(ExitStack[None]):
         # The attributes differ between versions and dataset classes. The dataset can be None.
         flags = vars(get_args()) | getattr(config.data.dataset, "__dict__", {})
         sample_options = convert_flags(flags, config.data)
-        state = _read_state(_configure_state_directories(config), get_train_state().iteration)
+        state = self._checkpoints.read_state()
         self._always_masks_row_ends = state is not None and state.pop(_MASKS_ROW_ENDS_KEY, True)
         if self._always_masks_row_ends and not sample_options.eod_mask_loss:
             sample_options = replace(
@@ -86,9 +93,15 @@ class DatasetProvider(ExitStack[None]):
             return source
 
         size = config.train.micro_batch_size
-        source = open_loader(self._create_loader, microbatch_size=size, state=state)
+        is_explicit = self._checkpoints.is_explicit
+        source = open_loader(
+            self._create_loader, microbatch_size=size, state=state, allow_older_state=is_explicit
+        )
         iterator = source.create_iterator(get_num_microbatches)
-        iterator.save_state = lambda: self._save_state(source, config.checkpoint.save)
+        iterator.save_state = partial(self._save_state, source)
+        self._checkpoints.start_run(source.loader, state, iterator.save_state)
+        self._align_skipped_iterations(iterator)
+        self._align_batch_size_schedule(source.loader)
         if self._create_validation_loader is None:
             return iterator, None, None
         size = config.validation.eval_micro_batch_size
@@ -97,6 +110,8 @@ class DatasetProvider(ExitStack[None]):
         return iterator, validation_iterator, validation_iterator
 
     def _check_arguments(self, config: Any, vp_stage: int | None) -> None:
+        if not self._checkpoints.is_intercepting:
+            raise ConfigurationError("call pretrain inside the DatasetProvider's `with` block")
         if config.validation.eval_iters and self._create_validation_loader is None:
             raise ConfigurationError(
                 f"--eval-iters={config.validation.eval_iters} needs create_validation_loader"
@@ -107,15 +122,39 @@ class DatasetProvider(ExitStack[None]):
                 "them off, or use MegatronLoader in a Megatron Core loop"
             )
 
-    def _save_state(self, source: MegatronLoader, directory: str) -> dict[str, Any] | None:
-        tracker_path = Path(get_checkpoint_tracker_filename(directory))
-        if source.loader and source.loader.rank == 0 and tracker_path.exists():
-            saved_state = self._states.get(tracker_path.read_text().strip())
-            if saved_state:
-                source.loader.mark_state_saved(saved_state)
-        if state := source.state_dict():
-            self._states[str(get_train_state().iteration)] = state
+    def _save_state(self, source: MegatronLoader) -> dict[str, Any] | None:
+        # After a suspect result, Megatron saves before the optimizer step, and repeats it later.
+        is_applied = get_rerun_state_machine().state != RerunState.WILL_RERUN_FROM_CHECKPOINT
+        state = source.state_dict(is_step_applied=is_applied)
         return state and state | {_MASKS_ROW_ENDS_KEY: self._always_masks_row_ends}
+
+    def _align_skipped_iterations(self, iterator: MicrobatchIterator) -> None:
+        """For `--iterations-to-skip`, a middle pipeline stage reads a step without earlier ones."""
+        skip_step, first_iteration = training.dummy_train_step, get_train_state().iteration
+
+        def skip_current_step(*args: Any, **kwargs: Any) -> None:
+            distributed.barrier()  # No pipeline keeps the sender from running ahead.
+            iterator.step_count = get_train_state().iteration - first_iteration
+            skip_step(*args, **kwargs)
+
+        self.enter_context(override_attribute(training, "dummy_train_step", skip_current_step))
+
+    def _align_batch_size_schedule(self, loader: Loader | None) -> None:
+        """The loader's schedule counts the steps that a rollback skips, and Megatron's does not."""
+        checkpoint = loader.resumed_checkpoint if loader else None
+        calculator = num_microbatches_calculator._GLOBAL_NUM_MICROBATCHES_CALCULATOR
+        thresholds = {size: count for count, size in getattr(calculator, "schedule", ())}
+        has_skips = run_in_first_process(lambda: bool(checkpoint and checkpoint.skipped_steps))
+        if not (thresholds and has_skips):
+            return
+        update_size = training.update_num_microbatches
+
+        def follow_loader(consumed_samples: int, **kwargs: Any) -> None:
+            size = run_in_first_process(lambda: loader and loader.global_batch_size)
+            update_size(thresholds.get(size, consumed_samples), **kwargs)
+
+        self.enter_context(override_attribute(training, "update_num_microbatches", follow_loader))
+        follow_loader(get_train_state().consumed_train_samples)
 
 
 def _check_sequence_length(loader: Loader, expected_length: int | None) -> None:
@@ -123,30 +162,3 @@ def _check_sequence_length(loader: Loader, expected_length: int | None) -> None:
         raise ConfigurationError(
             f"sequence_length mismatch: the loader has {length}, --seq-length is {expected_length}"
         )
-
-
-def _configure_state_directories(config: Any) -> Path:
-    """Make Megatron save the loader's states, and return the directory to load a state from."""
-    settings, checkpoint = config.data.dataloader, config.checkpoint
-    default_directory = checkpoint.save and str(Path(checkpoint.save, _STATE_DIRECTORY_NAME))
-    directory = getattr(settings, "dataloader_save", None) or default_directory
-    # Megatron-LM 0.21 reads the arguments. Later versions read the configuration.
-    get_args().dataloader_save = settings.dataloader_save = directory
-    if directory == default_directory:
-        directory = Path(checkpoint.load or "", _STATE_DIRECTORY_NAME)
-    return Path(getattr(settings, "dataloader_load", None) or directory)
-
-
-def _read_state(state_directory: Path, iteration: int) -> dict[str, Any] | None:
-    if not iteration:
-        return None
-    pattern = f"iter_{iteration:07d}/*/train_dataloader_dprank000.pt"
-    # The subdirectory's name depends on the pipeline size, so an earlier run may have left another.
-    paths = sorted(state_directory.glob(pattern), key=lambda path: path.stat().st_mtime_ns)
-    if not paths:
-        raise ConfigurationError(
-            f"Megatron resumes at iteration {iteration}, but {state_directory / pattern} does not "
-            "exist. To start the data at step 0 with these weights, pass --finetune"
-        )
-    state: dict[str, Any] = torch.load(paths[-1], weights_only=True)["dataloader_state_dict"]
-    return state

@@ -1,20 +1,19 @@
 """Names, checks and deletes the model checkpoints of a `DistributedCheckpointer`."""
 
-import os
 import re
 import secrets
 import time
 from functools import partial
 
-import xxhash
 from torch.distributed.checkpoint import filesystem
 from torch.distributed.checkpoint.storage import StorageReader, StorageWriter
 
 from exactstream.checkpoint.history import read_retained
 from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.records import Checkpoint
-from exactstream.errors import ConfigurationError
-from exactstream.integrations.store_file_system import StoreFileSystem
+from exactstream.errors import CheckpointError, ConfigurationError
+from exactstream.integrations.model_files import check_mounted, get_job_tag
+from exactstream.integrations.store_file_system import DurableFileSystem, StoreFileSystem
 from exactstream.storage import Store
 
 METADATA_KEY = "model_checkpoint"
@@ -42,16 +41,20 @@ class ModelLocation:
         self._file_system = StoreFileSystem(model_store)
         self._store = checkpoint_store
         # A copy of the checkpoint location has another prefix, so it deletes only its own models.
-        self._writer_prefix = xxhash.xxh32_hexdigest(os.fsencode(checkpoint_store.location))
+        self._writer_prefix = get_job_tag(checkpoint_store)
+        if not model_store.is_remote:
+            check_mounted(model_store)  # The first request determines the expected mount.
 
     def create_writer(self, name: str) -> StorageWriter:
         # `async_save` would stage with the public subclass, which turns a `Counter` into a `dict`.
         # With copy-ahead, the upload thread would synchronize a stream of CUDA device 0.
         create_writer = partial(filesystem._FileSystemWriter, per_thread_copy_ahead=0)
-        if not self._model_store.is_remote:
-            return create_writer(f"{self._model_store.location}/{name}")
-        writer = create_writer(name, sync_files=False)
-        writer.fs = self._file_system
+        if self._model_store.is_remote:
+            writer = create_writer(name, sync_files=False)
+            writer.fs = self._file_system
+        else:
+            writer = create_writer(f"{self._model_store.location}/{name}")
+            writer.fs = DurableFileSystem(self._model_store)
         return writer
 
     def create_reader(self, name: str) -> StorageReader:
@@ -71,6 +74,16 @@ class ModelLocation:
 
     def has_file(self, name: str, file_name: str) -> bool:
         return self._file_system.exists(f"{name}/{file_name}")
+
+    def check_complete(self, checkpoint: Checkpoint) -> None:
+        """Raise if `checkpoint` names a model checkpoint that this location lacks."""
+        if (name := get_model_name(checkpoint)) and not self.has_file(name, ".metadata"):
+            raise CheckpointError(
+                f"the loader resumes at step {checkpoint.step}, but model_location "
+                f"{self._model_store.location} has no complete model checkpoint {name}. Correct or "
+                "mount model_location, or copy that model to it. If the model is lost, select an "
+                f"earlier checkpoint with `exactstream rollback {self._store.location} ID`"
+            )
 
     def check_unused(self) -> None:
         """Raise if another checkpoint location wrote a complete model checkpoint here."""

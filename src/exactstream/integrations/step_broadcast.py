@@ -1,6 +1,5 @@
 """Sends each step from the process that reads it to the others of its data-parallel rank."""
 
-import queue
 import threading
 from datetime import timedelta
 from typing import Any
@@ -38,8 +37,10 @@ class StepBroadcast:
         self._group, _ = distributed.new_subgroups_by_enumeration(  # type: ignore[no-untyped-call]
             list(groups.values()), _GROUP_TIMEOUT, "gloo"
         )
-        self._steps: queue.Queue[Microbatches | Exception] = queue.Queue()
-        self._has_overflowed = False
+        self._steps: dict[int, Microbatches] = {}  # The last ones received, numbered from 1.
+        self._received_count = 0
+        self._error: Exception | None = None
+        self._condition = threading.Condition()
         self._has_ended = False
         self._receiver: threading.Thread | None = None
         if not is_sender:
@@ -54,23 +55,27 @@ class StepBroadcast:
             self._has_ended = not step
             distributed.broadcast_object_list([step], self._sender_index, self._group)
 
-    def receive_step(self) -> Microbatches:
-        """Wait for the next step.
+    def receive_step(self, number: int) -> Microbatches:
+        """Wait for the step with this number, counted from 1. It is empty after the stream's end.
 
         Raises:
             CoordinationError: The sender has failed, or is too many steps ahead.
         """
-        if self._has_overflowed:
+        with self._condition:
+            self._condition.wait_for(lambda: self._has_ended or self._received_count >= number)
+            if number in self._steps:
+                return self._steps.pop(number)
+            if number <= self._received_count:
+                raise CoordinationError(
+                    f"this process is over {_MAX_QUEUED_STEP_COUNT} steps behind process "
+                    f"{self._sender_index}. A process must read the batches of every step, or of "
+                    "none"
+                )
+        if error := self._error:
             raise CoordinationError(
-                f"this process is over {_MAX_QUEUED_STEP_COUNT} steps behind process "
-                f"{self._sender_index}. A process must read the batches of every step, or of none"
-            )
-        step = self._steps.get()
-        if not step or isinstance(step, Exception):
-            self._steps.put(step)
-        if isinstance(step, Exception):
-            raise CoordinationError(f"process {self._sender_index} stopped sending steps") from step
-        return step
+                f"process {self._sender_index} stopped sending steps"
+            ) from error
+        return []
 
     def close(self) -> None:
         """End the stream, or wait until the sender has."""
@@ -84,8 +89,13 @@ class StepBroadcast:
         try:
             while message != [[]]:
                 distributed.broadcast_object_list(message, self._sender_index, self._group)
-                self._has_overflowed |= self._steps.qsize() > _MAX_QUEUED_STEP_COUNT
-                if not self._has_overflowed:
-                    self._steps.put(message[0])
+                with self._condition:
+                    self._received_count += 1
+                    self._steps[self._received_count] = message[0]
+                    self._steps.pop(self._received_count - _MAX_QUEUED_STEP_COUNT - 1, None)
+                    self._condition.notify_all()
         except Exception as error:
-            self._steps.put(error)
+            self._error = error
+        with self._condition:
+            self._has_ended = True
+            self._condition.notify_all()

@@ -3,12 +3,41 @@
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Any
 
 from torch.distributed.checkpoint.filesystem import FileSystem
 
+from exactstream.integrations.model_files import check_mounted, sync_entry
 from exactstream.storage import Location, Store, open_object
 from exactstream.storage.temporary_file import open_temporary_file
+
+
+class DurableFileSystem(FileSystem):
+    """Writes to the directory of a POSIX store directly. PyTorch syncs only the files' content."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    @contextmanager
+    def create_stream(self, path: Location, mode: str) -> Iterator[Any]:
+        check_mounted(self._store)
+        with super().create_stream(path, mode) as stream:
+            yield stream
+        self._confirm_file(Path(path))
+
+    def rename(self, path: Location, new_path: Location) -> None:
+        super().rename(path, new_path)
+        self._confirm_file(Path(new_path))
+
+    def mkdir(self, path: Location) -> None:
+        check_mounted(self._store)
+        super().mkdir(path)
+
+    def _confirm_file(self, path: Path) -> None:
+        sync_entry(path)
+        check_mounted(self._store)
+        path.stat()  # Raises if the file lies below a mount point that is in use again.
 
 
 class StoreFileSystem(FileSystem):

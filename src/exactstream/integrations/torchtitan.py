@@ -3,10 +3,12 @@
 import sys
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import torch
 from torch import distributed
+from torchtitan.components.checkpointer import DATALOADER, BaseCheckpointManager
 from torchtitan.components.data.loader import BaseDataLoader
 from torchtitan.components.data.types import TokenizedTrainingMicrobatch
 from torchtitan.models.common.mtp import get_mtp_token_counts
@@ -14,16 +16,17 @@ from torchtitan.models.common.mtp import get_mtp_token_counts
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.fixed_microbatches import (
     Microbatches,
+    MicrobatchReader,
     check_position,
     get_packing,
-    has_checkpoint_location,
-    read_microbatches,
 )
 from exactstream.integrations.pytorch import MeshPosition, pin_results
+from exactstream.integrations.torchtitan_checkpoints import TorchtitanCheckpoints
 from exactstream.loader import Loader
 from exactstream.order.packing import PackedSequence
 from exactstream.order.token_fields import IGNORED_LABEL
 from exactstream.packed_collator import PackedCollator
+from exactstream.runtime.state_dict import create_state_dict
 
 _COLLATOR = PackedCollator(shift_labels=True)
 
@@ -48,6 +51,9 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
         """Passes its keyword arguments (`rank`, `world_size`, `replica_index` and
         `replica_count`) to `Loader`. `global_batch_size` sequences must be one optimizer step."""
 
+        repeat: bool = False
+        """Set by torchtitan's validator. The loader's `epoch_count` decides when the data ends."""
+
         def to_dict(self) -> dict[str, Any]:
             """Omit `create_loader` from the trainer's logs: its arguments may hold credentials."""
             values: dict[str, Any] = BaseDataLoader.Config.to_dict(self)
@@ -68,12 +74,12 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
         self._prediction_depth: int = config.num_mtp_layers
         self._collate = pin_results(_collate_sequences)
         self._microbatches: Microbatches = []  # The rest of the current step.
-        self._saved_states: list[dict[str, Any]] = []
         position = _gather_position(dp_rank, dp_world_size)
         self.loader = config.create_loader(**position)
-        self._needs_state = has_checkpoint_location(self.loader)
+        self._checkpoints = TorchtitanCheckpoints(self.loader)
         self._length = get_packing(self.loader).sequence_length
-        self._microbatch_size, remainder = divmod(num_tokens_per_microbatch, self._length)
+        size, remainder = divmod(num_tokens_per_microbatch, self._length)
+        self._reader = MicrobatchReader(self.loader, size, gathers_fields=dp_world_size > 1)
         check_position(self.loader, position)
         if remainder or self._length > max_context_length:
             raise ConfigurationError(
@@ -85,11 +91,10 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
         return self
 
     def __next__(self) -> TokenizedTrainingMicrobatch:
-        if self._needs_state:  # The trainer found no model, but the loader may have a checkpoint.
-            self.loader.load_state_dict(None)
-            self._needs_state = False
+        if self._checkpoints.state is None:  # The trainer has loaded no state.
+            self._checkpoints.resume_loader(None)
         if not self._microbatches:
-            self._microbatches = read_microbatches(self.loader, self._microbatch_size)
+            self._microbatches = self._reader.read_microbatches()
         if not self._microbatches:
             raise StopIteration
         return self._create_microbatch(self._microbatches.pop(0))
@@ -107,17 +112,13 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
                 f"For global_batch_size={batch_size}, set training.num_tokens_per_train_step="
                 f"{batch_size * self._length}"
             )
-        state = self.loader.state_dict()
-        if not self._needs_state and state not in self._saved_states:
-            if self._saved_states:  # The trainer completes each save before it starts the next.
-                self.loader.mark_state_saved(self._saved_states[0])
-            self._saved_states = [dict(state)]
-        return state
+        if self._checkpoints.state is None:  # A load asks only for the keys.
+            return create_state_dict(None)
+        return self.loader.state_dict()
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         """Call `Loader.load_state_dict`. The trainer does so in every process, at a resume."""
-        self.loader.load_state_dict(state_dict)
-        self._needs_state = False
+        self._checkpoints.resume_loader(state_dict)
 
     def close(self) -> None:
         """Close the loader with the exception that is being handled, if there is one."""
@@ -145,6 +146,17 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
             routing_token_counts=routing_counts,
             model_kwargs=tensors,
         )
+
+
+def _load_model(manager: Any, step: int = -1, load: Any = BaseCheckpointManager.load) -> Any:
+    """Connect a `TorchtitanLoader` to its checkpoint manager, which torchtitan does not pass."""
+    source = getattr(manager, "states", {}).get(DATALOADER)
+    if isinstance(source, TorchtitanLoader) and source.loader._resources.saves_checkpoints:
+        return source._checkpoints.load_model(manager, partial(load, manager), step)
+    return load(manager, step)
+
+
+BaseCheckpointManager.load = _load_model
 
 
 def _collate_sequences(sequences: list[PackedSequence]) -> dict[str, torch.Tensor]:

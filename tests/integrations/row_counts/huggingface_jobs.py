@@ -44,7 +44,8 @@ def run_trainer(launch, **arguments):
         padding_row=0,
     )
     trainer.callback_handler.callbacks[-1].jit_manager.kill_wait = 0
-    trainer.train(find_last_checkpoint(directory))
+    path = launch.resume_path
+    trainer.train(find_last_checkpoint(directory) if path == "last" else path)
     return trainer
 
 

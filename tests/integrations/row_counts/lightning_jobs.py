@@ -22,10 +22,10 @@ class CountingModule(lightning.LightningModule):
         return -self.counts[batch.rows].sum() * self.trainer.world_size
 
 
-def train_model(launch):
+def train_model(launch, save_top_k=-1):
     directory, module = launch.directory / "model", CountingModule(launch)
     periodic = ModelCheckpoint(
-        directory, every_n_train_steps=launch.save_interval, save_last=True, save_top_k=-1
+        directory, every_n_train_steps=launch.save_interval, save_last=True, save_top_k=save_top_k
     )
     lightning.Trainer(
         accelerator="cpu",

@@ -57,7 +57,7 @@ class UnusedTokenizer(Configurable):
         pass
 
 
-def create_config(launch, step_count, async_mode):
+def create_config(launch, step_count, async_mode, **checkpointer_settings):
     parallelism = ParallelismConfig(
         tensor_parallel_degree=TENSOR_PARALLEL_SIZE, enable_sequence_parallel=False
     )
@@ -87,7 +87,10 @@ def create_config(launch, step_count, async_mode):
         ),
         dataloader=TorchtitanLoader.Config(create_loader=launch.create_loader),
         checkpointer=CheckpointManager.Config(
-            interval=launch.save_interval, async_mode=async_mode, keep_latest_k=2
+            interval=launch.save_interval,
+            async_mode=async_mode,
+            keep_latest_k=2,
+            **checkpointer_settings,
         ),
         tokenizer=UnusedTokenizer.Config(),
         activation_remat=None,
@@ -96,9 +99,9 @@ def create_config(launch, step_count, async_mode):
     )
 
 
-def train_model(launch, step_count, async_mode="disabled"):
+def train_model(launch, step_count, async_mode="disabled", **checkpointer_settings):
     """Return the token counts, followed by a column of the embedding."""
-    trainer = create_config(launch, step_count, async_mode).build()
+    trainer = create_config(launch, step_count, async_mode, **checkpointer_settings).build()
     engine, train_step = trainer.engine, trainer.train_step
     (model,), mesh = engine.model_parts, engine.parallelism_context.get_optional_mesh("dp")
     token_counts = engine.checkpointer.states["token_counts"] = torch.zeros(VOCABULARY_SIZE)

@@ -1,0 +1,249 @@
+"""Intercepts how Lightning selects, writes and deletes checkpoints, for which it has no hooks."""
+
+import os
+import re
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
+from pathlib import Path
+from typing import Any
+from zipfile import BadZipFile, ZipFile
+
+from fsspec.core import url_to_fs  # type: ignore[import-untyped]
+from lightning.fabric.utilities.cloud_io import _is_local_file_protocol
+from lightning.pytorch import Trainer
+from lightning.pytorch.callbacks import ModelCheckpoint, OnExceptionCheckpoint
+from lightning.pytorch.plugins import AsyncCheckpointIO, TorchCheckpointIO
+
+from exactstream.errors import CheckpointError, redact_secrets
+from exactstream.integrations.attributes import override_attribute
+from exactstream.integrations.model_directory import ModelDirectory
+from exactstream.integrations.model_files import sync_entry, sync_tree
+from exactstream.integrations.saved_models import check_fence
+from exactstream.integrations.trainer_state import get_checkpoint_store, mark_model_saved
+from exactstream.loader import Loader
+
+
+class ResumeRequest:
+    """Observes the arguments of the `Trainer.fit` call that is about to select its checkpoint.
+
+    Attributes:
+        is_explicit: Whether the user has named the file.
+        asks_for_last: Whether `ckpt_path` is "last".
+        weights_only: The argument of that name.
+    """
+
+    def __init__(self, trainer: Trainer) -> None:
+        self.is_explicit, self.asks_for_last = True, False
+        self.weights_only: bool | None = None
+        connector = trainer._checkpoint_connector
+        select_path, run_trainer, overrides = connector._select_ckpt_path, trainer._run, ExitStack()
+
+        def observe_selection(function: Any, path: Any, **kwargs: Any) -> Any:
+            self.is_explicit = connector._user_managed or path not in (None, "last", "hpc")
+            self.asks_for_last = path == "last"
+            remote_path = self.asks_for_last and _find_remote_last_file(trainer)
+            return select_path(function, remote_path or path, **kwargs)
+
+        def observe_run(*args: Any, **kwargs: Any) -> Any:
+            overrides.close()
+            self.weights_only = kwargs.get("weights_only")
+            return run_trainer(*args, **kwargs)
+
+        overrides.enter_context(
+            override_attribute(connector, "_select_ckpt_path", observe_selection)
+        )
+        overrides.enter_context(override_attribute(trainer, "_run", observe_run))
+
+
+class CheckpointWriter:
+    """Applies the rules of `trainer_state` to the saves and deletions of one run."""
+
+    def __init__(self, trainer: Trainer, loader: Loader, state_key: str) -> None:
+        self._trainer = trainer
+        self._loader = loader
+        self._state_key = state_key
+        self._directories: dict[Path, ModelDirectory] = {}
+        self._resumable_paths: set[str] = set()  # Being written, and selected by a restart.
+        plugin: Any = trainer.strategy.checkpoint_io
+        self._async_plugin = plugin if isinstance(plugin, AsyncCheckpointIO) else None
+        self._plugin = plugin.checkpoint_io if self._async_plugin else plugin
+        # Another plugin may write elsewhere, or store the path.
+        self._is_standard = type(self._plugin).save_checkpoint is TorchCheckpointIO.save_checkpoint
+        for directory in filter(_is_local_file_protocol, _list_directories(trainer)):
+            self._open_directory(Path(url_to_fs(directory)[1]))
+
+    @contextmanager
+    def intercept_calls(self) -> Iterator[None]:
+        strategy = self._trainer.strategy
+        with ExitStack() as overrides:
+            for target, name, wrapper in (
+                (
+                    self._plugin if self._async_plugin else strategy,
+                    "save_checkpoint",
+                    self._write_model,
+                ),
+                (strategy, "save_checkpoint", self._start_save),
+                (strategy, "remove_checkpoint", self._remove_checkpoint),
+            ):
+                wrapped = partial(wrapper, getattr(target, name))
+                overrides.enter_context(override_attribute(target, name, wrapped))
+            overrides.callback(self._wait_for_writes)  # They need the loader's store.
+            yield
+
+    def _start_save(
+        self, save: Callable[..., None], checkpoint: Any, filepath: Any, **kwargs: Any
+    ) -> None:
+        if "optimizer_states" in checkpoint and _is_selected_by_restart(self._trainer, filepath):
+            self._resumable_paths.add(str(filepath))
+        else:
+            self._resumable_paths.discard(str(filepath))
+        save(checkpoint, filepath, **kwargs)
+
+    def _write_model(
+        self, save: Callable[..., None], checkpoint: Any, path: Any, **kwargs: Any
+    ) -> None:
+        if not (saved := checkpoint.get(self._state_key)):
+            return save(checkpoint, path, **kwargs)
+        state, is_first_process = saved["loader"], self._trainer.is_global_zero
+        local_path = _get_local_path(path)
+
+        def write_checkpoint(destination: Any) -> None:
+            save(checkpoint, destination, **kwargs)
+            if not self._async_plugin:  # With a sharded strategy, every process writes.
+                self._trainer.strategy.barrier()
+
+        if local_path and self._is_standard:
+            directory = self._open_directory(local_path.parent)
+            staging_directory = directory.get_staging_directory(state)
+            write_checkpoint(str(staging_directory / local_path.name))
+            if is_first_process:
+                directory.publish_entries(staging_directory, local_path.name)
+            if not self._async_plugin:
+                self._trainer.strategy.barrier()
+                if not is_first_process and self._trainer.local_rank == 0:
+                    directory.publish_node_entry(staging_directory, local_path.name)
+        else:
+            self._check_fence()
+            write_checkpoint(path)
+            if is_first_process:
+                self._confirm_file(path, state["checkpoint_id"])
+        if is_first_process and str(path) in self._resumable_paths:
+            mark_model_saved(self._loader, state, path)
+        return None
+
+    def _confirm_file(self, path: Any, checkpoint_id: str) -> None:
+        if (local_path := _get_local_path(path)) and local_path.exists():
+            sync_tree(local_path)
+            sync_entry(local_path)
+        elif self._is_standard and checkpoint_id.encode() not in _read_pickle(path):
+            raise CheckpointError(
+                f"Lightning has not written {redact_secrets(str(path))}. Check the permissions, "
+                "because it ignores a PermissionError"
+            )
+
+    def _remove_checkpoint(self, remove: Callable[[Any], None], filepath: Any) -> None:
+        self._wait_for_writes()  # The file's replacement must exist first.
+        if self._async_plugin and self._async_plugin._error:
+            raise self._async_plugin._error
+        is_standard = type(self._plugin).remove_checkpoint is TorchCheckpointIO.remove_checkpoint
+        if not (is_standard and (path := _get_local_path(filepath))):
+            self._check_fence()
+            remove(filepath)
+        elif self._trainer.is_global_zero and os.path.lexists(path):
+            self._open_directory(path.parent).delete_entries(path.name)
+
+    def _wait_for_writes(self) -> None:
+        if self._async_plugin and (executor := self._async_plugin._executor):
+            executor.submit(lambda: None).result()
+
+    def _check_fence(self) -> None:
+        if self._trainer.is_global_zero:
+            check_fence(get_checkpoint_store(self._loader), self._loader.run_number)
+
+    def _open_directory(self, path: Path) -> ModelDirectory:
+        if path not in self._directories:
+            self._directories[path] = ModelDirectory(path, self._loader)
+            if self._trainer.local_rank == 0:
+                self._directories[path].fence_earlier_runs()
+        return self._directories[path]
+
+
+def find_checkpoint_file(
+    trainer: Trainer, checkpoint_ids: Sequence[str], recorded_path: str | None
+) -> str | None:
+    """Return the file that holds the first of these loader checkpoints that any file holds."""
+    paths = [path for directory in _list_directories(trainer) for path in _list_files(directory)]
+    found: dict[str, str] = {}
+    for path in filter(None, [*paths, recorded_path]):
+        data = _read_pickle(path)
+        for checkpoint_id in checkpoint_ids:
+            if checkpoint_id.encode() in data and b"lr_schedulers" in data:  # Not only weights.
+                found.setdefault(checkpoint_id, path)
+    return next((found[key] for key in checkpoint_ids if key in found), None)
+
+
+def _is_selected_by_restart(trainer: Trainer, path: Any) -> bool:
+    """Return whether the file that is being saved is one from which the job is meant to resume."""
+    path, callbacks = str(path), _list_callbacks(trainer)
+    others = (c for c in trainer.checkpoint_callbacks if isinstance(c, OnExceptionCheckpoint))
+    if any(callback.ckpt_path == path for callback in others):
+        return True
+    if last_callbacks := [callback for callback in callbacks if callback.save_last]:
+        return any(
+            path == c.last_model_path
+            or (c.save_last == "link" and path in (c.best_model_path, *c.best_k_models))
+            for c in last_callbacks
+        )
+    if periodic_callbacks := [c for c in callbacks if c.monitor is None and c.save_top_k]:
+        return any(path == callback.best_model_path for callback in periodic_callbacks)
+    return True
+
+
+def _find_remote_last_file(trainer: Trainer) -> str | None:
+    """Lightning removes the protocol from these URLs, and so never finds them."""
+    paths = [
+        path
+        for callback in _list_callbacks(trainer)
+        if callback.dirpath and not _is_local_file_protocol(callback.dirpath)
+        for path in _list_files(str(callback.dirpath))
+        if re.match(callback.CHECKPOINT_NAME_LAST, path.rpartition("/")[2])
+    ]
+    return max(paths, key=lambda path: url_to_fs(path)[0].modified(path), default=None)
+
+
+def _list_callbacks(trainer: Trainer) -> list[ModelCheckpoint]:
+    callbacks = (c for c in trainer.checkpoint_callbacks if isinstance(c, ModelCheckpoint))
+    return [callback for callback in callbacks if not callback.save_weights_only]
+
+
+def _list_directories(trainer: Trainer) -> list[str]:
+    return sorted({str(c.dirpath) for c in _list_callbacks(trainer) if c.dirpath})
+
+
+def _list_files(directory: str) -> list[str]:
+    file_system, root = url_to_fs(directory)
+    file_system.invalidate_cache()
+    try:
+        names = sorted(path.rpartition("/")[2] for path in file_system.ls(root, detail=False))
+    except FileNotFoundError:
+        return []
+    extension = ModelCheckpoint.FILE_EXTENSION
+    return [f"{directory.rstrip('/')}/{name}" for name in names if name.endswith(extension)]
+
+
+def _get_local_path(path: Any) -> Path | None:
+    return Path(url_to_fs(str(path))[1]) if _is_local_file_protocol(path) else None
+
+
+def _read_pickle(path: Any) -> bytes:
+    """Return the bytes of a checkpoint without its tensors, or none if it is incomplete."""
+    file_system, name = url_to_fs(str(path))
+    file_system.invalidate_cache()
+    with (
+        suppress(FileNotFoundError, IsADirectoryError, BadZipFile),
+        file_system.open(name) as file,
+        ZipFile(file) as archive,
+    ):
+        return b"".join(archive.read(n) for n in archive.namelist() if n.endswith("/data.pkl"))
+    return b""

@@ -1,0 +1,95 @@
+"""Records in a checkpoint location which model a restart must not fall behind.
+
+Each run writes only the object named by its run number, so a superseded run cannot replace the
+record of its successor.
+"""
+
+from msgspec import Struct
+
+from exactstream.checkpoint.encoding import encode_object, read_object
+from exactstream.checkpoint.history import read_entry
+from exactstream.checkpoint.log import iterate_takeovers, read_last_record
+from exactstream.checkpoint.records import (
+    SAVED_MODEL_STEP_KEY,
+    CheckpointEntry,
+    LogRecord,
+    RollbackRecord,
+    StartRecord,
+    is_state_dict_metadata,
+)
+from exactstream.errors import CheckpointError, DamagedCheckpointError, RunSupersededError
+from exactstream.storage import Store
+
+_DIRECTORY = "saved-models"
+
+
+class _ModelRecord(Struct, frozen=True):
+    checkpoint_id: str
+    path: str
+
+
+class SavedModel(Struct, frozen=True):
+    """A complete model. Without a record, only a lower bound of its loader step may be known."""
+
+    step: int
+    entry: CheckpointEntry | None = None
+    path: str | None = None
+
+    def is_newer_than(self, other: CheckpointEntry) -> bool:
+        if self.entry is None:
+            return self.step > other.step
+        return (self.entry.run_number, self.step) > (other.run_number, other.step)
+
+
+def check_fence(store: Store, run_number: int) -> None:
+    """Raise `RunSupersededError` if a run or a rollback has followed the start of `run_number`."""
+    for record in iterate_takeovers(store, read_last_record(store), run_number):
+        if isinstance(record, StartRecord | RollbackRecord):
+            raise RunSupersededError(
+                f"this run was superseded by record {record.number} of {store.location}, and "
+                "must not write or delete a model checkpoint"
+            )
+
+
+def record_saved_model(store: Store, run_number: int, checkpoint_id: str, path: str) -> None:
+    store.write_object(_get_name(run_number), encode_object(_ModelRecord(checkpoint_id, path)))
+
+
+def find_saved_model(store: Store, last: LogRecord) -> SavedModel | None:
+    """Return the model that the job last saved, resumed, or was rolled back to or forked from."""
+    run_number, model = _read_newest_record(store, last)
+    for record in iterate_takeovers(store, last, run_number):
+        if isinstance(record, RollbackRecord) and record.latest:
+            return SavedModel(record.latest.step, record.latest)
+    return model or (_infer_saved_model(last.latest) if last.latest else None)
+
+
+def _get_name(run_number: int) -> str:
+    return f"{_DIRECTORY}/{run_number:012d}"
+
+
+def _read_newest_record(store: Store, last: LogRecord) -> tuple[int, SavedModel | None]:
+    names = (info.name.removeprefix(f"{_DIRECTORY}/") for info in store.list_objects(_DIRECTORY))
+    for run_number in sorted(map(int, filter(str.isdecimal, names)), reverse=True):
+        record = read_object(store, _get_name(run_number), _ModelRecord)
+        try:
+            entry = read_entry(store, last, record.checkpoint_id)
+        except DamagedCheckpointError:
+            raise
+        except (
+            CheckpointError
+        ):  # A loop without an adapter has continued, or a copy's log is older.
+            break
+        return run_number, SavedModel(entry.step, entry, record.path)
+    return 1, None  # The first record is never a rollback.
+
+
+def _infer_saved_model(latest: CheckpointEntry) -> SavedModel | None:
+    metadata = latest.to_checkpoint().metadata
+    is_fork = (latest.run_number, latest.root_run_number, latest.parent_id) == (1, 0, None)
+    if is_fork or not is_state_dict_metadata(metadata):
+        return SavedModel(latest.step, latest)
+    if SAVED_MODEL_STEP_KEY in metadata:
+        return SavedModel(metadata[SAVED_MODEL_STEP_KEY])
+    has_resumed_model = latest.root_run_number != latest.run_number
+    return SavedModel(0) if has_resumed_model else None

@@ -1,0 +1,143 @@
+"""Intercepts the loads, saves and deletions of torchtitan's checkpoint manager."""
+
+import queue
+from collections.abc import Callable
+from concurrent.futures import Future
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from torch import distributed
+from torchtitan.components.checkpointer import DATALOADER
+from torchtitan.tools import filesystem
+
+from exactstream.integrations.attributes import override_attribute
+from exactstream.integrations.model_directory import ModelDirectory
+from exactstream.integrations.saved_models import check_fence
+from exactstream.integrations.trainer_state import (
+    DiscardedModelError,
+    WrongModelError,
+    get_checkpoint_store,
+    mark_model_saved,
+    resume_loader,
+    run_in_first_process,
+)
+from exactstream.loader import Loader
+
+_OPTIONS = "checkpointer.load_step, or initial_load_path and initial_load_model_only=False"
+
+
+class TorchtitanCheckpoints:
+    """Applies the rules of `trainer_state` to one run.
+
+    Attributes:
+        state: The state from which the loader has resumed: empty for a new model, None before.
+    """
+
+    def __init__(self, loader: Loader) -> None:
+        self.state: dict[str, Any] | None = None
+        self._loader = loader
+        self._manager: Any = None
+        self._directory: ModelDirectory | None = None
+        self._is_explicit = True
+        self._model_path = ""  # Of the model that a restart would load.
+
+    def resume_loader(self, state: dict[str, Any] | None) -> None:
+        resume_loader(self._loader, state, is_explicit=self._is_explicit, option=_OPTIONS)
+        self.state = state or {}
+        if self._manager and not (
+            self._manager.load_only or filesystem.is_remote(self._manager.folder)
+        ):
+            self._directory = ModelDirectory(self._manager.folder, self._loader)
+            run_in_first_process(self._directory.fence_earlier_runs)
+
+    def load_model(self, manager: Any, load: Callable[[int], bool], step: int) -> bool:
+        """Replace `manager.load`, which precedes all of its saves."""
+        if self._manager is not manager:
+            self._manager = manager
+            wrappers: dict[str, Callable[..., Any]] = {
+                "_load_checkpoint": self._observe_load,
+                "_purge_stale_checkpoints": self._purge_models,
+                "dcp_save": self._save_model,
+            }
+            for name, wrapper in wrappers.items():
+                if hasattr(manager, name):  # No state of another kind of manager is marked.
+                    setattr(manager, name, partial(wrapper, getattr(manager, name)))
+        self._is_explicit = step != -1
+        try:
+            is_loaded = load(step)
+        except WrongModelError as error:
+            # After a run has gone back on purpose, the highest step is an abandoned one.
+            saved_step = manager._parse_step((error.model_path or "").rpartition("/")[2])
+            if self._is_explicit or isinstance(error, DiscardedModelError) or not saved_step:
+                raise
+            if not manager._is_resumable_checkpoint(manager._create_checkpoint_id(saved_step)):
+                raise
+            is_loaded = load(saved_step)
+        if state := self.state:
+            run_in_first_process(partial(mark_model_saved, self._loader, state, self._model_path))
+        return is_loaded
+
+    def _observe_load(self, load: Any, states: Any, checkpoint_id: str, **kwargs: Any) -> None:
+        self._model_path = checkpoint_id
+        load(states, checkpoint_id, **kwargs)
+
+    def _purge_models(self, purge: Callable[..., None], **kwargs: Any) -> None:
+        """torchtitan calls this before each save. It keeps the highest steps, not the newest."""
+        manager, collected_paths = self._manager, queue.Queue[str]()
+
+        def delete_models() -> None:
+            check_fence(get_checkpoint_store(self._loader), self._loader.run_number)
+            if not manager.keep_latest_k:
+                return
+            with override_attribute(manager, "purge_queue", collected_paths):
+                purge(**kwargs)
+            paths = [path for path in collected_paths.queue if path != self._model_path]
+            if paths and self._directory:
+                paths = [str(self._directory.move_to_trash(Path(path).name for path in paths))]
+            for path in paths:
+                manager.purge_queue.put(path)
+
+        run_in_first_process(delete_models)
+
+    def _save_model(self, save: Any, state_dict: Any, checkpoint_id: str, **kwargs: Any) -> Any:
+        if DATALOADER not in state_dict:  # An export of the weights.
+            return save(state_dict, checkpoint_id=checkpoint_id, **kwargs)
+        state, directory = state_dict[DATALOADER].state_dict(), self._directory
+        name = checkpoint_id.rpartition("/")[2]
+        staging_directory = directory.get_staging_directory(state) if directory else None
+
+        def publish_model() -> None:
+            if directory and staging_directory:
+                directory.publish_entries(staging_directory, name)
+            mark_model_saved(self._loader, state, checkpoint_id)
+            self._model_path = checkpoint_id
+
+        path = str(staging_directory / name) if staging_directory else checkpoint_id
+        result = save({**state_dict, DATALOADER: state}, checkpoint_id=path, **kwargs)
+        if isinstance(result, Future):
+            return _extend_upload(result, publish_model)
+        if hasattr(result, "upload_completion"):
+            result.upload_completion = _extend_upload(result.upload_completion, publish_model)
+        else:
+            run_in_first_process(publish_model)
+        return result
+
+
+def _extend_upload(upload: Future[Any], publish_model: Callable[[], None]) -> Future[Any]:
+    """Return a future that in process 0 also covers `publish_model`."""
+    if distributed.get_rank():
+        return upload
+    future: Future[Any] = Future()
+
+    def finish_upload(_: object) -> None:
+        try:
+            result = upload.result()
+            publish_model()
+        except BaseException as error:  # PyTorch's `CheckpointException` is no `Exception`.
+            future.set_exception(error)
+        else:
+            future.set_result(result)
+
+    upload.add_done_callback(finish_upload)
+    return future

@@ -1,0 +1,1 @@
+"""A regular package, because the `tests` package of Megatron-LM would hide a namespace package."""
