@@ -15,6 +15,7 @@ from exactstream.formats.base import ShardListing
 from exactstream.index.selection import IgnoredFile, SelectionRequest, select_files
 from exactstream.index.selection.companions import look_up_companions
 from exactstream.storage import ObjectChangedError, ObjectVersion, Store, open_object
+from exactstream.storage.mounts import Mount
 from exactstream.threads import map_requests
 
 _HASHED_CHUNK_BYTES = 2 << 20
@@ -139,6 +140,7 @@ def _create_data_files(store: Store, entries: list[ObjectVersion]) -> list[DataF
         return [DataFile(path, size, version, path) for path, size, version in entries]
     files = []
     source_paths: dict[tuple[int, ...], str] = {}
+    mounts: dict[int, Mount] = {}
     for path, size, _ in entries:
         if not path.isascii() and re.search("[\udc80-\udcff]", path):
             raise ConfigurationError(f"the file name {path!r} is not valid UTF-8")
@@ -147,5 +149,9 @@ def _create_data_files(store: Store, entries: list[ObjectVersion]) -> list[DataF
         source_path = source_paths.setdefault(identity, path)
         # Extracting or copying a file can preserve its modification time, but not its change time.
         version = f"{status.st_mtime_ns} {status.st_ctime_ns}"
+        if status.st_dev not in mounts:
+            mounts[status.st_dev] = Mount(f"{store.location}/{path}")
+        if mounts[status.st_dev].has_stable_inodes:  # Renaming a directory changes no file's times.
+            version += f" {status.st_ino}"
         files.append(DataFile(path, size, version, source_path))
     return files

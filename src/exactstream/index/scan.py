@@ -2,15 +2,13 @@
 
 from __future__ import annotations
 
-import io
 import os
 from array import array
-from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from functools import partial
 from itertools import chain
-from typing import IO, NamedTuple, Protocol, TypeVar, cast
+from typing import IO, NamedTuple, Protocol, TypeVar
 
 import msgspec
 import numpy as np
@@ -38,17 +36,17 @@ from exactstream.index.layout import (
     encode_object,
     get_sidecar_prefix,
 )
-from exactstream.index.listing import DataFile, create_deleted_file_error
+from exactstream.index.listing import DataFile
 from exactstream.index.pages import COLUMN_COUNT, describe_block
 from exactstream.index.row_digests import RowHasher
 from exactstream.index.row_samples import write_samples
+from exactstream.index.scan_reads import DataReader, ProgressReader
+from exactstream.index.scan_reads import ReportBytes as ReportBytes
 from exactstream.storage import (
     Location,
     ObjectChangedError,
-    ObjectVersion,
     StorageOptions,
     Store,
-    open_object,
 )
 from exactstream.storage.temporary_file import open_temporary_file
 from exactstream.threads import map_requests
@@ -58,19 +56,11 @@ SCAN_DIRECTORY = "scans"
 # Small files share a task, because each task costs one durable write.
 _MAX_TASK_BYTES = 16 << 20
 _MAX_TASK_FILE_COUNT = 256
-_MAX_PRELOADED_FILE_BYTES = 1 << 20
-_PROGRESS_STEP_BYTES = 16 << 20
-_MAX_RECENT_READ_BYTES = 32 << 20
-_MAX_RECENT_READ_COUNT = 32
-_EXTENT_READ_AHEAD_BYTES = 1 << 20
 _CONCURRENT_RESULT_COUNT = 32
 _MAX_CONCURRENT_TASK_BYTES = 16 << 30
 
 File = TypeVar("File", DataFile, IndexedFile)
 Result = TypeVar("Result")
-
-ReportBytes = Callable[[int], object]
-"""Receives the number of bytes that were scanned since the last call."""
 
 
 class TaskInputs(NamedTuple):
@@ -125,12 +115,12 @@ class ScanTask(NamedTuple):
         """Scan the files, and store their sidecars and samples."""
         inputs, data_store, index_store, report_bytes = context
         results, samples = [], {}
-        for file in self.files:
-            hasher = RowHasher(inputs.previous_row_counts)
-            results.append(
-                scan_file(file, self.options, hasher, data_store, index_store, report_bytes)
-            )
-            samples[hasher.digest] = hasher.encode_sample()
+        with closing(DataReader(data_store, inputs.storage_options)) as reader:
+            for file in self.files:
+                hasher = RowHasher(inputs.previous_row_counts)
+                arguments = (self.options, hasher, data_store, index_store, report_bytes, reader)
+                results.append(scan_file(file, *arguments))
+                samples[hasher.digest] = hasher.encode_sample()
         sample_key = write_samples(index_store, samples)
         return [msgspec.structs.replace(result, sample_key=sample_key) for result in results]
 
@@ -315,13 +305,15 @@ def scan_file(
     data_store: Store,
     index_store: Store | None = None,
     report_bytes: ReportBytes = lambda _: None,
+    reader: DataReader | None = None,
 ) -> ScannedFile:
     """Cut `file` into blocks and hash its rows. Without `index_store`, nothing is stored."""
     if file.size == 0 and not file.companion:
         return ScannedFile(damage=describe_failed_download(file.path, 0, b""))
     with ExitStack() as resources:
         sidecar = _Sidecar(resources, file.path)
-        stream = resources.enter_context(_ProgressReader(data_store, file, report_bytes))
+        reader = reader or resources.enter_context(closing(DataReader(data_store, None)))
+        stream = resources.enter_context(ProgressReader(reader, file, report_bytes))
         scan = FileScan(
             stream,
             file.size,
@@ -335,12 +327,12 @@ def scan_file(
             token_files=options.token_files,
             sidecar_level=_choose_sidecar_level(options),
             hash_lines=hasher.add_lines,
-            read_other_head=partial(_read_head, data_store),
+            read_other_head=reader.read_head,
         )
         if companion := file.companion:
             if not file.version:  # The caller accepts any version of the pair.
                 companion = companion._replace(version="")
-            read_range = partial(_read_listed_range, data_store, companion)
+            read_range = partial(reader.read_range, companion)
             scan.companion = CompanionFile(companion.name, companion.size, read_range)
 
         def read_extent(extent: Extent) -> bytes:
@@ -358,87 +350,10 @@ def scan_file(
     return result
 
 
-def _read_listed_range(store: Store, file: ObjectVersion, start: int, stop: int) -> bytes:
-    """Read only the listed version of `file`, since later builds reuse its scan by that version."""
-    options = {"object_version": file.version} if file.version and store.is_remote else {}
-    try:
-        return store.read_range(file.name, start, stop, object_size=file.size, **options)
-    except FileNotFoundError as error:
-        raise create_deleted_file_error(error) from None
-
-
-def _read_head(store: Store, path: str, size: int) -> bytes:
-    try:
-        return store.read_range(path, 0, size, object_size=None)
-    except (FileNotFoundError, ObjectChangedError):
-        return b""
-
-
 def _choose_sidecar_level(options: ScanOptions) -> int:
     """Stage rows at level 1. The options of index versions 1 and 2 must give their checksums."""
     may_be_staged = options.max_copy_block_bytes and not options.prefer_in_place
     return 1 if may_be_staged else 3
-
-
-class _RecentReads:
-    """Reads one file and keeps the latest ranges, so that hashing a block rarely needs a read."""
-
-    def __init__(self, store: Store, file: DataFile) -> None:
-        self._store = store
-        self._file = file
-        self._ranges: deque[tuple[int, bytes]] = deque()
-        self._byte_count = 0
-        self.is_remote = store.is_remote
-
-    def read_range(self, name: str, start: int, stop: int, *, object_size: int) -> bytes:
-        self._byte_count += stop - start
-        while self._ranges and (
-            self._byte_count > _MAX_RECENT_READ_BYTES or len(self._ranges) == _MAX_RECENT_READ_COUNT
-        ):
-            self._byte_count -= len(self._ranges.pop()[1])
-        data = _read_listed_range(
-            self._store, ObjectVersion(name, object_size, self._file.version), start, stop
-        )
-        self._ranges.appendleft((start, data))
-        return data
-
-    def read_extent(self, extent: Extent) -> bytes:
-        path, size, start, stop = self._file.path, self._file.size, extent.start, extent.stop
-        for offset, data in self._ranges:
-            if offset <= start and stop <= offset + len(data):
-                return data[start - offset : stop - offset]
-        read_stop = min(size, stop + _EXTENT_READ_AHEAD_BYTES * self.is_remote)
-        return self.read_range(path, start, read_stop, object_size=size)[: stop - start]
-
-
-class _ProgressReader(io.BufferedReader):
-    """Reports the bytes that are read, in large steps that add up to the file's size."""
-
-    def __init__(self, store: Store, file: DataFile, report_bytes: ReportBytes) -> None:
-        self.recent_reads = _RecentReads(store, file)
-        self._file = file
-        self._report_bytes = report_bytes
-        self._read_byte_count = 0
-        self.unreported_byte_count = file.size
-        if file.size <= _MAX_PRELOADED_FILE_BYTES:
-            super().__init__(io.BytesIO(self.read_range(0, file.size)))
-        else:
-            super().__init__(open_object(cast(Store, self.recent_reads), file.path, file.size))
-
-    def read(self, size: int | None = -1, /) -> bytes:
-        return self._count_bytes(super().read(size))
-
-    def read_range(self, start: int, stop: int) -> bytes:
-        path, size = self._file.path, self._file.size
-        return self._count_bytes(self.recent_reads.read_range(path, start, stop, object_size=size))
-
-    def _count_bytes(self, data: bytes) -> bytes:
-        self._read_byte_count += len(data)
-        if _PROGRESS_STEP_BYTES <= self._read_byte_count < self.unreported_byte_count:
-            self._report_bytes(self._read_byte_count)
-            self.unreported_byte_count -= self._read_byte_count
-            self._read_byte_count = 0
-        return data
 
 
 def _collect_blocks(

@@ -10,6 +10,7 @@ FSTAB_PATH = "/etc/fstab"
 _NETWORK_TYPE_PATTERN = (
     r"nfs4?|lustre|gpfs|beegfs|wekafs|panfs|ceph|cifs|smb3|afs|9p|virtiofs|fuse(\..*)?"
 )
+_UNSTABLE_INODE_TYPE_PATTERN = r"cifs|smb3|9p|virtiofs|vfat|exfat|fuse.*"
 # A read is slow if it takes longer than a local SSD would.
 _LOCAL_LATENCY_SECONDS = 0.001
 _LOCAL_BYTES_PER_SECOND = 200e6
@@ -24,6 +25,7 @@ class Mount:
     Attributes:
         path: The mount point, or "" on a system without a mount table.
         is_network: Whether it is a network or FUSE file system.
+        has_stable_inodes: Whether a file has one inode number on all machines and after a remount.
     """
 
     def __init__(self, directory: str) -> None:
@@ -33,6 +35,9 @@ class Mount:
         expected_paths = filter(_is_empty_directory, self._read_table(FSTAB_PATH)) if types else ()
         self.path = max([*types, *expected_paths], key=len, default="")
         self.is_network = bool(re.fullmatch(_NETWORK_TYPE_PATTERN, types.get(self.path, "")))
+        self.has_stable_inodes = not re.fullmatch(
+            _UNSTABLE_INODE_TYPE_PATTERN, types.get(self.path, "")
+        )
 
     def is_mounted(self) -> bool:
         """Return whether a file system is mounted at `path` now."""
