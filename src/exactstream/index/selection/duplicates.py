@@ -4,6 +4,7 @@ import re
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from functools import cache
+from itertools import takewhile
 from posixpath import dirname
 
 from exactstream.formats.registry import get_companion_path
@@ -79,14 +80,16 @@ class DuplicateFinder:
 
         def find_part(path: str, offset: int) -> str | None:
             data = read_bytes(path, offset, offset + _COMPARED_BYTES)
-            for part in (p for size in head_sizes for p in paths_by_head.get(data[:size], ())):
-                start, stop = max(sizes[part] - _COMPARED_BYTES, 0), sizes[part]
-                if stop < sizes[path] and offset + stop <= sizes[path]:
+            max_size = sizes[path] - max(offset, 1)
+            for group in (paths_by_head.get(data[:size], ()) for size in head_sizes):
+                for part in takewhile(lambda part: sizes[part] <= max_size, group):
+                    start, stop = max(sizes[part] - _COMPARED_BYTES, 0), sizes[part]
                     tail = read_bytes(part, start, stop)
                     if tail == read_bytes(path, offset + start, offset + stop):
                         return part
             return None
 
+        paths = sorted(paths, key=sizes.__getitem__)
         heads = map_requests(read_bytes, paths, is_concurrent=self._store.has_high_latency)
         paths_by_head = defaultdict(list)
         for path, head in zip(paths, heads, strict=True):
