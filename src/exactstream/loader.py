@@ -1,6 +1,7 @@
 """The loader."""
 
 import inspect
+import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -116,6 +117,7 @@ class Loader:
         self.rank, self.world_size = topology.rank, topology.world_size
         self.replica_index, self.replica_count = topology.replica_index, topology.replica_count
         self._is_stop_requested = False
+        self._earlier_exception_key = _identify_active_exception()
         self._pass_tracker = misuse.PassTracker(epoch_count)
         with broadcast_errors(topology, options, checkpoint_location, saves_checkpoints):
             batch_size, batch_size_changes = configuration.describe_batch_sizes(global_batch_size)
@@ -151,7 +153,7 @@ class Loader:
                 supersede=bool(supersede),
             )
         self._state = StateDictTracker(self._resources)
-        self._start_run(None)
+        self._start_run(None, None)
 
     @property
     def resumed_checkpoint(self) -> Checkpoint | None:
@@ -227,7 +229,10 @@ class Loader:
             self._state.check_implicit_resume(self._run)
         if (entry := self._run.delivery.take_step()) is None:
             raise StopIteration
-        return Batch(entry.step, entry.collated, self._batch_owner)
+        batch = Batch(entry.step, entry.collated, self._batch_owner)
+        # No call may follow: the interpreter runs signal handlers only at calls and in loops.
+        self._run.delivery.boundary_before_step = None
+        return batch
 
     def __bool__(self) -> bool:
         return True
@@ -262,9 +267,11 @@ class Loader:
 
         Raises:
             ConfigurationError: The loader saves no checkpoints, `metadata` is not JSON of at most
-                1 MiB, or `after_batch` is another loader's or precedes the previous checkpoint.
+                1 MiB, `after_batch` is another loader's or precedes the previous checkpoint, or a
+                required `load_state_dict` is missing.
         """
         boundary = self._get_boundary(after_batch)
+        self._state.check_implicit_resume(self._run)
         is_stored = self._resources.topology.worker == 0
         metadata_json = encode_metadata(metadata if is_stored else None)
         return self._run.saver.save_checkpoint(boundary, metadata_json, commit_after)
@@ -273,7 +280,8 @@ class Loader:
         """Commit a checkpoint and return a reference to it, the same on every worker.
 
         Every worker calls this after the same step, and waits for the commit. Before the first
-        batch it commits nothing, and refers to the point from which the run started.
+        batch it commits nothing, and refers to the point from which the run started. While
+        `load_state_dict` is still required, no later run accepts that result.
 
         Args:
             after_batch: The last batch to record. The default is the last one returned.
@@ -283,12 +291,10 @@ class Loader:
             CheckpointError: The checkpoint was refused, or its outcome is unknown.
         """
         self._get_boundary(after_batch)
-        checkpoint = self.resumed_checkpoint
-        if self._run.delivery.has_iterated:
-            checkpoint = self.save_checkpoint(
-                self._state.metadata, after_batch=after_batch
-            ).result()
-        return create_state_dict(checkpoint)
+        if not self._run.delivery.has_iterated:
+            return self._state.create_start_state(self._run)
+        future = self.save_checkpoint(self._state.metadata, after_batch=after_batch)
+        return create_state_dict(future.result())
 
     def mark_state_saved(self, state: Mapping[str, Any]) -> None:
         """Declare that a model checkpoint with `state` is completely written.
@@ -318,7 +324,7 @@ class Loader:
             if not self._finalizer.detach():
                 raise ConfigurationError("the loader is closed")
             self._run.close_for_restart()
-            self._start_run(checkpoint_id)
+            self._start_run(checkpoint_id, self._run)
             self._run.lifecycle.wait_until_started()
         self._state.is_loaded = True
 
@@ -348,15 +354,18 @@ class Loader:
         Raises the last checkpoint's error unless the caller has already seen it. A loader that is
         still open at interpreter exit waits at most 10 s, except after `request_stop`.
         """
-        self._close_run(None)
+        is_earlier = _identify_active_exception() == self._earlier_exception_key
+        self._close_run(None, None if is_earlier else sys.exception())
 
-    def _close_run(self, error: BaseException | None) -> None:
+    def _close_run(
+        self, error: BaseException | None, active_error: BaseException | None = None
+    ) -> None:
         if self._finalizer.detach():
-            _close_resources(self._run, self._resources, error)
+            _close_resources(self._run, self._resources, error, active_error)
 
-    def _start_run(self, checkpoint_id: str | None) -> None:
+    def _start_run(self, checkpoint_id: str | None, previous_run: Run | None) -> None:
         try:
-            self._run = Run(self._resources, checkpoint_id)
+            self._run = Run(self._resources, checkpoint_id, previous_run)
         except BaseException:
             self._resources.close()
             raise
@@ -364,7 +373,7 @@ class Loader:
             self._run.request_stop()
         self._batch_owner = object()
         # Closing can wait for other ranks, so it must not run in the garbage collector's thread.
-        arguments = (self._run, self._resources, None)
+        arguments = (self._run, self._resources, None, None)
         closer = threading.Thread(target=_close_resources, args=arguments, daemon=True)
         self._finalizer = weakref.finalize(self, closer.start)
         self._finalizer.atexit = False
@@ -383,10 +392,20 @@ class Loader:
 _PARAMETER_NAMES = frozenset(inspect.signature(Loader).parameters)
 
 
-def _close_resources(run: Run, resources: LoaderResources, error: BaseException | None) -> None:
+def _identify_active_exception() -> tuple[int, type]:
+    """A reference to the exception would keep its frames and their tensors alive."""
+    return id(sys.exception()), type(sys.exception())
+
+
+def _close_resources(
+    run: Run,
+    resources: LoaderResources,
+    error: BaseException | None,
+    active_error: BaseException | None,
+) -> None:
     if not run.lifecycle.is_in_own_process:
         return
     try:
-        run.close(error)
+        run.close(error, active_error)
     finally:
         resources.close()

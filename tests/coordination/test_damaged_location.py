@@ -26,7 +26,7 @@ DAMAGE_FUNCTIONS = {
     "appended": lambda data: data + data,
     "crlf": lambda data: data.replace(b"\n", b"\r\n"),
     "altered": lambda data: data[:-2] + b"7\n",
-    "newer_version": lambda data: data.replace(b"exactstream 3", b"exactstream 4"),
+    "newer_version": lambda data: data.replace(b"exactstream 4", b"exactstream 5"),
     "other_type": lambda data: encode_object({"step": 0}),
 }
 
@@ -65,6 +65,7 @@ def map_dependent_readers(entries):
     for entry in entries:
         readers[entry.manifest.name] = {"resume"} if entry is entries[-1] else set()
         readers[entry.bad_row_segment.name] = {"bad_rows"}
+    readers[entries[-1].bad_row_segment.name].add("resume")
     return {**readers, "log-hint": set()}
 
 

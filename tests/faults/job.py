@@ -5,7 +5,7 @@ from pathlib import Path
 
 from exactstream import build_index
 from exactstream.checkpoint.log import read_records
-from exactstream.checkpoint.records import RollbackRecord, StartRecord
+from exactstream.checkpoint.records import FenceRecord, RollbackRecord, StartRecord
 from exactstream.storage import open_store
 from exactstream.testing.corpus import generate_corpus
 from tests.faults.launch import Launch
@@ -112,6 +112,6 @@ class FaultJob(ConsumeJob):
     def _check_fencing(self):
         owner_id = None
         for record in self.read_log_records():
-            if isinstance(record, StartRecord | RollbackRecord):
+            if isinstance(record, StartRecord | RollbackRecord | FenceRecord):
                 owner_id = record.writer_id
             assert record.writer_id == owner_id, f"a superseded run appended {record}"

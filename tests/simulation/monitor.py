@@ -11,7 +11,7 @@ from exactstream.checkpoint.bad_rows import iterate_segments
 from exactstream.checkpoint.history import CheckpointHistory, read_retained
 from exactstream.checkpoint.log import read_record, read_records
 from exactstream.checkpoint.manifest import read_manifest
-from exactstream.checkpoint.records import CommitRecord, RollbackRecord, StartRecord
+from exactstream.checkpoint.records import CommitRecord, FenceRecord, RollbackRecord, StartRecord
 from exactstream.checkpoint.skip_selection import select_skips
 from exactstream.checkpoint.skips import SkipStore
 from exactstream.errors import CheckpointOutcomeUnknownError
@@ -263,6 +263,10 @@ class Monitor:
             self._apply_start(record, creator.host.run)
         elif isinstance(record, RollbackRecord):
             self._apply_rollback(creator)
+        elif isinstance(record, FenceRecord):
+            has_started = hasattr(creator, "host") and creator.host.run.run_number
+            check_condition(not has_started, "promise 9: a started run appended a fence record")
+            self._transfer_ownership(None, self.latest_ids[-1])
         else:
             run = creator.host.run
             check_condition(run is self._owner, "promise 9: a superseded run appended a record")

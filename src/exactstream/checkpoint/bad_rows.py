@@ -4,6 +4,7 @@ import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from functools import partial
 from itertools import chain
 
 import msgspec
@@ -54,20 +55,32 @@ def decode_bad_rows(chunks: Iterable[BadRowChunk]) -> Iterator[BadRow]:
         yield from msgspec.json.decode(zlib.decompress(chunk.data), type=list[BadRow])
 
 
+def read_segment(store: Store, segment: ObjectReference) -> list[BadRowChunk]:
+    try:
+        return read_referenced_object(store, segment, list[BadRowChunk])
+    except DamagedCheckpointError:
+        with suppress(FileNotFoundError):
+            redacted = read_object(store, REDACTED_PREFIX + segment.name, RedactedSegment)
+            if redacted.original_checksum == segment.checksum:
+                return redacted.chunks
+        raise
+
+
+def check_last_segment(store: Store, entry: CheckpointEntry) -> None:
+    """Raise if a copy of a live location has the record of `entry`, but not its bad rows."""
+    if segment := entry.last_bad_row_segment:
+        try:
+            read_segment(store, segment)
+        except DamagedCheckpointError as error:
+            raise DamagedCheckpointError(
+                f"{error}. Restore it, or roll back to a checkpoint before the one in its name"
+            ) from None
+
+
 def iterate_chunks(store: Store, entries: Iterable[CheckpointEntry]) -> Iterator[BadRowChunk]:
     """Yield the chunks that each of `entries` added. Remote segments are read ahead."""
     segments = (entry.bad_row_segment for entry in entries if entry.bad_row_segment)
-
-    def read_chunks(segment: ObjectReference) -> list[BadRowChunk]:
-        try:
-            return read_referenced_object(store, segment, list[BadRowChunk])
-        except DamagedCheckpointError:
-            with suppress(FileNotFoundError):
-                redacted = read_object(store, REDACTED_PREFIX + segment.name, RedactedSegment)
-                if redacted.original_checksum == segment.checksum:
-                    return redacted.chunks
-            raise
-
+    read_chunks = partial(read_segment, store)
     chunk_lists = (
         iterate_requests(read_chunks, segments)
         if store.has_high_latency

@@ -9,7 +9,11 @@ from msgspec.structs import replace
 from exactstream.checkpoint import names
 from exactstream.checkpoint.bad_rows import iterate_chunks
 from exactstream.checkpoint.encoding import PendingObjects
-from exactstream.checkpoint.exclusions import read_exclusions, write_exclusions
+from exactstream.checkpoint.exclusions import (
+    list_format_2_exclusions,
+    read_exclusions,
+    write_exclusions,
+)
 from exactstream.checkpoint.history import CheckpointHistory, read_checkpoint
 from exactstream.checkpoint.log import (
     append_record,
@@ -97,9 +101,10 @@ def _copy_checkpoint(source: Store, checkpoint_id: str, target: Store) -> ForkRe
     exclusions = read_exclusions(source, last, manifest.state.exclusions)
     fingerprints.update(excluded.fingerprint for excluded in exclusions.values())
     skips = {*entry.skips, *list_saved_skips(entry, manifest.state)}
-    skip_names = SkipStore(source).iterate_object_names(skips)
-    for name in {*map(names.get_file_table_name, fingerprints), *skip_names}:
-        with suppress(FileNotFoundError):
+    for name in {*SkipStore(source).iterate_object_names(skips), *list_format_2_exclusions(source)}:
+        target.write_object(name, source.read_object(name))
+    for name in map(names.get_file_table_name, fingerprints):
+        with suppress(FileNotFoundError):  # A killed run may have stored none. A resume decides.
             target.write_object(name, source.read_object(name))
     entry = replace(
         entry,

@@ -8,6 +8,7 @@ from contextlib import closing
 from exactstream.checkpoint.bad_rows import iterate_segments
 from exactstream.checkpoint.log import (
     append_record,
+    fence_run,
     read_last_record,
     read_record,
     read_records,
@@ -147,22 +148,24 @@ def read_checkpoint(
 def append_rollback(store: Store, checkpoint_id: str, skip_steps: range | None) -> CheckpointEntry:
     if (last := read_last_record(store)) is None:
         raise CheckpointError(f"{store.location} has no saved checkpoint {checkpoint_id!r}")
+    writer_id = secrets.token_hex(16)
     while True:
         entry, manifest = read_checkpoint(store, last, checkpoint_id)
         if skip_steps is not None:
             entry = add_skipped_steps(store, last, entry, manifest, skip_steps)
         record = RollbackRecord(
             last.number + 1,
-            secrets.token_hex(16),
+            writer_id,
             time.time(),
             entry,
             last.snapshot_number,
             last.exclusions,
+            last.writer_id,
         )
         if append_record(store, record):
             write_hint(store, record)
             return entry
-        last = read_record(store, record.number)
+        last = fence_run(store, read_record(store, record.number), writer_id)
 
 
 def list_checkpoints(

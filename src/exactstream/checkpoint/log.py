@@ -1,13 +1,15 @@
 """The append-only commit log: one conditionally created object per record, numbered from 1."""
 
+import time
 from collections.abc import Iterator, Sequence
 from functools import partial
+from itertools import pairwise
 from typing import cast
 
 from exactstream.checkpoint import names
 from exactstream.checkpoint.encoding import encode_object, read_object
 from exactstream.checkpoint.names import get_record_name
-from exactstream.checkpoint.records import CommitRecord, LogRecord
+from exactstream.checkpoint.records import CommitRecord, FenceRecord, LogRecord, TakeoverRecord
 from exactstream.errors import DamagedCheckpointError
 from exactstream.storage import Store
 from exactstream.threads import map_requests
@@ -20,6 +22,29 @@ _PROBED_RECORD_COUNT = 4
 def append_record(store: Store, record: LogRecord) -> bool:
     """Return whether `record` is in the log. False means that another has its number."""
     return store.create_object(get_record_name(record.number), encode_object(record))
+
+
+def fence_run(store: Store, record: LogRecord, writer_id: str) -> LogRecord:
+    """Return the end of the log, after `record` has taken the number that `writer_id` tried.
+
+    If a run's commit took it, end that run first. It may commit again in less time than the caller
+    needs to prepare a start or a rollback, but a fence record needs no preparation.
+    """
+    while True:
+        last = read_last_record(store) or record
+        if isinstance(record, TakeoverRecord) or last.writer_id != record.writer_id:
+            return last
+        fence = FenceRecord(
+            last.number + 1,
+            writer_id,
+            time.time(),
+            last.latest,
+            last.snapshot_number,
+            last.exclusions,
+            last.writer_id,
+        )
+        if append_record(store, fence):
+            return fence
 
 
 def write_hint(store: Store, record: LogRecord) -> None:
@@ -87,7 +112,8 @@ def iterate_takeovers(
     while record and record.number > stop_number:
         yield record
         entry = record.latest if isinstance(record, CommitRecord) else None
-        record = read_record(store, entry.run_number if entry else record.number - 1)
+        number = entry.run_number if entry else record.number - 1
+        record = read_record(store, number) if number > stop_number else None
 
 
 def _read_hint(store: Store) -> int | None:
@@ -105,7 +131,23 @@ def _probe_last_record(store: Store, hint: int) -> LogRecord | None:
 
     numbers = range(hint, hint + _PROBED_RECORD_COUNT + 1)
     records = map_requests(probe_record, numbers, is_concurrent=store.has_high_latency)
+    for previous, record in pairwise(records):
+        if previous and record:
+            _check_continuity(store, previous, record)
     return None if any(records[-2:]) else next(filter(None, reversed(records)))
+
+
+def _check_continuity(store: Store, previous: LogRecord, record: LogRecord) -> None:
+    """A copy over a longer log brings its hint, which is at the end of the copied records."""
+    writer_id = (
+        record.previous_writer_id if isinstance(record, TakeoverRecord) else record.writer_id
+    )
+    if writer_id not in (None, previous.writer_id):
+        raise DamagedCheckpointError(
+            f"{store.location}/{get_record_name(record.number)} does not continue "
+            f"{get_record_name(previous.number)}: a copy with another history was written over "
+            "this location. Restore that copy into an empty location"
+        )
 
 
 def _list_last_record(store: Store, min_number: int) -> LogRecord | None:
@@ -123,6 +165,10 @@ def _list_dependent_objects(store: Store) -> list[str]:
         names.FILE_TABLE_DIRECTORY,
         names.SETTINGS_DIRECTORY,
         names.STATUS_DIRECTORY,
+        names.SKIP_DIRECTORY,
+        names.SKIPPED_ROW_DIRECTORY,
+        names.ROW_CACHE_DIRECTORY,
+        names.REDACTED_PREFIX + names.BAD_ROW_DIRECTORY,
         names.BAD_ROW_DIRECTORY,
         names.MANIFEST_DIRECTORY,
     ]
@@ -134,5 +180,7 @@ def _requires_later_record(name: str, last_number: int) -> bool:
     """Return whether the object shows that a log without a hint should not end at `last_number`."""
     if name.startswith(f"{names.STATUS_DIRECTORY}/"):
         return int(name.rpartition("/")[2]) > last_number
+    if name.startswith(f"{names.ROW_CACHE_DIRECTORY}/"):
+        return last_number == 0
     # A run writes the hint before any object of a checkpoint, even of an uncommitted one.
     return (names.parse_record_number(name) or 0) >= last_number

@@ -44,7 +44,10 @@ def get_file_table_name(fingerprint: str) -> str:
 
 def is_own_name(name: str) -> bool:
     """Return whether a listed object is exactstream's, and not a file such as `.DS_Store`."""
-    if name.partition("/")[0] in (MANIFEST_DIRECTORY, BAD_ROW_DIRECTORY, SETTINGS_DIRECTORY):
+    directory = name.removeprefix(REDACTED_PREFIX).partition("/")[0]
+    if directory == ROW_CACHE_DIRECTORY:
+        return "/." not in name
+    if directory in (MANIFEST_DIRECTORY, BAD_ROW_DIRECTORY, SETTINGS_DIRECTORY):
         return parse_record_number(name) is not None
     pattern = "[0-9]{12}" if name.startswith(f"{STATUS_DIRECTORY}/") else "[0-9a-f]{16,}"
     return re.fullmatch(pattern, name.partition("/")[2]) is not None

@@ -97,6 +97,11 @@ class CheckpointEntry(Struct, frozen=True):
     skip_settings: StepSettings | None = None
     skips: tuple[Skip, ...] = ()  # Pending or withheld. Their step ranges are equal or disjoint.
     has_ended: bool = False  # As in its manifest, which can expire.
+    earlier_bad_row_segment: ObjectReference | None = None  # The last one of any ancestor.
+
+    @property
+    def last_bad_row_segment(self) -> ObjectReference | None:
+        return self.bad_row_segment or self.earlier_bad_row_segment
 
     @property
     def stop_epoch(self) -> int:
@@ -136,6 +141,7 @@ class StartRecord(_Record, frozen=True, tag="start"):
 
     settings: JobSettings | None = None
     step_settings: StepSettings | None = None  # Format 2 has these instead.
+    previous_writer_id: str | None = None  # That of the record before it, from format 4 on.
 
 
 class CommitRecord(_Record, frozen=True, tag="commit"):
@@ -144,6 +150,14 @@ class CommitRecord(_Record, frozen=True, tag="commit"):
 
 class RollbackRecord(_Record, frozen=True, tag="rollback"):
     """An earlier checkpoint became the latest."""
+
+    previous_writer_id: str | None = None
+
+
+class FenceRecord(_Record, frozen=True, tag="fence"):
+    """A launch or a rollback ended a run whose commit had taken the number of its own record."""
+
+    previous_writer_id: str | None = None
 
 
 class ExpiryRecord(_Record, frozen=True, tag="expiry"):
@@ -158,7 +172,9 @@ class ForkRecord(_Record, frozen=True, tag="fork"):
     """The first record of a location that continues another location's checkpoint."""
 
 
-LogRecord = StartRecord | CommitRecord | RollbackRecord | ExpiryRecord | ForkRecord
+# These end the run that appended the record before them.
+TakeoverRecord = StartRecord | RollbackRecord | FenceRecord
+LogRecord = TakeoverRecord | CommitRecord | ExpiryRecord | ForkRecord
 
 
 def is_state_dict_metadata(metadata: Any) -> bool:
@@ -169,7 +185,7 @@ def is_state_dict_metadata(metadata: Any) -> bool:
 def encode_metadata(metadata: Any) -> str:
     try:
         encoded = json.dumps(metadata)
-    except (TypeError, ValueError) as error:
+    except (TypeError, ValueError, RecursionError) as error:
         raise ConfigurationError(f"metadata must be JSON-serializable: {error}") from error
     if len(encoded) > MAX_METADATA_BYTES:
         raise ConfigurationError(

@@ -3,12 +3,13 @@
 import operator
 import time
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 
 from msgspec.structs import replace
 
-from exactstream.checkpoint.bad_rows import BadRowChunk
+from exactstream.checkpoint.bad_rows import BadRowChunk, check_last_segment
 from exactstream.checkpoint.corpora import (
     CorpusFiles,
     JobExclusions,
@@ -21,7 +22,9 @@ from exactstream.checkpoint.exclusions import extend_exclusions, read_exclusions
 from exactstream.checkpoint.history import RetainedCheckpoints, read_entry, read_retained
 from exactstream.checkpoint.log import (
     append_record,
+    fence_run,
     find_record,
+    iterate_takeovers,
     read_last_record,
     read_record,
     write_hint,
@@ -38,6 +41,7 @@ from exactstream.checkpoint.records import (
     CheckpointEntry,
     CommitRecord,
     ExpiryRecord,
+    FenceRecord,
     LogRecord,
     RollbackRecord,
     StartRecord,
@@ -99,10 +103,18 @@ class RunLog:
         self._uncommitted_chunks: list[BadRowChunk] = []
         self._attempt_count = 0
         self._retained: RetainedCheckpoints | None = None
-        self._has_written_hint = False
+        self._hint_number = 0  # The last that this run has written.
         self._has_written_file_tables = False
         self._may_have_unused_manifests = True  # After an earlier run, or any failure in this one.
         self._location_error: CheckpointLocationLostError | None = None
+        self._predecessor: LogRecord | None = None
+
+    def set_predecessor(self, previous: "RunLog") -> None:
+        """Start only directly after the records of `previous`, the same loader's earlier run.
+
+        A superseded loader could otherwise take the location back by starting another run.
+        """
+        self._predecessor = previous._last if previous.run_number else previous._predecessor
 
     def read_resume_point(self) -> ResumePoint:
         """Return where the run would start now. Raise if its settings contradict the checkpoint."""
@@ -124,10 +136,14 @@ class RunLog:
                 self._snapshot_number,
                 write_exclusions(self.store, self._last, self._exclusions),
                 self._changes[-1].settings,
+                previous_writer_id=self._last.writer_id if self._last else None,
             )
             if append_record(self.store, record):
                 break
-            self._advance_to_record(read_record(self.store, record.number), is_starting=True)
+            other = read_record(self.store, record.number)
+            self._check_predecessor(other)
+            last = fence_run(self.store, other, self._run.writer_id)
+            self._advance_to_record(last, is_starting=True)
             point = self._load_resume_point(is_starting=True)
         probed = self._last or record  # GCS allows one write per second to a name.
         check_conditional_create(self.store, get_record_name(probed.number), encode_object(probed))
@@ -158,7 +174,7 @@ class RunLog:
         self._uncommitted_chunks += chunks
         self._resolve_append()
         check_state(state)
-        if not self._has_written_hint:  # Without it, a manifest indicates a partly copied location.
+        if not self._hint_number:  # Without it, a manifest indicates a partly copied location.
             self._write_hint()
         self.write_file_tables()
         entry = self._write_checkpoint_objects(state, metadata_json)
@@ -180,6 +196,9 @@ class RunLog:
             raise CheckpointOutcomeUnknownError(
                 f"the checkpoint at step {state.step} may or may not be saved: {error}"
             ) from error
+        # The hint reveals the loss of a confirmed record. `maintain_location` retries a failure.
+        with suppress(OSError):
+            self._write_hint()
         return entry
 
     def maintain_location(self) -> None:
@@ -214,9 +233,9 @@ class RunLog:
         return self._last.exclusions if self._last else None
 
     def _write_hint(self) -> None:
-        if self._last:
+        if self._last and self._last.number != self._hint_number:
             write_hint(self.store, self._last)
-            self._has_written_hint = True
+            self._hint_number = self._last.number
 
     def _apply_retention(self, commit: CommitRecord, retained_count: int) -> None:
         if self._retained is None:
@@ -269,13 +288,23 @@ class RunLog:
         if self._last and not self._location_error:
             stored = find_record(self.store, self._last.number)
             if stored is None or stored.writer_id != self._last.writer_id:
-                self._location_error = CheckpointLocationLostError(
-                    f"{self.store.location} no longer has this run's commit log record "
-                    f"{get_record_name(self._last.number)}: it was unmounted, deleted or replaced. "
-                    "Restore the location, then restart the job"
-                )
+                self._location_error = self._create_location_error(self._last)
         if self._location_error:
             raise self._location_error
+
+    def _check_predecessor(self, last: LogRecord | None) -> None:
+        predecessor = self._predecessor
+        if predecessor and not (last and last.writer_id == predecessor.writer_id):
+            if last and last.number > predecessor.number:
+                raise self._create_superseded_error(last)
+            raise self._create_location_error(predecessor)
+
+    def _create_location_error(self, record: LogRecord) -> CheckpointLocationLostError:
+        return CheckpointLocationLostError(
+            f"{self.store.location} no longer has this run's commit log record "
+            f"{get_record_name(record.number)}: it was unmounted, deleted or replaced. "
+            "Restore the location, then restart the job"
+        )
 
     def _run_requests(self, *requests: Callable[[], None]) -> None:
         """Run `requests` in order on a file system, and concurrently on an object store."""
@@ -283,23 +312,28 @@ class RunLog:
 
     def _create_superseded_error(self, record: LogRecord) -> RunSupersededError:
         cause = "a rollback" if isinstance(record, RollbackRecord) else "a newer run"
+        if isinstance(record, FenceRecord):
+            cause = "a newer run or a rollback"
         return RunSupersededError(
             f"this run was superseded by {cause} (record {record.number} of {self.store.location})"
         )
 
     def _advance_to_record(self, record: LogRecord, *, is_starting: bool) -> None:
         # Clocks only choose which of two simultaneous launches survives; either choice is safe.
-        if is_starting and isinstance(record, StartRecord) and record.time > self._run.launch_time:
-            raise self._create_superseded_error(record)
+        if is_starting:
+            for other in iterate_takeovers(self.store, record, self._next_number - 1):
+                if isinstance(other, StartRecord) and other.time > self._run.launch_time:
+                    raise self._create_superseded_error(other)
         self._last = record
 
     def _load_resume_point(self, *, is_starting: bool) -> ResumePoint:
         while (entry := self._select_entry()) is not None:
             try:
-                manifest = read_manifest(self.store, entry)
+                manifest = self._read_checkpoint_objects(entry)
             except DamagedCheckpointError:
                 # A live run may have expired the checkpoint since its record was read.
-                if (record := find_record(self.store, self._next_number)) is None:
+                record = read_last_record(self.store)
+                if record is None or record.number < self._next_number:
                     raise
                 self._advance_to_record(record, is_starting=is_starting)
             else:
@@ -314,7 +348,16 @@ class RunLog:
             None, replace(create_initial_state(settings), exclusions=self._exclusions)
         )
 
+    def _read_checkpoint_objects(self, entry: CheckpointEntry) -> Manifest:
+        manifests: list[Manifest] = []
+        self._run_requests(
+            lambda: manifests.append(read_manifest(self.store, entry)),
+            partial(check_last_segment, self.store, entry),
+        )
+        return manifests[0]
+
     def _select_entry(self) -> CheckpointEntry | None:
+        self._check_predecessor(self._last)
         requested_id = self._run.requested_checkpoint_id
         if requested_id is None:
             return self._last.latest if self._last else None
@@ -380,4 +423,5 @@ class RunLog:
             root_run_number=parent.root_run_number if parent else self.run_number,
             skips=self._resumption.list_checkpoint_skips(state) if self._resumption else (),
             has_ended=state.has_ended,
+            earlier_bad_row_segment=parent.last_bad_row_segment if parent else None,
         )

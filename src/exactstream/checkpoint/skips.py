@@ -136,11 +136,16 @@ class SkipStore:
         return all(map(self.find_resolution, entry.list_pending_skips()))
 
     def iterate_object_names(self, skips: Iterable[Skip]) -> Iterator[str]:
-        """Yield the objects that a fork with `skips` needs. A resolution may not exist yet."""
+        """Yield the objects that a fork with `skips` needs, or raise if one is missing."""
         for skip in skips:
-            yield from (f"{SKIP_DIRECTORY}/{skip.key}", f"{SKIPPED_ROW_DIRECTORY}/{skip.key}")
-            others = {s for run in self.read_definition(skip).runs for s in run.withheld_skips}
-            yield from (f"{SKIPPED_ROW_DIRECTORY}/{other.key}" for other in others)
+            definition = self.read_definition(skip)
+            yield f"{SKIP_DIRECTORY}/{skip.key}"
+            resolved = {s for run in definition.runs for s in run.withheld_skips}
+            if skip.is_withheld or definition.row_key or self.find_resolution(skip):
+                resolved.add(skip)  # Any other is replayed by the next run.
+            for other in resolved:
+                self.read_resolution(other)
+                yield f"{SKIPPED_ROW_DIRECTORY}/{other.key}"
 
     def add_defined_sources(self, skips: Iterable[Skip], phase: Phase) -> Phase:
         """Add the sources that the job gained between `phase` and the steps of `skips`."""

@@ -10,7 +10,7 @@ from exactstream.checkpoint.records import (
     ForkRecord,
     LogRecord,
     RollbackRecord,
-    StartRecord,
+    TakeoverRecord,
 )
 from exactstream.checkpoint.status import RunStatus, read_run_status
 from exactstream.cli.arguments import create_storage_options
@@ -78,7 +78,7 @@ def _print_stall(run: RunStatus) -> None:
 
 def _get_min_run_number(last_record: LogRecord) -> int:
     """A status with a lower run number comes from a superseded run."""
-    if isinstance(last_record, StartRecord | RollbackRecord) or last_record.latest is None:
+    if isinstance(last_record, TakeoverRecord) or last_record.latest is None:
         return last_record.number
     return last_record.latest.run_number
 

@@ -39,6 +39,7 @@ class LogWriter:
         self._submit_task = submit_task
         self._submit_maintenance = submit_maintenance
         self._abort_run = abort_run
+        self._fence_handlers: list[Callable[[bool], None]] = []
 
     def start_maintenance(self) -> None:
         self._submit_task(self.run_log.maintain_location, self._finish_maintenance)
@@ -58,18 +59,29 @@ class LogWriter:
         self._submit_maintenance(task, self._finish_status)
 
     def check_fence(self, handle_result: Callable[[bool], None] = lambda _: None) -> None:
-        def finish_check(future: Future[None]) -> None:
-            self._finish_status(future)
-            handle_result(future.exception() is None)
+        """Pass whether the run can still commit to `handle_result`.
 
+        The check waits behind all queued commits, so the first of them to succeed answers instead.
+        """
+        self._fence_handlers.append(handle_result)
         self.unfinished_status_count += 1
-        self._submit_task(self.run_log.check_fence, finish_check)
+        self._submit_task(self.run_log.check_fence, self._finish_fence_check)
+
+    def _finish_fence_check(self, future: Future[None]) -> None:
+        self._finish_status(future)
+        self._call_fence_handlers(future.exception() is None)
+
+    def _call_fence_handlers(self, can_commit: bool) -> None:
+        handlers, self._fence_handlers = self._fence_handlers, []
+        for handle_result in handlers:
+            handle_result(can_commit)
 
     def _finish_commit(
         self, collector: CheckpointCollector, key: CheckpointKey, future: Future[CheckpointEntry]
     ) -> None:
         self.unfinished_commit_count -= 1
-        error = future.exception()
+        if (error := future.exception()) is None:
+            self._call_fence_handlers(True)
         if isinstance(error, RunSupersededError | CheckpointLocationLostError):
             self._abort_run(error)
         else:

@@ -4,6 +4,7 @@ import math
 import time
 import weakref
 from abc import ABC, abstractmethod
+from collections import deque
 from collections.abc import Callable, Sequence
 from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple
@@ -87,7 +88,8 @@ class StepQueue(ABC):
         self._settings = settings
         self._collate_step = collate_step
         self._split_count, self._omitted_steps = state.split_count, state.omitted_steps
-        self._entries: SimpleQueue[PrefetchedStep | BaseException | None] = SimpleQueue()
+        self._entries: deque[PrefetchedStep | BaseException | None] = deque()
+        self._consumer_wakeups: SimpleQueue[None] = SimpleQueue()
         self._get_open_entries = weakref.ref(self._entries)  # Steps can arrive after `close`.
         self._added_step_count = self._event_count = 0
         self._taken = (0, 0.0, StepTotals())  # The step count, and the last's time and totals.
@@ -121,12 +123,14 @@ class StepQueue(ABC):
             entry = entry._replace(collated=self._collate_step(entry.step))
         self._added_step_count += 1
         if (entries := self._get_open_entries()) is not None:
-            entries.put(entry)
+            entries.append(entry)
+            self._wake_consumer()
 
     def end_steps(self, error: BaseException | None) -> None:
         if isinstance(error, StopIteration | Empty):  # They would pass for the end or a timeout.
             error = RuntimeError(f"prefetch raised {error!r}")
-        self._entries.put(error)
+        self._entries.append(error)
+        self._wake_consumer()
 
     def report_read_timeout(self, error: Exception, start_time: float) -> None:
         """Have `take_step` raise `error`, but only if the consumer has waited since `start_time`.
@@ -136,28 +140,34 @@ class StepQueue(ABC):
         if self._wait_start_time <= start_time:
             self._read_error = error
 
-    def take_step(self, timeout_seconds: float) -> PrefetchedStep | None:
-        """Return the next step, or None after the last. Raise `queue.Empty` on a timeout."""
+    def wait_for_step(self, timeout_seconds: float) -> PrefetchedStep | None:
+        """Return the next step, or None after the last. Raise `queue.Empty` on a timeout.
+
+        The step stays queued until `remove_step`, so an exception of a signal handler loses none.
+        """
         if self._read_error:
             raise self._read_error
         try:
-            entry = self._entries.get(timeout=timeout_seconds)
+            while not (entries := self._entries):
+                self._consumer_wakeups.get(timeout=timeout_seconds)
         except Empty:
             self._wait_start_time = min(self._wait_start_time, time.monotonic() - timeout_seconds)
             self.wake_refill_thread()  # This keeps the status current during a stall.
             raise
         self._wait_start_time = math.inf
-        if not isinstance(entry, PrefetchedStep):
-            self._entries.put(entry)  # Every later call ends in the same way.
-            if entry is None:
-                return None
+        if isinstance(entry := entries[0], BaseException):
             raise entry
+        return entry
+
+    def remove_step(self, entry: PrefetchedStep) -> None:
+        """Take `entry`, the result of `wait_for_step`, off the queue."""
+        if entries := self._get_open_entries():
+            entries.popleft()
         self.boundary = entry.step.boundary
         self._taken = (step_count := self._taken[0] + 1, time.monotonic(), entry.totals)
         if step_count >= self._timer.wake_step_count:
             self._timer.wake_step_count = math.inf
             self.wake_refill_thread()
-        return entry
 
     def get_required_round(self) -> int:
         """Return the rounds that other ranks need confirmed to take the same steps."""
@@ -172,7 +182,7 @@ class StepQueue(ABC):
 
     def close(self) -> None:
         """Stop the pipeline and free the queued steps."""
-        self._entries = SimpleQueue()
+        self._entries = deque()
 
     @abstractmethod
     def get_status(self) -> PipelineStatus: ...
@@ -190,6 +200,10 @@ class StepQueue(ABC):
 
     @abstractmethod
     def wake_refill_thread(self) -> None: ...
+
+    def _wake_consumer(self) -> None:
+        if self._consumer_wakeups.empty():
+            self._consumer_wakeups.put(None)
 
     def _count_built_steps(self) -> int:
         return max(self.get_status().step_count, self._added_step_count)

@@ -8,6 +8,7 @@ from contextlib import suppress
 from queue import Empty
 
 from exactstream.coordination.messages import Heartbeat
+from exactstream.errors import ConfigurationError
 from exactstream.metrics import Stall
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.step_queue import PrefetchedStep, StepQueue
@@ -27,6 +28,9 @@ class StepDelivery:
 
     Attributes:
         training_start_time: When `take_step` last returned a step. None during the next call.
+        boundary_before_step: Set while a step has left the queue but has not reached the consumer.
+            The caller of `take_step` clears it as its last action. A signal handler can raise
+            anywhere in between, and it then remains as the position of all later checkpoints.
     """
 
     step_queue: StepQueue  # Set before the run starts.
@@ -36,6 +40,7 @@ class StepDelivery:
         self, lifecycle: RunLifecycle, saver: CheckpointSaver, *, saves_checkpoints: bool
     ) -> None:
         self.training_start_time: float | None = None
+        self.boundary_before_step: StepBoundary | None = None
         self.consumer_thread_id = 0
         self.startup_seconds: float | None = None
         self.row_count = 0
@@ -79,7 +84,9 @@ class StepDelivery:
     @property
     def boundary(self) -> StepBoundary:
         """The cursors after the last step that the consumer has received."""
-        return self.skip_filter.held_boundary or self._consumed_boundary
+        return (
+            self.boundary_before_step or self.skip_filter.held_boundary or self._consumed_boundary
+        )
 
     @property
     def next_step(self) -> int:
@@ -96,6 +103,12 @@ class StepDelivery:
 
     def take_step(self) -> PrefetchedStep | None:
         """Return the next step to deliver, or None after the last."""
+        if self.boundary_before_step:
+            raise ConfigurationError(
+                f"an exception interrupted next() while it was delivering step {self.next_step}. "
+                "Call save_checkpoint, and resume with a new Loader, which delivers that step. "
+                "To stop from a signal handler, call request_stop instead of raising"
+            )
         stall_seconds, start_time = self._waits = self._waits[0], time.monotonic()
         entry = self.training_start_time = None
         try:
@@ -107,6 +120,8 @@ class StepDelivery:
                 entry = self.skip_filter.take_step(self._take_prefetched_step, self.boundary)
             if entry:
                 self.row_count += entry.item_count
+            else:
+                self.boundary_before_step = None
             if self.original_check and not (entry and self.has_iterated):
                 self.original_check.start_once()
                 if not entry:
@@ -128,8 +143,9 @@ class StepDelivery:
         self._waits = (0.0, time.monotonic())
         while replay.needs_step and self._lifecycle.state is RunState.STARTING:
             with suppress(Empty):
-                if (entry := self.step_queue.take_step(_POLL_SECONDS)) is None:
+                if (entry := self.step_queue.wait_for_step(_POLL_SECONDS)) is None:
                     break
+                self.step_queue.remove_step(entry)
                 replay.add_step(entry)
                 self._waits = (0.0, time.monotonic())
         self._waits, self._replayed_steps = (0.0, None), replay.kept_steps
@@ -142,14 +158,20 @@ class StepDelivery:
         return Heartbeat(step, wait_seconds, step_queue.is_waiting_for_peers, stall=stall)
 
     def _take_prefetched_step(self) -> PrefetchedStep | None:
+        self.boundary_before_step = None  # Any earlier step is empty, skipped or in `skip_filter`.
         while True:
             self.check_usable()
             try:
                 steps = self._replayed_steps
-                entry = steps.popleft() if steps else self.step_queue.take_step(_POLL_SECONDS)
+                entry = steps[0] if steps else self.step_queue.wait_for_step(_POLL_SECONDS)
             except Empty:
                 continue
+            self.boundary_before_step = self.boundary
             if entry:
+                if steps:
+                    steps.popleft()
+                else:
+                    self.step_queue.remove_step(entry)
                 self._consume_step(entry)
             return entry
 

@@ -100,7 +100,8 @@ class PassIterator:
 
     def __next__(self) -> Batch:
         try:
-            batch = next(self._loader)
+            # A signal handler could run after the built-in `next`, and discard the batch.
+            batch = self._loader.__next__()
         except StopIteration:
             self._tracker.is_exhausted = True
             raise

@@ -1,12 +1,11 @@
 """One worker's part in one run: its prefetch, its checkpoints and its session."""
 
-import atexit
 import logging
-import sys
 import threading
 from functools import partial
 
 from exactstream.checkpoint.records import Checkpoint, CheckpointEntry
+from exactstream.checkpoint.run_log import RunLog
 from exactstream.checkpoint.skip_replay import ReplayTask
 from exactstream.coordination.messages import CheckpointKey, CursorReport, Heartbeat, RunSettings
 from exactstream.coordination.transport.network import NetworkThread, RestartRequest
@@ -17,6 +16,7 @@ from exactstream.order.state import JobSettings, JobState
 from exactstream.pipeline.step_queue import ResumeBlocks
 from exactstream.runtime.configuration import warn_about_balance
 from exactstream.runtime.delivery import StepDelivery
+from exactstream.runtime.exit_hook import ExitHook
 from exactstream.runtime.late_arrival import LateArrivalCheck
 from exactstream.runtime.launch import (
     create_rendezvous,
@@ -48,7 +48,9 @@ class Run:
     The consumer's thread calls the first group of methods, the network thread the second.
     """
 
-    def __init__(self, resources: LoaderResources, checkpoint_id: str | None) -> None:
+    def __init__(
+        self, resources: LoaderResources, checkpoint_id: str | None, previous_run: "Run | None"
+    ) -> None:
         topology, timeouts = resources.topology, resources.options.timeouts
         self.resumed_checkpoint: Checkpoint | None = None
         self.run_number = 0
@@ -74,6 +76,9 @@ class Run:
         )
         rendezvous = create_rendezvous(resources, settings)
         run_log = None if topology.worker else create_run_log(resources, settings)
+        if run_log and previous_run and previous_run._run_log:
+            run_log.set_predecessor(previous_run._run_log)
+        self._run_log: RunLog | None = run_log
         self._network = NetworkThread(
             settings,
             topology.worker,
@@ -86,7 +91,7 @@ class Run:
         )
         self._network.start()
         self.saver.start_threads()
-        atexit.register(self._close_at_exit)
+        self._exit_hook = ExitHook(self._close_at_exit)
 
     def request_stop(self) -> None:
         if self.lifecycle.is_in_own_process:
@@ -100,11 +105,19 @@ class Run:
     def get_stall(self) -> Stall | None:
         return self._network.session.stall if self.lifecycle.is_running else None
 
-    def close(self, error: BaseException | None = None, *, is_exiting: bool = False) -> None:
+    def close(
+        self,
+        error: BaseException | None = None,
+        active_error: BaseException | None = None,
+        *,
+        is_exiting: bool = False,
+    ) -> None:
         """Wait for pending checkpoints and leave the run.
 
         Args:
             error: The consumer's exception. Pending checkpoints then get only a few seconds.
+            active_error: An exception that may yet be caught, as in `finally: loader.close()`.
+                It shortens the same waits, but the other ranks are not told of it.
             is_exiting: Whether the interpreter is exiting, with an exit code that is unknown here.
 
         Raises:
@@ -112,7 +125,7 @@ class Run:
         """
         if not self.lifecycle.is_in_own_process:
             return
-        active_error = error or sys.exception()  # As in `finally: loader.close()`.
+        active_error = error or active_error
         release_seconds = _EXIT_SECONDS if is_exiting or is_failure(active_error) else None
         with self._close_lock:
             if not self.lifecycle.enter_state(RunState.CLOSED):
@@ -128,6 +141,7 @@ class Run:
                 raise
             finally:
                 self._stop_threads(error or self.lifecycle.error, release_seconds)
+            self.saver.wait_for_callbacks(timeout_seconds)
         if checkpoint_error and not error:
             raise checkpoint_error
 
@@ -147,14 +161,15 @@ class Run:
     def _stop_threads(self, error: BaseException | None, release_seconds: float | None) -> None:
         is_started = self.lifecycle.is_started
         required_round = self.delivery.step_queue.get_required_round() if is_started else 0
-        self._network.close(required_round, error, release_seconds)
-        if self.split_count:
-            self.delivery.step_queue.close()
-        self.saver.close()
-        atexit.unregister(self._close_at_exit)
+        try:
+            self._network.close(required_round, error, release_seconds)
+        finally:
+            if self.split_count:
+                self.delivery.step_queue.close()
+            self.saver.close()
+            self._exit_hook.cancel()
 
-    def _close_at_exit(self) -> None:
-        uncaught_error = getattr(sys, "last_value", None)
+    def _close_at_exit(self, uncaught_error: BaseException | None) -> None:
         # The thread that closes a garbage-collected loader may hold the lock, without a timeout.
         timeout_seconds = self._choose_checkpoint_timeout(uncaught_error, is_exiting=True)
         if self._close_lock.acquire(timeout=timeout_seconds or -1):

@@ -52,17 +52,32 @@ class _ObservableFuture(Future[Checkpoint]):
 
 @dataclass(slots=True)
 class _SaveRequest:
-    key: CheckpointKey
     boundary: StepBoundary
-    bad_rows: list[list[BadRow]]
     metadata_json: str
     commit_after: Future[Any] | None
     start_time: float
     future: _ObservableFuture
 
 
+def _get_sort_key(boundary: StepBoundary) -> tuple[int, int]:
+    """An epoch without a step moves the boundary to a later phase, at the same `step`."""
+    return boundary.step, -1 if boundary.phase_index is None else boundary.phase_index
+
+
+def _check_order(previous: StepBoundary, boundary: StepBoundary) -> None:
+    if boundary.step < previous.step:
+        raise ConfigurationError(
+            f"after_batch ends at step {boundary.step}, before the previous checkpoint at "
+            f"step {previous.step}"
+        )
+
+
 class CheckpointSaver:
-    """Reports checkpoints in call order, from a thread of its own."""
+    """Reports checkpoints in call order, from a thread of its own.
+
+    That thread gives each request its key and bad rows, because a signal handler can raise anywhere
+    in the consumer's thread. A request is either queued whole or not at all.
+    """
 
     def __init__(
         self,
@@ -75,9 +90,10 @@ class CheckpointSaver:
         self.resume_blocks: deque[ResumeBlocks] = deque(maxlen=_RESUME_BLOCKS_COUNT)
         self._send_report = send_report
         self._commit_after_seconds = commit_after_seconds
-        self._bad_rows: deque[tuple[int, list[BadRow]]] = deque()
+        self._bad_rows: deque[tuple[tuple[int, int], list[BadRow]]] = deque()
         self._requests: dict[CheckpointKey, _SaveRequest] = {}
         self._last_request: _SaveRequest | None = None
+        self._last_report: tuple[CheckpointKey, StepBoundary] | None = None
         self._recent_futures: deque[Future[Checkpoint]] = deque(maxlen=_MAX_PENDING_COUNT)
         # Outcomes are counted in call order, although a refusal can overtake an earlier commit.
         self._uncounted_outcomes: dict[CheckpointKey, CheckpointEntry | Exception | None] = {}
@@ -89,15 +105,17 @@ class CheckpointSaver:
         self._spare_futures: list[_ObservableFuture] = []  # The report thread creates them ahead.
         # The futures' callbacks are user code, which must not block the network thread.
         self._callback_thread = DaemonThreadPool(1, "callback")
+        self._callback_thread_id = 0
+        self._callbacks_finished = threading.Event()
 
     def start_threads(self) -> None:
         """Python 3.12 cannot start them on demand once the loader is closing at exit."""
         threading.Thread(target=self._report_all, name="exactstream-report", daemon=True).start()
-        self._callback_thread.submit_task(lambda: None)
+        self._callback_thread_id = self._callback_thread.submit_task(threading.get_ident).result()
 
     def record_step(self, step: Step) -> None:
         if step.bad_rows:
-            self._bad_rows.append((step.boundary.step, step.bad_rows))
+            self._bad_rows.append((_get_sort_key(step.boundary), step.bad_rows))
 
     def save_checkpoint(
         self, boundary: StepBoundary, metadata_json: str, commit_after: Future[Any] | None
@@ -106,26 +124,15 @@ class CheckpointSaver:
             raise ConfigurationError(
                 f"commit_after must be a concurrent.futures.Future, got {type(commit_after)}"
             )
-        last_step, last_repeat = self._last_request.key if self._last_request else (-1, 0)
-        if boundary.step < last_step:
-            raise ConfigurationError(
-                f"after_batch ends at step {boundary.step}, before the previous checkpoint at "
-                f"step {last_step}"
-            )
+        if self._last_request:
+            _check_order(self._last_request.boundary, boundary)
         if len(futures := self._recent_futures) == _MAX_PENDING_COUNT and not futures[0].done():
             wait([futures[0]])
-        key = (boundary.step, last_repeat + 1 if boundary.step == last_step else 0)
-        bad_rows = []
-        while self._bad_rows and self._bad_rows[0][0] <= boundary.step:
-            bad_rows.append(self._bad_rows.popleft()[1])
         future = self._spare_futures.pop() if self._spare_futures else _ObservableFuture()
-        request = _SaveRequest(
-            key, boundary, bad_rows, metadata_json, commit_after, time.monotonic(), future
-        )
-        self._requests[key] = self._last_request = request
-        self._uncounted_outcomes[key] = None
+        request = _SaveRequest(boundary, metadata_json, commit_after, time.monotonic(), future)
+        self._unreported_requests.put(request)  # First: only a queued request gets an outcome.
+        self._last_request = request
         self._recent_futures.append(future)
-        self._unreported_requests.put(request)
         return future
 
     def finish_checkpoint(self, key: CheckpointKey, result: CheckpointEntry | Exception) -> None:
@@ -147,26 +154,32 @@ class CheckpointSaver:
 
     def wait_for_outcomes(self, timeout_seconds: float | None) -> BaseException | None:
         """Wait for all checkpoints. Return the last one's error if nobody has seen it."""
-        wait([request.future for request in list(self._requests.values())], timeout_seconds)
+        wait(list(self._recent_futures), timeout_seconds)
         if (request := self._last_request) is None or request.future.is_observed:
             return None
         if request.future.done():
             return request.future.exception()
         return CheckpointOutcomeUnknownError(
-            f"the checkpoint at step {request.key[0]} may or may not be saved: the loader was "
-            "closed during an exception. Wait for the checkpoint's future before close()"
+            f"the checkpoint at step {request.boundary.step} may or may not be saved: the loader "
+            "was closed during an exception. Wait for the checkpoint's future before close()"
         )
+
+    def wait_for_callbacks(self, timeout_seconds: float | None) -> None:
+        """After `close`, wait for the futures' callbacks, which the process's exit would abort."""
+        if self._last_request and threading.get_ident() != self._callback_thread_id:
+            self._callbacks_finished.wait(timeout_seconds or self._commit_after_seconds)
 
     def close(self) -> None:
         """End the threads after their queued tasks, which resolve the remaining futures."""
+        self.interrupt_waits()
         self._unreported_requests.put(None)
-        self._callback_thread.submit_task(self._abandon_requests)
 
     def _abandon_requests(self) -> None:
         for key in list(self._requests):
             error = CheckpointError(f"the loader closed before it reported step {key[0]}")
             self._resolve_request(key, error)
         self._callback_thread.close()
+        self._callbacks_finished.set()
 
     def _report_all(self) -> None:
         disable_wakeup_preemption()
@@ -174,26 +187,47 @@ class CheckpointSaver:
             self._report_checkpoint(request)
             if not self._spare_futures:
                 self._spare_futures.append(_ObservableFuture())
+        self._callback_thread.submit_task(self._abandon_requests)
+
+    def _register_request(self, request: _SaveRequest) -> CheckpointKey:
+        key = (request.boundary.step, 0)
+        if self._last_report:
+            (last_step, last_repeat), last_boundary = self._last_report
+            _check_order(last_boundary, request.boundary)
+            if request.boundary.step == last_step:  # No batch lies between the two boundaries.
+                key = (last_step, last_repeat + 1)
+                request.boundary = max(request.boundary, last_boundary, key=_get_sort_key)
+        self._last_report = key, request.boundary
+        self._requests[key], self._uncounted_outcomes[key] = request, None
+        return key
 
     def _report_checkpoint(self, request: _SaveRequest) -> None:
         try:
+            key = self._register_request(request)
+        except ConfigurationError as error:  # An interrupted call has queued a later checkpoint.
+            self._callback_thread.submit_task(partial(request.future.set_exception, error))
+            return
+        try:
             if self._report_error:
                 raise self._report_error
-            self._send_report(self._create_report(request))
+            self._send_report(self._create_report(key, request))
         except BaseException as error:
             # A later checkpoint would lack this one's bad rows, so none may be reported.
-            failure = CheckpointError(f"step {request.key[0]} could not be reported: {error!r}")
+            failure = CheckpointError(f"step {key[0]} could not be reported: {error!r}")
             self._report_error = self._report_error or failure
-            self.finish_checkpoint(request.key, failure)
+            self.finish_checkpoint(key, failure)
 
-    def _create_report(self, request: _SaveRequest) -> CursorReport:
+    def _create_report(self, key: CheckpointKey, request: _SaveRequest) -> CursorReport:
         boundary, entries = request.boundary, self.resume_blocks.copy()
+        bad_rows = []
+        while self._bad_rows and self._bad_rows[0][0] <= _get_sort_key(boundary):
+            bad_rows += self._bad_rows.popleft()[1]
         return CursorReport(
-            request.key,
+            key,
             boundary.slot,
             boundary.phase_index,
             boundary.cursors.list_cursors(),
-            encode_bad_rows(row for rows in request.bad_rows for row in rows),
+            encode_bad_rows(bad_rows),
             request.metadata_json,
             self._wait_for_dependency(request.commit_after) if request.commit_after else None,
             boundary.filtered_row_counts,

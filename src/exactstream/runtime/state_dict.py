@@ -12,11 +12,13 @@ from exactstream.checkpoint.records import (
     is_state_dict_metadata,
 )
 from exactstream.checkpoint.run_log import NO_CHECKPOINT
-from exactstream.errors import ConfigurationError
+from exactstream.errors import CheckpointError, ConfigurationError
 from exactstream.runtime.resources import LoaderResources
 from exactstream.runtime.run import Run
 
 _STATE_VERSION = 1
+# With the run's number, it follows the ID in a state that preceded a required `load_state_dict`.
+_UNLOADED_SUFFIX = " unloaded in run "
 
 
 def create_state_dict(checkpoint: Checkpoint | None) -> dict[str, Any]:
@@ -51,6 +53,20 @@ class StateDictTracker:
         self.metadata: dict[str, Any] = dict(STATE_DICT_METADATA)
         self.is_loaded = False
         self._resources = resources
+        self._has_refused_resume = False
+
+    def create_start_state(self, run: Run) -> dict[str, Any]:
+        """Return the result of `state_dict` before the first batch.
+
+        `torch.distributed.checkpoint` asks for it to learn the keys to load, so it cannot be
+        refused merely because no state is loaded. But no model may be stored with it then.
+        """
+        if self._has_refused_resume:
+            self.check_implicit_resume(run)
+        state = create_state_dict(checkpoint := self.find_resumed_checkpoint(run))
+        if self._needs_state(checkpoint):
+            state["checkpoint_id"] += f"{_UNLOADED_SUFFIX}{run.run_number}"
+        return state
 
     def mark_saved(self, state: Mapping[str, Any]) -> None:
         get_checkpoint_id(state)
@@ -62,9 +78,9 @@ class StateDictTracker:
         except ConfigurationError:
             # The arguments may be valid for the state that `load_state_dict` has yet to select.
             store = self._resources.checkpoint_store
-            record = read_last_record(store) if store and self._may_load_state() else None
+            record = read_last_record(store) if store and not self.is_loaded else None
             latest = record.latest.to_checkpoint() if record and record.latest else None
-            if self._needs_state(latest):
+            if latest and is_state_dict_metadata(latest.metadata):
                 return latest
             raise
         return run.resumed_checkpoint
@@ -73,6 +89,7 @@ class StateDictTracker:
         """Raise unless the resumed checkpoint was loaded, or committed after its model's."""
         run.lifecycle.wait_until_started()
         if (checkpoint := run.resumed_checkpoint) and self._needs_state(checkpoint):
+            self._has_refused_resume = True
             raise ConfigurationError(
                 f"the latest checkpoint (step {checkpoint.step}) was saved by state_dict, and the "
                 "model checkpoint that refers to it may not exist. Before the first batch, call "
@@ -86,14 +103,19 @@ class StateDictTracker:
         if self._resources.checkpoint_store is None:
             raise ConfigurationError("load_state_dict needs a checkpoint_location")
         checkpoint_id = NO_CHECKPOINT if state is None else get_checkpoint_id(state)
-        with suppress(ConfigurationError):  # The arguments contradict the latest checkpoint.
+        # The arguments contradict the latest checkpoint, or an earlier state was refused.
+        with suppress(ConfigurationError, CheckpointError):
             run.lifecycle.wait_until_started(may_restart=True)
+        checkpoint_id = checkpoint_id.removesuffix(f"{_UNLOADED_SUFFIX}{run.run_number}")
+        if _UNLOADED_SUFFIX in checkpoint_id:
+            raise ConfigurationError(
+                f"state {state!r} was saved before a required load_state_dict, so its model may "
+                "not have been trained up to that step. Load an earlier model with its state, or "
+                "pass None for a new model"
+            )
         resumed_id = create_state_dict(run.resumed_checkpoint)["checkpoint_id"]
         return None if run.lifecycle.is_started and checkpoint_id == resumed_id else checkpoint_id
 
-    def _may_load_state(self) -> bool:
-        return self._resources.saves_checkpoints and not self.is_loaded
-
     def _needs_state(self, checkpoint: Checkpoint | None) -> bool:
         is_state_dict = checkpoint is not None and is_state_dict_metadata(checkpoint.metadata)
-        return is_state_dict and self._may_load_state()
+        return is_state_dict and self._resources.saves_checkpoints and not self.is_loaded

@@ -1,0 +1,89 @@
+"""A run that commits all the time counts as live, and a rollback or `supersede` still ends it."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+
+from exactstream import Loader, LoaderOptions, TimeoutOptions, roll_back_to_checkpoint
+from exactstream.checkpoint.log import read_records
+from exactstream.errors import CoordinationError, RunSupersededError
+from tests.coordination.commit_log import commit_step, create_run_log, start_run
+from tests.support.loader_jobs import create_corpus, wait_until
+
+
+@pytest.fixture
+def arguments(tmp_path, bucket, fault_proxy):
+    return {
+        "index_location": create_corpus(tmp_path, 20_000),
+        "global_batch_size": 1,
+        "checkpoint_location": f"{bucket.url}/job",
+    }
+
+
+@contextmanager
+def run_busy_job(arguments, max_step_count=400, **other_arguments):
+    """Yield the future of a run whose queue of checkpoints is full, and those of its saves."""
+    saves, should_stop = [], threading.Event()
+
+    def train():
+        with Loader(**arguments, **other_arguments) as loader:
+            while not should_stop.is_set() and next(loader).step < max_step_count:
+                saves.append(loader.save_checkpoint())
+
+    with ThreadPoolExecutor(1) as executor:
+        run = executor.submit(train)
+        try:
+            wait_until(lambda: len(saves) > 20 or run.done())
+            yield run, saves
+        finally:
+            should_stop.set()
+
+
+@pytest.mark.parametrize("skip_steps", [None, range(3, 5)])
+def test_rollback_ends_a_busy_run(arguments, fault_proxy, skip_steps):
+    fault_proxy.set_faults(latency_seconds=0.04)
+    with run_busy_job(arguments) as (run, saves):
+        target = saves[1].result()
+        location = arguments["checkpoint_location"]
+        roll_back_to_checkpoint(location, target.checkpoint_id, skip_steps=skip_steps)
+        assert isinstance(run.exception(), RunSupersededError)
+    with Loader(**arguments) as loader:
+        assert [next(loader).step for _ in range(2)] == [2, 5 if skip_steps else 3]
+
+
+@pytest.mark.parametrize("retained_count", [None, 2])
+def test_supersede_ends_a_busy_run(arguments, fault_proxy, retained_count):
+    fault_proxy.set_faults(latency_seconds=0.04)
+    options = LoaderOptions(retained_checkpoint_count=retained_count)
+    with (
+        run_busy_job(arguments, options=options) as (run, saves),
+        Loader(**arguments, supersede=True) as loader,
+    ):
+        assert isinstance(run.exception(), RunSupersededError)
+        saved = [save.result() for save in saves if not save.exception()]
+        assert loader.resumed_checkpoint == saved[-1]
+
+
+def test_second_launch_waits_for_a_busy_run(arguments, fault_proxy):
+    fault_proxy.set_faults(latency_seconds=0.12)
+    options = LoaderOptions(timeouts=TimeoutOptions(live_run_seconds=6))
+    with run_busy_job(arguments, max_step_count=100) as (run, _):
+        with pytest.raises(CoordinationError, match="live_run_seconds"):
+            Loader(**arguments, options=options).__enter__()
+        fault_proxy.set_faults()
+    run.result()
+
+
+def test_delayed_launch_does_not_fence_a_later_one(store):
+    first = start_run(store)
+    delayed = create_run_log(store, launch_time=1.0)
+    point = delayed.read_resume_point()
+    commit_step(first, 1)
+    later = start_run(store, launch_time=2.0)
+    commit_step(later, 2)
+    records = read_records(store)
+    with pytest.raises(RunSupersededError):
+        delayed.start_run(point)
+    assert read_records(store) == records

@@ -1,0 +1,99 @@
+"""An incomplete or mixed copy of a checkpoint location is refused, and its remedy works."""
+
+import shutil
+from contextlib import closing
+
+import pytest
+
+from exactstream import (
+    Loader,
+    fork_checkpoint,
+    iterate_bad_rows,
+    list_checkpoints,
+    roll_back_to_checkpoint,
+)
+from exactstream.errors import DamagedCheckpointError
+from exactstream.storage import open_store
+from tests.coordination.commit_log import create_state, start_run
+
+BAD_ROW_IDS = list(range(0, 600, 50))
+
+
+def train_steps(arguments, step_count, **other_arguments):
+    with Loader(**arguments | other_arguments) as loader:
+        for _ in zip(range(step_count), loader, strict=False):
+            pass
+        return loader.save_checkpoint().result()
+
+
+def check_job_finishes(arguments, location):
+    train_steps(arguments, 100, checkpoint_location=location)
+    assert sorted(row.row_id for row in iterate_bad_rows(location)) == BAD_ROW_IDS
+
+
+def withhold_skipped_rows(arguments):
+    """Return a checkpoint that needs the stored rows of a skip."""
+    first = train_steps(arguments, 2)
+    train_steps(arguments, 10)
+    location = arguments["checkpoint_location"]
+    roll_back_to_checkpoint(location, first.checkpoint_id, skip_steps=range(8, 10))
+    return train_steps(arguments, 1, global_batch_size=8)
+
+
+@pytest.mark.parametrize("directory", ["skips", "skipped-rows", "redacted/bad-rows"])
+def test_copy_of_one_directory_is_no_new_job(arguments, tmp_path, directory):
+    withhold_skipped_rows(arguments)
+    source = arguments["checkpoint_location"] / directory.removeprefix("redacted/")
+    shutil.copytree(source, tmp_path / "copy" / directory)
+    with pytest.raises(DamagedCheckpointError, match="copied or deleted in part"):
+        train_steps(arguments, 1, checkpoint_location=tmp_path / "copy")
+
+
+@pytest.mark.parametrize("later_save_count", [0, 2])
+def test_copy_without_the_newest_bad_rows_is_refused(arguments, later_save_count):
+    location = arguments["checkpoint_location"]
+    first, second = train_steps(arguments, 15), train_steps(arguments, 15)
+    for _ in range(later_save_count):
+        train_steps(arguments, 0)
+    (location / "bad-rows" / second.checkpoint_id).unlink()
+    with pytest.raises(DamagedCheckpointError, match="roll back to a checkpoint before"):
+        train_steps(arguments, 1)
+    roll_back_to_checkpoint(location, first.checkpoint_id)
+    check_job_finishes(arguments, location)
+
+
+def test_loss_of_a_just_confirmed_record_is_detected(tmp_path):
+    with closing(open_store(tmp_path)) as store:
+        start_run(store).commit_checkpoint(create_state(1), "null", [])  # No maintenance follows.
+    max((tmp_path / "log").iterdir()).unlink()
+    with pytest.raises(DamagedCheckpointError, match="is missing"):
+        list_checkpoints(tmp_path)
+
+
+@pytest.mark.parametrize("has_started_again", [False, True])
+def test_copy_over_another_history_is_refused(arguments, tmp_path, has_started_again):
+    """The first record that the copy does not replace is a start or a commit."""
+    location, copy = arguments["checkpoint_location"], tmp_path / "copy"
+    train_steps(arguments, 5)
+    shutil.copytree(location, copy)
+    train_steps(arguments, 10, checkpoint_location=copy)
+    if has_started_again:
+        with Loader(**arguments | {"checkpoint_location": copy}):
+            pass
+    for _ in range(5):
+        train_steps(arguments, 5)
+    shutil.copytree(copy, location, dirs_exist_ok=True)
+    with pytest.raises(DamagedCheckpointError, match="into an empty location"):
+        train_steps(arguments, 1)
+    check_job_finishes(arguments, shutil.copytree(copy, tmp_path / "restored"))
+
+
+@pytest.mark.parametrize("directory", ["skips", "skipped-rows"])
+def test_fork_without_a_needed_object_fails_until_it_is_restored(arguments, tmp_path, directory):
+    checkpoint, location = withhold_skipped_rows(arguments), arguments["checkpoint_location"]
+    (location / directory).rename(tmp_path / "removed")
+    with pytest.raises(DamagedCheckpointError, match=directory):
+        fork_checkpoint(location, checkpoint.checkpoint_id, tmp_path / "fork")
+    (tmp_path / "removed").rename(location / directory)
+    fork_checkpoint(location, checkpoint.checkpoint_id, tmp_path / "fork")
+    check_job_finishes(arguments, tmp_path / "fork")

@@ -1,0 +1,116 @@
+"""`load_state_dict` and its refusals keep the fence, and never pair a state with a wrong model."""
+
+import shutil
+import threading
+
+import pytest
+
+from exactstream import Loader, list_checkpoints, roll_back_to_checkpoint
+from exactstream.errors import (
+    CheckpointError,
+    ConfigurationError,
+    RunSupersededError,
+)
+from tests.support.loader_jobs import run_ranks
+
+
+def save_states(arguments, state=None, **other_arguments):
+    """Return the states after each of the next two steps."""
+    with Loader(**arguments, **other_arguments) as loader:
+        loader.load_state_dict(state)
+        return [next(loader) and loader.state_dict() for _ in range(2)]
+
+
+def read_log_names(arguments):
+    return sorted(path.name for path in (arguments["checkpoint_location"] / "log").iterdir())
+
+
+@pytest.mark.parametrize("world_size", [1, 3, 9])
+@pytest.mark.parametrize("takeover", ["run", "rollback"])
+def test_superseded_loader_cannot_restart(arguments, world_size, takeover):
+    first, second = save_states(arguments)
+    log_names = []
+
+    def take_over():
+        if takeover == "run":
+            save_states(arguments, second, supersede=True)
+        else:
+            roll_back_to_checkpoint(arguments["checkpoint_location"], first["checkpoint_id"])
+        log_names.extend(read_log_names(arguments))
+
+    def load_state(loader):
+        barrier.wait(120)
+        with pytest.raises(RunSupersededError):
+            loader.load_state_dict(first)
+        with pytest.raises(RunSupersededError):
+            loader.load_state_dict(None)
+
+    barrier = threading.Barrier(world_size, take_over)
+    run_ranks(world_size, load_state, **arguments)
+    assert read_log_names(arguments) == log_names
+
+
+def test_loader_cannot_restart_in_a_deleted_location(arguments):
+    save_states(arguments)
+    with Loader(**arguments) as loader:
+        shutil.move(location := arguments["checkpoint_location"], location.with_name("moved"))
+        with pytest.raises(CheckpointError, match=r"unmounted|is missing|in part"):
+            loader.load_state_dict(None)
+    assert not (location / "log").exists()
+
+
+@pytest.mark.parametrize("world_size", [1, 3])
+def test_loader_restarts_after_its_own_records_and_a_refused_state(arguments, world_size):
+    first, second = save_states(arguments)
+
+    def load_states(loader):
+        loader.load_state_dict(first)
+        loader.save_checkpoint().result()
+        with pytest.raises(CheckpointError, match="has no saved checkpoint"):
+            loader.load_state_dict(second | {"checkpoint_id": "00000002-1-1-abcdef"})
+        loader.load_state_dict(second)
+        return next(loader).step
+
+    assert run_ranks(world_size, load_states, **arguments) == [2] * world_size
+
+
+@pytest.mark.parametrize("save", [Loader.state_dict, Loader.save_checkpoint])
+def test_refused_resume_cannot_be_saved(arguments, save):
+    first, _ = save_states(arguments)
+    with Loader(**arguments) as loader:
+        for operation in (next, save, next):
+            with pytest.raises(ConfigurationError, match="was saved by state_dict"):
+                operation(loader)
+        assert len(list_checkpoints(arguments["checkpoint_location"])) == 2
+        loader.load_state_dict(first)
+        assert loader.state_dict() == first
+        assert next(loader).step == 1
+
+
+def test_save_before_a_required_load_cannot_be_resumed(arguments):
+    """A `finally` clause saves a new model after an error that preceded the loop."""
+    save_states(arguments)
+    with Loader(**arguments) as loader:
+        unloaded_state = loader.state_dict()
+        with pytest.raises(ConfigurationError, match="was saved by state_dict"):
+            loader.save_checkpoint()
+    with Loader(**arguments) as loader:
+        with pytest.raises(ConfigurationError, match="before a required load_state_dict"):
+            loader.load_state_dict(unloaded_state)
+        loader.load_state_dict(loader.state_dict())  # An explicit choice of the latest.
+        assert next(loader).step == 2
+
+
+@pytest.mark.parametrize("world_size", [1, 2])
+def test_read_only_loader_checks_arguments_against_its_state(arguments, world_size):
+    first, second = save_states(arguments, transform_version="a")
+    save_states(arguments, second, transform_version="b", accepted_transform_versions=["a"])
+    arguments |= {"read_only": True, "transform_version": "a"}
+
+    def load_state(loader):
+        loader.load_state_dict(first)
+        return next(loader).step
+
+    assert run_ranks(world_size, load_state, **arguments) == [1] * world_size
+    with pytest.raises(ConfigurationError, match="transform_version"), Loader(**arguments) as other:
+        next(other)
