@@ -1,5 +1,6 @@
 """A signal handler may raise anywhere in `next()` or `save_checkpoint`, and no row is lost."""
 
+import inspect
 import signal
 import sys
 import threading
@@ -34,6 +35,8 @@ def run_handler_at(point_index, handle_signal):
     indices = count()
 
     def handle_event(frame, event, _):
+        if frame.f_code.co_flags & inspect.CO_GENERATOR:  # Its finalizer would hide the exception.
+            return
         is_library = frame.f_globals["__name__"].startswith("exactstream")
         if is_library and event in ("call", "c_return") and next(indices) == point_index:
             handle_signal()
