@@ -25,7 +25,7 @@ from exactstream.runtime.resources import LoaderResources
 from exactstream.runtime.run import Run
 from exactstream.runtime.state_dict import StateDictTracker, create_state_dict
 from exactstream.storage import Location
-from exactstream.validation import check_integer, check_number, check_optional_count, check_type
+from exactstream.validation import check_integer, check_number, check_optional_count
 
 _DEFAULT_OPTIONS = LoaderOptions()
 
@@ -109,7 +109,6 @@ class Loader:
         packing: PackingOptions | None = None,
         options: LoaderOptions = _DEFAULT_OPTIONS,
     ) -> None:
-        check_type("options", options, LoaderOptions)
         saves_checkpoints = checkpoint_location is not None and not read_only
         misuse.check_data_loader_worker(saves_checkpoints=saves_checkpoints)
         self._needs_world_size_check = world_size is None

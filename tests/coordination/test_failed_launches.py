@@ -195,6 +195,27 @@ def test_stored_error_does_not_fail_a_later_launch_in_new_or_older_processes(
         check_success(list(outcomes))
 
 
+@pytest.mark.parametrize("failing_rank", [0, 1])
+def test_join_timeout_quotes_the_error_of_a_rank_that_had_exited(
+    arguments, missing_index, tmp_path, failing_rank
+):
+    attempt = describe_attempt(arguments | missing_index | SHORT_TIMEOUTS)
+    run_processes(tmp_path, 2, attempt, ranks=[failing_rank])
+    timeouts = {"launch_error_seconds": 0.5, "join_seconds": 6}
+    attempt = describe_attempt(arguments | {"timeouts": timeouts})
+    check_failure(*run_processes(tmp_path, 2, attempt, ranks=[1 - failing_rank]), "missing-index")
+
+
+@pytest.mark.parametrize("failing_rank", [0, 1])
+def test_invalid_options_reach_the_other_rank(arguments, start_worker, failing_rank):
+    start_worker("Loader(**arguments)", rank=failing_rank, world_size=2, options={})
+    with (
+        pytest.raises(CoordinationError, match="options must be"),
+        Loader(**arguments, rank=1 - failing_rank, world_size=2),
+    ):
+        pass
+
+
 def test_killed_rank_0_leaves_no_error_for_the_next_launch(arguments, missing_index, tmp_path):
     with start_rank(tmp_path, 0, 2, describe_attempt(arguments | missing_index)) as process:
         wait_until(lambda: any(tmp_path.glob("checkpoints/coordinators/run-*")))

@@ -1,5 +1,6 @@
 """A new launch on a checkpoint location whose earlier run is live, dead, paused or cut off."""
 
+import shutil
 import signal
 import socket
 import threading
@@ -15,7 +16,10 @@ from exactstream import (
     TimeoutOptions,
     roll_back_to_checkpoint,
 )
+from exactstream.coordination.transport import address as address_module
+from exactstream.coordination.transport import network
 from exactstream.coordination.transport.address import Address
+from exactstream.coordination.transport.live_runs import request_run_status
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
 from exactstream.errors import CoordinationError
 from exactstream.storage import open_store
@@ -65,6 +69,45 @@ def test_new_launch_resumes_from_the_last_checkpoint_of_the_run_that_it_awaited(
         expected_row_ids = next(old).row_ids
     with new:
         assert (new.resumed_checkpoint.step, next(new).row_ids) == (5, expected_row_ids)
+
+
+@pytest.mark.parametrize("is_first_host_silent", [False, True])
+def test_live_run_is_found_at_its_second_host(arguments, is_first_host_silent, monkeypatch):
+    monkeypatch.setattr(address_module, "_list_hosts", lambda: ("127.0.0.2", "127.0.0.1"))
+    with Loader(**arguments) as old, socket.socket() as first_host, ExitStack() as stack:
+        store = old._resources.checkpoint_store
+        (entry,) = StoreRendezvous(store, "").list_entries()
+        first_host.bind(("127.0.0.2", entry.address.port))
+        if is_first_host_silent:
+            first_host.listen(0)
+            stack.enter_context(socket.create_connection(first_host.getsockname()))
+        assert request_run_status(store).run_number == old.run_number
+        (future,) = start_ranks(1, next, **arguments, options=NO_WAIT)
+        assert "live run" in str(future.exception())
+        assert old.save_checkpoint().result().step == 0
+
+
+@pytest.mark.parametrize("world_size", [1, 2])
+def test_live_run_belongs_to_a_link_to_its_location_but_not_to_a_copy(
+    arguments, tmp_path, world_size, monkeypatch
+):
+    """With `world_size` 2, the coordinators run in processes of their own."""
+    monkeypatch.setattr(network, "MAX_IN_PROCESS_WORKER_COUNT", 2 - world_size)
+
+    def launch_at(name, options):
+        changes = {"checkpoint_location": tmp_path / name, "options": options}
+        return start_ranks(world_size, next, **arguments | changes)[0]
+
+    with Loader(**arguments) as old:
+        old.save_checkpoint(after_batch=next(old)).result()
+        location = arguments["checkpoint_location"]
+        shutil.copytree(location, tmp_path / "copy", ignore=shutil.ignore_patterns(".*"))
+        (tmp_path / "link").symlink_to(location)
+        assert request_run_status(open_store(tmp_path / "copy")) is None
+        options = LoaderOptions(timeouts=TimeoutOptions(live_run_seconds=30))
+        assert launch_at("copy", options).result().step == 1
+        assert "live run" in str(launch_at("link", NO_WAIT).exception())
+        assert old.save_checkpoint().result().step == 1
 
 
 @pytest.mark.parametrize("means", ["supersede", "rollback"])

@@ -18,7 +18,7 @@ from exactstream.coordination.channel import (
 )
 from exactstream.coordination.collector import CheckpointCollector
 from exactstream.coordination.departures import Departures
-from exactstream.coordination.liveness import LivenessCheck
+from exactstream.coordination.liveness import LivenessCheck, LocationCheck
 from exactstream.coordination.log_writer import LogWriter, SubmitTask
 from exactstream.coordination.membership import Member, Membership, describe_difference
 from exactstream.coordination.messages import (
@@ -95,11 +95,11 @@ class Coordinator:
             settings, self.membership, run_log, submit_task, self._start_run, self.abort_run
         )
         self.set_start_blocker = self._start.set_blocker
+        submit_maintenance = submit_maintenance or submit_task
+        self._location_check = LocationCheck(run_log, submit_maintenance) if run_log else None
         self._writer: LogWriter | None = None
         if run_log and settings.saves_checkpoints:
-            self._writer = LogWriter(
-                run_log, submit_task, submit_maintenance or submit_task, self.abort_run
-            )
+            self._writer = LogWriter(run_log, submit_task, submit_maintenance, self.abort_run)
             self._liveness_check = LivenessCheck(self.membership, self._writer.check_fence)
         self._planner: AuditedPlanner | None = None
         self._collector: CheckpointCollector | None = None
@@ -246,17 +246,23 @@ class Coordinator:
         self, connection: Connection, request: LivenessRequest | StatusRequest, now: float
     ) -> None:
         self.membership.check_token(request.token)
-        reply = (
-            LivenessReply(self._get_liveness(now))
-            if isinstance(request, LivenessRequest)
-            else StatusReply(None if self.error else self._create_status(now))
-        )
+        reply: LivenessReply | StatusReply
+        if isinstance(request, LivenessRequest):
+            check = self._location_check
+            lacks_address = bool(check and check.lacks_object(request.address_name))
+            reply = LivenessReply(self._get_liveness(now), lacks_address)
+        elif self._run_log and not self.error and (status := self._create_status(now)):
+            reply = StatusReply(status, self._run_log.store.location)
+        else:
+            reply = StatusReply(None)
         connection.send_frame(encode_frame(Envelope(0, 0, reply)))
         connection.close()
 
     def _get_liveness(self, now: float) -> Liveness:
-        if self.error or self._is_shut_down or self._writer is None:
+        if self.error or self._is_shut_down or self._run_log is None:
             return Liveness.ENDED
+        if self._writer is None:
+            return Liveness.ENDED if self.membership.is_complete else Liveness.STARTING
         if self._departures is None:
             return Liveness.STARTING
         hangup_time = next(iter(self.membership.hangup_times.values()), now)

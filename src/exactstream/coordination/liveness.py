@@ -1,12 +1,41 @@
 """How a started run answers a new launch that asks whether it can still commit."""
 
 from collections.abc import Callable
+from concurrent.futures import Future
+from functools import partial
 
+from exactstream.checkpoint.run_log import RunLog
+from exactstream.coordination.log_writer import SubmitTask
 from exactstream.coordination.membership import Membership
 from exactstream.coordination.messages import Liveness
 
 # A waiting launch asks ten times a second. The workers and the store are asked only this often.
 _RESULT_LIFETIME_SECONDS = 2.0
+
+
+class LocationCheck:
+    """Finds out whether a new launch uses this run's location, or a copy with this run's address.
+
+    Names cannot tell: one location can have two paths, and two volumes can have one path.
+    """
+
+    def __init__(self, run_log: RunLog, submit_task: SubmitTask) -> None:
+        self._run_log = run_log
+        self._submit_task = submit_task
+        self._is_absent: dict[str, bool] = {"": False}
+
+    def lacks_object(self, name: str) -> bool:
+        """Return whether the store has reported `name` as absent. The first call asks it."""
+        if name not in self._is_absent:
+            self._is_absent[name] = False
+            self._submit_task(
+                lambda: self._run_log.store.get_object_size(name),
+                partial(self._finish_request, name),
+            )
+        return self._is_absent[name]
+
+    def _finish_request(self, name: str, future: Future[int]) -> None:
+        self._is_absent[name] = isinstance(future.exception(), FileNotFoundError)
 
 
 class LivenessCheck:

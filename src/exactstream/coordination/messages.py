@@ -216,7 +216,7 @@ class Shutdown(Message, frozen=True):
 
 
 class Liveness(Enum):
-    STARTING = "starting"
+    STARTING = "starting"  # Workers can still join.
     LIVE = "live"  # It can commit.
     UNCONFIRMED = "unconfirmed"  # A worker or the store has yet to answer.
     ENDED = "ended"  # It will never commit again.
@@ -226,10 +226,12 @@ class LivenessRequest(Message, frozen=True, tag="Probe"):
     """Another launch asks whether this run is live. All releases share its tag and the reply's."""
 
     token: str
+    address_name: str = ""  # An object that the asking launch has written to its location.
 
 
 class LivenessReply(Message, frozen=True, tag="ProbeReply"):
     state: Liveness
+    lacks_address: bool = False  # Whether this run's location is known to lack `address_name`.
 
 
 class StatusRequest(Message, frozen=True):
@@ -240,6 +242,7 @@ class StatusRequest(Message, frozen=True):
 
 class StatusReply(Message, frozen=True):
     status: RunStatus | None  # None unless the run has started and has not failed.
+    location: str | None = None  # As rank 0 spells it.
 
 
 WorkerMessage = (

@@ -134,6 +134,7 @@ class WorkerSession:
         self._listener = listener
         self._create_time = self._receive_time = self._heartbeat_time = now
         self._timer_time = self._commit_time = now
+        self._peer_wait_start_time, self._peer_wait_step = now, 0
         self._leave_time: float | None = None
         self._replay_report_time: float | None = None  # Until the next `Reassignment`.
         self._state: JobState | None = None
@@ -399,7 +400,10 @@ class WorkerSession:
         elif self._leave_time is not None:
             operation, seconds = "closing the loader", now - self._leave_time
         else:
-            wait_seconds = heartbeat.wait_seconds if heartbeat.is_waiting_for_peers else 0
+            # `wait_seconds` also counts this process's pauses, and the wait for its own rows.
+            if not heartbeat.is_waiting_for_peers or heartbeat.step != self._peer_wait_step:
+                self._peer_wait_start_time, self._peer_wait_step = now, heartbeat.step
+            wait_seconds = min(heartbeat.wait_seconds, now - self._peer_wait_start_time)
             operation = f"step {heartbeat.step}"
             seconds = max(wait_seconds, now - self._receive_time)
         if seconds <= limit:

@@ -30,25 +30,30 @@ class LateArrivalCheck:
         self._is_first_launch = next(launch_counter) == 0
         self._arrival_time = time.time()
 
-    def check_launch(self, absent_workers: list[int]) -> None:
+    def check_launch(self, absent_workers: list[int]) -> str:
         """Raise `LaunchError` if one of `absent_workers` has stored an error for this process.
 
         Any other process may belong to a later launch. If it has the refused settings, it checks
         them against the checkpoint location as rank 0 would, and predicts the same refusal.
+
+        Returns:
+            What may explain the absence, if it lasts until `join_seconds`.
         """
         record = self._rendezvous and read_failure(self._rendezvous)
         if not record or record.worker not in absent_workers:
-            return
+            return "All workers need the same checkpoint location, run ID, worker count and release"
+        name = self._settings.describe_workers([record.worker])
         worker = self._resources.topology.worker
         is_late = worker in record.late_workers and record.failure_time < self._arrival_time
         if is_late and self._is_first_launch and was_launched_before(record.failure_time):
-            name = self._settings.describe_workers([record.worker])
             raise LaunchError(f"{name} closed before this rank arrived, after {record.error}")
         is_equal = record.settings_digest == self._settings.compute_digest()
         if is_equal and (run_log := create_run_log(self._resources, self._settings)):
             try:
                 run_log.read_resume_point()
             except OSError:
-                return
+                pass
             except ExactStreamError as error:
                 self._lifecycle.predict_refusal(error)
+        date = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(record.failure_time))
+        return f"At {date}, {name} of this launch or an earlier one closed after {record.error}"

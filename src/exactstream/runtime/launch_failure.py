@@ -12,11 +12,13 @@ from dataclasses import replace
 
 from exactstream.coordination.messages import NO_JOB, ErrorDescription, Heartbeat, RunSettings
 from exactstream.coordination.transport.network import NetworkThread
+from exactstream.errors import ConfigurationError
 from exactstream.options import LoaderOptions
 from exactstream.runtime.configuration import Topology
 from exactstream.runtime.late_arrival import launch_counter
 from exactstream.runtime.launch import choose_rendezvous
 from exactstream.storage import Location, open_store
+from exactstream.validation import check_type
 
 logger = logging.getLogger(__name__)
 
@@ -49,6 +51,7 @@ def broadcast_errors(
 ) -> Iterator[None]:
     """Raise the block's exception once the other workers have it, or `launch_error_seconds` end."""
     try:
+        check_type("options", options, LoaderOptions)
         yield
     except Exception as error:
         next(launch_counter)
@@ -73,6 +76,10 @@ def _join_with_error(
     options: LoaderOptions,
     checkpoint_location: Location | None,
 ) -> None:
+    if not isinstance(options, LoaderOptions):
+        if "://" in str(checkpoint_location):
+            raise ConfigurationError("the server of checkpoint_location depends on valid options")
+        options = LoaderOptions()
     seconds = min(options.timeouts.launch_error_seconds, options.timeouts.join_seconds)
     options = replace(options, timeouts=replace(options.timeouts, join_seconds=seconds))
     with ExitStack() as stack:

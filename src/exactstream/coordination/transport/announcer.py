@@ -20,6 +20,7 @@ from exactstream.coordination.transport.rendezvous import (
     Rendezvous,
     StoreRendezvous,
 )
+from exactstream.errors import LaunchError
 from exactstream.options import TimeoutOptions
 from exactstream.threads import DaemonThreadPool, map_requests
 
@@ -82,12 +83,17 @@ class Announcer:
         return future
 
     def _announce_address(self, port: int | None, token: str) -> None:
+        reader_store = None if self._rendezvous.in_checkpoints else self._rendezvous.in_store
+        if reader_store:
+            self._refuse_concurrent_reader(reader_store)
         tasks: list[Callable[[], None]] = []
         if port is not None:
             self._addresses.append(create_address(port, token))
             tasks.append(self._publish_address)
         tasks += [partial(self._list_earlier_entries, store) for store in self._earlier_entries]
         map_requests(operator.call, tasks, is_concurrent=True)
+        if reader_store:  # The other launch may have published its address meanwhile.
+            self._refuse_concurrent_reader(reader_store)
         if store := self._rendezvous.in_store:
             earlier_address = store.select_address(self._earlier_entries[store])
             if earlier_address and earlier_address.number >= self._addresses[-1].number:
@@ -101,6 +107,16 @@ class Announcer:
     def _list_earlier_entries(self, store: StoreRendezvous) -> None:
         entries = store.list_entries()
         self._earlier_entries[store] = [e for e in entries if e.address not in self._addresses]
+
+    def _refuse_concurrent_reader(self, store: StoreRendezvous) -> None:
+        """Workers cannot tell two launches with one key apart, whose checkpoints may differ."""
+        entries = store.list_entries()
+        others = [a for key, a in entries if key == store.key and a not in self._addresses]
+        if Liveness.STARTING in map_requests(probe_coordinator, others, is_concurrent=True):
+            raise LaunchError(
+                f"another read_only launch on {store.store.location} is waiting for its workers, "
+                "and could get those of this one. Give each launch its own EXACTSTREAM_RUN_ID"
+            )
 
     def _publish_address(self) -> None:
         if group := self._rendezvous.in_process_group:
@@ -126,7 +142,8 @@ class Announcer:
         addresses = [entry.address for entry in entries if entry.key.startswith(WRITER_KEY_PREFIX)]
         monitor = LiveRunMonitor(
             [] if self._rendezvous.supersede else addresses,
-            store.store.location,
+            store,
+            self._addresses[-1] if self._addresses else None,
             self._timeouts.live_run_seconds,
         )
         check_seconds, check_time = get_heartbeat_seconds(self._timeouts), time.monotonic()

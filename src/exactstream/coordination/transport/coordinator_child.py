@@ -9,7 +9,7 @@ import pickle
 import socket
 from collections.abc import Callable
 from concurrent.futures import Future
-from functools import partial
+from functools import cached_property, partial
 from typing import Any, cast
 
 from exactstream.checkpoint.run_log import ResumePoint, RunLog
@@ -17,7 +17,7 @@ from exactstream.coordination.transport.event_loop import SupervisedLoop
 from exactstream.coordination.transport.server import CoordinatorServer
 from exactstream.ipc.rpc import Link, forward_log_records
 from exactstream.options import TimeoutOptions
-from exactstream.storage import StorageOptions, open_store
+from exactstream.storage import StorageOptions, Store, open_store
 
 STORE_REFERENCE = "store"
 
@@ -37,11 +37,15 @@ class _TransferredRunLog:
     def __getattr__(self, name: str) -> Any:
         return getattr(self._run_log, name)
 
+    @cached_property
+    def store(self) -> Store:
+        return self._open_store()
+
     def read_resume_point(self) -> ResumePoint:
         return cast(ResumePoint, self._link.start_call("read_resume_point").result())
 
     def start_run(self, point: ResumePoint) -> ResumePoint:
-        future, store = self._link.start_call("start_run"), self._open_store()
+        future, store = self._link.start_call("start_run"), self.store
 
         call_parent = self._call_parent
 

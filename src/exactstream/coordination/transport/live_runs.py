@@ -6,7 +6,13 @@ The answers only delay a start or refuse it. The start record fences a run whate
 import logging
 import socket
 import time
+from collections.abc import Iterator
+from concurrent.futures import as_completed
+from contextlib import closing, suppress
 from dataclasses import dataclass
+from functools import partial
+
+from msgspec.structs import replace
 
 from exactstream.checkpoint.status import RunStatus
 from exactstream.coordination.channel import Envelope, decode_frame, encode_frame
@@ -14,21 +20,27 @@ from exactstream.coordination.messages import (
     Liveness,
     LivenessReply,
     LivenessRequest,
+    Rejection,
     StatusReply,
     StatusRequest,
 )
 from exactstream.coordination.transport.address import Address
 from exactstream.coordination.transport.framing import HEADER_BYTES, add_frame_header
-from exactstream.coordination.transport.rendezvous import WRITER_KEY_PREFIX, StoreRendezvous
+from exactstream.coordination.transport.rendezvous import (
+    WRITER_KEY_PREFIX,
+    AddressEntry,
+    StoreRendezvous,
+)
 from exactstream.errors import CoordinationError
 from exactstream.order.events import Message
 from exactstream.storage import Store
-from exactstream.threads import map_requests
+from exactstream.threads import DaemonThreadPool, map_requests
 
 # A machine that lost power or is cut off answers nothing. The second attempt covers a lost packet.
 _CONNECT_SECONDS = (0.2, 0.4)
 # The kernel of a paused process still accepts connections.
 _REPLY_SECONDS = 1.5
+_REQUEST_SECONDS = 5.0  # It includes the resolution of a host name.
 _MAX_REPLY_BYTES = 4 << 20  # A status can name the host of every rank.
 # How long a run may take to hear from its workers and its store: at first, and once it was live.
 _FIRST_CONFIRMATION_SECONDS = 3.0
@@ -39,17 +51,21 @@ logger = logging.getLogger(__name__)
 
 def probe_coordinator(address: Address) -> Liveness | None:
     """Return the coordinator's answer, `ENDED` if it has exited, or None if nothing answers."""
-    if (reply := _send_request(address, LivenessRequest(address.token))) is None:
-        return None
-    return reply.state if isinstance(reply, LivenessReply) else Liveness.ENDED
+    _, reply = _request_liveness(address, "")
+    return reply.state if reply else None
 
 
 def request_run_status(store: Store) -> RunStatus | None:
-    """Ask the newest run that commits to `store` for its status. This needs only one listing."""
+    """Ask the newest run that commits to `store` for its status. This needs only one listing.
+
+    A run that spells its location differently is ignored, because `store` may be a copy of it.
+    """
 
     def request_status(address: Address) -> RunStatus | None:
-        reply = _send_request(address, StatusRequest(address.token))
-        return reply.status if isinstance(reply, StatusReply) else None
+        for _, reply in _iterate_replies(address, StatusRequest(address.token)):
+            if isinstance(reply, StatusReply):
+                return reply.status if reply.location in (None, store.location) else None
+        return None
 
     entries = StoreRendezvous(store, WRITER_KEY_PREFIX).list_entries()
     addresses = [entry.address for entry in entries if entry.key.startswith(WRITER_KEY_PREFIX)]
@@ -57,12 +73,35 @@ def request_run_status(store: Store) -> RunStatus | None:
     return max(statuses, key=lambda status: status.run_number, default=None)
 
 
-def _send_request(address: Address, request: LivenessRequest | StatusRequest) -> Message | None:
+def _request_liveness(address: Address, address_name: str) -> tuple[Address, LivenessReply | None]:
+    """Return the reply, and `address` with only the host that gave it."""
+    rejection_count = 0
+    for host, reply in _iterate_replies(address, LivenessRequest(address.token, address_name)):
+        if isinstance(reply, LivenessReply):
+            return replace(address, hosts=(host,)), reply
+        rejection_count += reply is not None
+    return address, LivenessReply(Liveness.ENDED) if rejection_count == len(address.hosts) else None
+
+
+def _iterate_replies(
+    address: Address, request: LivenessRequest | StatusRequest
+) -> Iterator[tuple[str, Message | None]]:
+    """Ask all hosts at once. From this machine, some may be unreachable or be another machine."""
+    with closing(DaemonThreadPool(None, "probe")) as pool, suppress(TimeoutError):
+        hosts = {
+            pool.submit_task(partial(_send_request, host, address.port, request)): host
+            for host in address.hosts
+        }
+        for future in as_completed(hosts, _REQUEST_SECONDS):
+            yield hosts[future], future.result()
+
+
+def _send_request(host: str, port: int, request: LivenessRequest | StatusRequest) -> Message | None:
     for connect_seconds in _CONNECT_SECONDS:
         try:
-            connection = socket.create_connection((address.hosts[0], address.port), connect_seconds)
+            connection = socket.create_connection((host, port), connect_seconds)
         except ConnectionRefusedError:
-            return LivenessReply(Liveness.ENDED)
+            return Rejection("the port is closed")
         except (OSError, UnicodeError):
             continue
         try:
@@ -87,11 +126,21 @@ class _EarlierLaunch:
 
 
 class LiveRunMonitor:
-    """Follows the launches at `addresses` until each has ended or stopped answering."""
+    """Follows the launches at `addresses` until each has ended or stopped answering.
 
-    def __init__(self, addresses: list[Address], location: str, timeout_seconds: float) -> None:
+    One whose location lacks `own_address` is ignored, since `rendezvous` is then in a copy of it.
+    """
+
+    def __init__(
+        self,
+        addresses: list[Address],
+        rendezvous: StoreRendezvous,
+        own_address: Address | None,
+        timeout_seconds: float,
+    ) -> None:
         self._launches = [_EarlierLaunch(address, time.monotonic()) for address in addresses]
-        self._location = location
+        self._rendezvous = rendezvous
+        self._own_address = own_address
         self._timeout_seconds = timeout_seconds
         self._deadline: float | None = None
 
@@ -114,7 +163,13 @@ class LiveRunMonitor:
         return next((self._describe_run(launch.address) for launch in running), None)
 
     def _probe_launch(self, launch: _EarlierLaunch) -> _EarlierLaunch | None:
-        state, now = probe_coordinator(launch.address), time.monotonic()
+        rendezvous, own_address = self._rendezvous, self._own_address
+        name = AddressEntry(rendezvous.key, own_address).format_name() if own_address else ""
+        launch.address, reply = _request_liveness(launch.address, name)
+        # A run that started on this very location may have deleted the address as obsolete.
+        if reply and reply.lacks_address and own_address and rendezvous.has_address(own_address):
+            return None
+        state, now = reply.state if reply else None, time.monotonic()
         launch.is_starting = state is Liveness.STARTING
         if state is Liveness.LIVE:
             launch.was_live = True
@@ -141,4 +196,4 @@ class LiveRunMonitor:
             )
 
     def _describe_run(self, address: Address) -> str:
-        return f"the live run on {self._location} (rank 0 at {address.hosts[0]})"
+        return f"the live run on {self._rendezvous.store.location} (rank 0 at {address.hosts[0]})"

@@ -62,7 +62,8 @@ class NetworkThread:
 
     Any failure in this thread finishes the session, and so reaches `listener.finish_session`.
     Only worker 0 uses `run_log` and `coordinator_process`, which this thread closes. Another thread
-    calls `check_launch` with the workers that are still absent after `launch_error_seconds`.
+    calls `check_launch` with the workers that are still absent after `launch_error_seconds`. It
+    raises, or returns the session's `start_hint`.
     """
 
     def __init__(
@@ -74,7 +75,7 @@ class NetworkThread:
         rendezvous: Rendezvous,
         run_log: "RunLog | None",
         coordinator_process: ChildProcess | None = None,
-        check_launch: Callable[[list[int]], None] | None = None,
+        check_launch: Callable[[list[int]], str] | None = None,
     ) -> None:
         timeouts = options.timeouts
         nonce, host_name = secrets.token_hex(16), socket.gethostname()
@@ -190,11 +191,12 @@ class NetworkThread:
             return await self._host.server.list_absent_workers()
         return [] if self.session.channel.admission_count else [0]
 
-    async def _check_absent_workers(self, check_launch: Callable[[list[int]], None]) -> None:
+    async def _check_absent_workers(self, check_launch: Callable[[list[int]], str]) -> None:
         await asyncio.sleep(self._options.timeouts.launch_error_seconds)
         if not self.session.is_finished and (workers := await self._list_absent_workers()):
             with closing(DaemonThreadPool(1, "rendezvous")) as thread:
-                await asyncio.wrap_future(thread.submit_task(partial(check_launch, workers)))
+                future = thread.submit_task(partial(check_launch, workers))
+                self.session.start_hint = await asyncio.wrap_future(future)
 
     async def _store_launch_error(self, failure_time: float) -> None:
         session, rendezvous = self.session, self._rendezvous.in_store
