@@ -32,7 +32,6 @@ def build_old_index(directory, monkeypatch, header):
     return directory / "index"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no start calls the check")
 @pytest.mark.parametrize("writer", HEADERS)
 def test_new_job_is_refused(tmp_path, monkeypatch, writer):
     index_directory = build_old_index(tmp_path, monkeypatch, HEADERS[writer])

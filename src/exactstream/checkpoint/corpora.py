@@ -1,6 +1,6 @@
 """Compares a run's corpora with those of the checkpoint that it resumes."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from functools import partial
 from typing import NamedTuple
 
@@ -38,6 +38,8 @@ class CorpusFiles(NamedTuple):
         check_erased_rows: Takes the pinned settings and the source's exclusions. Raises `DataError`
             if those leave a row that a takedown has erased.
         table_fingerprint: Of the build that `encode_table` reads. A pinned source has another.
+        check_token_headers: Takes a new source's excluded paths. Raises `ConfigurationError` if its
+            index takes the header of another file for tokens.
     """
 
     encode_table: Callable[[], bytes]
@@ -51,6 +53,7 @@ class CorpusFiles(NamedTuple):
     list_edited_paths: Callable[[SourceSettings], list[str]] = lambda _: []
     check_erased_rows: Callable[[SourceSettings, Exclusions | None], None] = lambda *_: None
     table_fingerprint: str | None = None
+    check_token_headers: Callable[[Collection[str]], None] = lambda _: None
 
 
 def pin_sources(

@@ -136,6 +136,9 @@ def extend_exclusions(
                 if name in exclusions or entry != Exclusions(source.fingerprint):
                     exclusions[name] = entry
                     sources[index] = replace(source, exclusion_key=compute_exclusion_key(entry))
+            if name in corpora and name not in saved and source.is_used:
+                paths = exclusions[name].paths if name in exclusions else ()
+                corpora[name].check_token_headers(paths)
             if name in corpora and name not in saved and not source.allow_repeated_rows:
                 _check_edited_paths(corpora[name].list_edited_paths(source), exclusions.get(name))
     except ConfigurationError as error:

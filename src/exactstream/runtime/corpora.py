@@ -15,6 +15,7 @@ from exactstream.index.exclusion_transfer import ExclusionTransfer
 from exactstream.index.exclusions import ExclusionRequest
 from exactstream.index.file_table import encode_file_table, read_file_table
 from exactstream.index.overlap import BuildFiles, find_shared_file
+from exactstream.index.token_header_check import check_token_headers
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.state import Exclusions, SourceSettings
 from exactstream.runtime.replaced_indexes import pin_source
@@ -39,6 +40,7 @@ def describe_corpora(
             corpus.list_edited_paths,
             corpus.check_erased_rows,
             index.fingerprint,
+            partial(check_token_headers, index),
         )
     return corpora
 
