@@ -26,6 +26,9 @@ class SimulatedStore:
         self.missing_names.discard(name)
         return data
 
+    def read_range(self, name, start, stop):
+        return self.read_object(name)[start:stop]
+
     def get_object_size(self, name):
         return len(self.read_object(name))
 
