@@ -4,7 +4,8 @@ import re
 
 # In each pattern, group 1 is the text before the secret. All match in linear time.
 _SECRET_PATTERNS = (
-    re.compile(r"(://)[^\s/]+(?=@)"),
+    # An Azure URL has its container before the "@".
+    re.compile(r"(://)(?![\w$-]+@\w+\.(?:dfs|blob)\.core\.windows\.net)[^\s/]+(?=@)"),
     re.compile(r"(://)[^\s/:@]+:(?!\d+/)[^\s:@]+(?=@)"),  # A password with a slash.
     re.compile(
         r"((?:signature|\bsig|credential|secret|passw(?:or)?d|(?:access|account|api|secret)"
@@ -12,12 +13,17 @@ _SECRET_PATTERNS = (
         r"|[?&;](?:key|auth|jwt|pwd))(?:=|%3D)['\"]?)[^\s&;'\"]+",
         re.IGNORECASE,
     ),
+    re.compile(r"(=\d+=)[0-9a-f]{32}(?==)"),  # The join token in the name of a published address.
     re.compile(r"(authorization['\"]?: ['\"]?(?:bearer|basic) )[^\s'\"]+", re.IGNORECASE),
 )
+_URL_PATTERN = re.compile(r"https?://[^\s'\"]+", re.IGNORECASE)
 
 
 class ExactStreamError(Exception):
-    """Base class of every error that exactstream raises on purpose."""
+    """Base class of every error that exactstream raises on purpose. No message has a secret."""
+
+    def __init__(self, *args: object) -> None:
+        super().__init__(*(redact_locations(a) if isinstance(a, str) else a for a in args))
 
 
 class ConfigurationError(ExactStreamError, ValueError):
@@ -83,6 +89,17 @@ def redact_secrets(text: str) -> str:
     for pattern in _SECRET_PATTERNS:
         text = pattern.sub(r"\1<redacted>", text)
     return text
+
+
+def redact_locations(text: str) -> str:
+    """Like `redact_secrets`. The query of an HTTP location is a credential, whatever its names."""
+
+    def redact_query(url: re.Match[str]) -> str:
+        address, _, query = url[0].partition("?")
+        punctuation = query[len(query.rstrip(".,:;)]")) :]
+        return f"{address}?<redacted>{punctuation}" if query != punctuation else url[0]
+
+    return _URL_PATTERN.sub(redact_query, redact_secrets(text))
 
 
 def describe_error(error: BaseException) -> str:

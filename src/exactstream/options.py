@@ -2,10 +2,10 @@
 
 import os
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from dataclasses import KW_ONLY, dataclass, field
+from dataclasses import KW_ONLY, dataclass, field, fields
 from typing import Any
 
-from exactstream.errors import ConfigurationError
+from exactstream.errors import ConfigurationError, redact_locations
 from exactstream.storage import Location, StorageOptions
 from exactstream.validation import (
     check_epoch_count,
@@ -18,6 +18,12 @@ from exactstream.validation import (
 )
 
 _MAX_INT32 = 2**31 - 1
+
+
+def _format_without_secrets(options: Any) -> str:
+    """Return a dataclass's usual `repr`, without the credentials of its locations."""
+    values = (f"{f.name}={getattr(options, f.name)!r}" for f in fields(options) if f.repr)
+    return redact_locations(f"{type(options).__qualname__}({', '.join(values)})")
 
 
 @dataclass(frozen=True)
@@ -66,6 +72,8 @@ class Source:
     excluded_paths: Collection[Location] = field(default=(), hash=False)
     excluded_row_ids: Collection[int] | Location = field(default=(), hash=False, repr=False)
 
+    __repr__ = _format_without_secrets
+
     def __post_init__(self) -> None:
         check_weight(self.weight)
         check_epoch_count(self.epoch_count)
@@ -81,7 +89,8 @@ class Source:
         if not is_collection or not all(
             isinstance(p, str | os.PathLike) for p in self.excluded_paths
         ):
-            raise ConfigurationError(f"excluded_paths must be a list of paths, got {paths!r:.200}")
+            text = redact_locations(repr(paths))
+            raise ConfigurationError(f"excluded_paths must be a list of paths, got {text:.200}")
 
 
 @dataclass(frozen=True)
@@ -250,6 +259,8 @@ class LoaderOptions:
     data_location: Location | None = None
     retained_checkpoint_count: int | None = None
     rendezvous_location: Location | None = None
+
+    __repr__ = _format_without_secrets
 
     def __post_init__(self) -> None:
         check_type("LoaderOptions.prefetch", self.prefetch, PrefetchOptions)

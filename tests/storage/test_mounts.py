@@ -92,10 +92,38 @@ def test_unmounted_mount_point_is_not_an_empty_location(mount_point, write_table
     assert list(mount_point.iterdir()) == []
 
 
-def test_mount_point_with_files_is_a_plain_directory(mount_point, write_table):
+def test_location_with_files_is_a_plain_directory(mount_point, write_table):
     write_table("fstab", "nfs")
     (mount_point / "notes").touch()
-    assert open_store(mount_point / "run", NO_RETRIES).create_object("a", b"")
+    assert open_store(mount_point, NO_RETRIES).create_object("a", b"")
+
+
+@pytest.mark.parametrize("log_directory", [None, "logs", "run/logs", "run/job", "run/job/logs"])
+def test_other_files_do_not_make_a_bare_mount_point_a_new_job(
+    mount_point, write_table, tmp_path, monkeypatch, log_directory
+):
+    def train_step():
+        with Loader(
+            index,
+            global_batch_size=2,
+            checkpoint_location=mount_point / "run/job",
+            options=LoaderOptions(storage=NO_RETRIES),
+        ) as loader:
+            next(loader)
+            return loader.save_checkpoint().result().step
+
+    index = create_corpus(tmp_path / "corpus", 10)
+    write_table("fstab", "nfs")
+    mount_point.rmdir()
+    if log_directory:
+        (mount_point / log_directory).mkdir(parents=True)
+    for _ in range(2):
+        with pytest.raises(StorageError, match="EXACTSTREAM_IGNORE_FSTAB=1"):
+            train_step()
+    with monkeypatch.context() as patches:
+        patches.setenv("EXACTSTREAM_IGNORE_FSTAB", "1")
+        assert train_step() == 1
+    assert train_step() == 2  # A location with a log needs no setting.
 
 
 def test_read_waits_for_a_remount(mount_point, write_table, tmp_path):

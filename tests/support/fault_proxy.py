@@ -35,6 +35,7 @@ Failure = Literal[
     "hang",  # Neither forwards nor answers the request.
     "unavailable",  # Answers 503 without forwarding.
     "conflict",  # Answers 409 without forwarding, as S3 does during a competing create.
+    "maintenance_page",  # Answers 200 with an HTML page, without forwarding.
     "short_body",  # Sends half of the response body and closes the connection.
     "corrupt_body",  # Flips one bit of the response body.
     "lost_response",  # Forwards the request, then resets the connection.
@@ -223,6 +224,8 @@ class ProxyServer:
     async def answer_request(self, record, head, body, upstream, writer) -> None:
         if record.failure == "unavailable":
             head, body = build_response(b"503 Service Unavailable", UNAVAILABLE_BODY)
+        elif record.failure == "maintenance_page":
+            head, body = build_response(b"200 OK", b"<html><p>Back soon</p></html>")
         elif record.failure == "conflict":
             head, body = build_response(b"409 Conflict", CONFLICT_BODY)
         elif record.failure != "reset":

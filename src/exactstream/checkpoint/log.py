@@ -12,6 +12,7 @@ from exactstream.checkpoint.names import get_record_name
 from exactstream.checkpoint.records import CommitRecord, FenceRecord, LogRecord, TakeoverRecord
 from exactstream.errors import DamagedCheckpointError
 from exactstream.storage import Store
+from exactstream.storage.posix import check_new_location
 from exactstream.threads import map_requests
 
 # A killed run leaves the hint up to two records behind: a commit and an expiry. The last read
@@ -81,6 +82,8 @@ def read_last_record(store: Store) -> LogRecord | None:
     # The log is read last, so that it covers whatever a live run writes meanwhile.
     object_names = _list_dependent_objects(store)
     last = _list_last_record(store, 0)
+    if last is None:
+        check_new_location(store)
     last_number = last.number if last else 0
     later_names = [name for name in object_names if _requires_later_record(name, last_number)]
     if later_names and not _read_hint(store):

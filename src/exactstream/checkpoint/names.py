@@ -46,7 +46,7 @@ def is_own_name(name: str) -> bool:
     """Return whether a listed object is exactstream's, and not a file such as `.DS_Store`."""
     directory = name.removeprefix(REDACTED_PREFIX).partition("/")[0]
     if directory == ROW_CACHE_DIRECTORY:
-        return "/." not in name
+        return re.fullmatch(rf"{directory}/(heads|rows)/[0-9]+-[0-9a-f-]+", name) is not None
     if directory in (MANIFEST_DIRECTORY, BAD_ROW_DIRECTORY, SETTINGS_DIRECTORY):
         return parse_record_number(name) is not None
     pattern = "[0-9]{12}" if name.startswith(f"{STATUS_DIRECTORY}/") else "[0-9a-f]{16,}"

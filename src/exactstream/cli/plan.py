@@ -32,6 +32,7 @@ from exactstream.cli.output import (
     print_result,
     print_table,
 )
+from exactstream.errors import redact_locations
 from exactstream.estimation import JobPlan, PlanRequest, compute_plan
 from exactstream.estimation.forecast import JobForecast
 from exactstream.estimation.store_limits import StoreLimits, measure_store_limits
@@ -170,7 +171,7 @@ def _print_forecast(forecast: JobForecast | None, locations: list[str]) -> None:
             f"{source.epoch_count:.3f}",
             "-" if source.last_step is None else f"{source.last_step:,}",
         )
-        for location, source in zip(locations, forecast.sources, strict=True)
+        for location, source in zip(map(redact_locations, locations), forecast.sources, strict=True)
     ]
     print_table(["source", "tokens" if tokens else "rows", "epochs", "ends in step"], rows)
 

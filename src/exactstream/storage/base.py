@@ -181,8 +181,17 @@ class Store(Protocol):
     def list_object_versions(self, prefix: str = "") -> list[ObjectVersion]:
         """Like `list_objects`, with each ETag or modification time. A copy may have another."""
 
+    def poll_objects(self, prefix: str) -> list[ObjectVersion]:
+        """Like `list_object_versions` with fewer requests, but a fault may omit objects."""
+
     def delete_objects(self, names: Iterable[str]) -> None:
-        """Delete the objects. An absent object is not an error."""
+        """Delete the objects durably. An absent object is not an error.
+
+        A listing follows symbolic links, so pass only names that this library has written.
+        """
+
+    def delete_directory(self, name: str) -> None:
+        """Delete everything under the directory `name`, but not the targets of symbolic links."""
 
     def close(self) -> None:
         """Make later operations, and those that other threads are retrying, raise."""

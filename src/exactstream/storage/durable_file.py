@@ -40,8 +40,12 @@ def sync_ancestors(directory: str, last_ancestor: str) -> None:
         directory = os.path.dirname(directory)
         # This user cannot have created an entry in a directory without access to it.
         if os.access(directory, os.R_OK | os.W_OK):
-            with _open_directory(directory) as descriptor:
-                os.fsync(descriptor)
+            sync_directory(directory)
+
+
+def sync_directory(path: str) -> None:
+    with _open_directory(path) as descriptor:
+        os.fsync(descriptor)
 
 
 @contextmanager

@@ -6,6 +6,7 @@ from contextlib import suppress
 
 MOUNT_TABLE_PATH = "/proc/self/mounts"
 FSTAB_PATH = "/etc/fstab"
+IGNORE_FSTAB_VARIABLE = "EXACTSTREAM_IGNORE_FSTAB"
 
 _NETWORK_TYPE_PATTERN = (
     r"nfs4?|lustre|gpfs|beegfs|wekafs|panfs|ceph|cifs|smb3|afs|9p|virtiofs|fuse(\..*)?"
@@ -31,9 +32,10 @@ class Mount:
     def __init__(self, directory: str) -> None:
         self._directory = os.path.realpath(directory)
         types = self._read_mounted_types()
-        # A mount point with files in it is in use as a plain directory, whatever fstab says.
-        expected_paths = filter(_is_empty_directory, self._read_table(FSTAB_PATH)) if types else ()
-        self.path = max([*types, *expected_paths], key=len, default="")
+        # A directory with files in it is in use, whatever fstab says. Other files prove nothing.
+        self.path = self.find_unmounted_path()
+        if not self.path or _has_content(self._directory):
+            self.path = max(types, key=len, default="")
         self.is_network = bool(re.fullmatch(_NETWORK_TYPE_PATTERN, types.get(self.path, "")))
         self.has_stable_inodes = not re.fullmatch(
             _UNSTABLE_INODE_TYPE_PATTERN, types.get(self.path, "")
@@ -42,6 +44,14 @@ class Mount:
     def is_mounted(self) -> bool:
         """Return whether a file system is mounted at `path` now."""
         return self.path in ("", "/") or self.path in self._read_mounted_types()
+
+    def find_unmounted_path(self) -> str:
+        """Return the mount point that fstab lists for the directory if it is bare, or else ""."""
+        types = self._read_mounted_types()
+        if not types or os.environ.get(IGNORE_FSTAB_VARIABLE) == "1":
+            return ""
+        path = max([*types, *self._read_table(FSTAB_PATH)], key=len)
+        return "" if path in types else path
 
     def _read_mounted_types(self) -> dict[str, str]:
         os.path.exists(f"{self._directory}/.")  # Triggers an automount.
@@ -81,9 +91,9 @@ def _decode_octal_escapes(field: bytes) -> bytes:
     return re.sub(rb"\\([0-3][0-7]{2})", lambda match: bytes([int(match[1], 8)]), field)
 
 
-def _is_empty_directory(path: str) -> bool:
+def _has_content(path: str) -> bool:
     try:
         with os.scandir(path) as entries:
-            return next(entries, None) is None
-    except OSError:
-        return False
+            return next(entries, None) is not None
+    except OSError as error:
+        return not isinstance(error, FileNotFoundError)

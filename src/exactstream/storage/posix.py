@@ -9,6 +9,7 @@ from contextlib import suppress
 from functools import cached_property
 from typing import BinaryIO
 
+from exactstream.errors import StorageError
 from exactstream.storage.base import (
     ObjectVersion,
     StorageOptions,
@@ -16,8 +17,13 @@ from exactstream.storage.base import (
     check_object_name,
     check_object_size,
 )
-from exactstream.storage.durable_file import TEMPORARY_PREFIX, publish_file, sync_ancestors
-from exactstream.storage.mounts import Mount, ReadLatencyMonitor
+from exactstream.storage.durable_file import (
+    TEMPORARY_PREFIX,
+    publish_file,
+    sync_ancestors,
+    sync_directory,
+)
+from exactstream.storage.mounts import IGNORE_FSTAB_VARIABLE, Mount, ReadLatencyMonitor
 from exactstream.storage.priority import current_priority
 from exactstream.storage.retry import Result, RetryingStore, TransientError
 
@@ -114,8 +120,22 @@ class PosixStore(RetryingStore):
         return self._run_with_retries("list", prefix, list_files)
 
     def delete_objects(self, names: Iterable[str]) -> None:
+        names_by_directory = {}
         for name in names:
             self._run_on_path("delete", name, self._delete_file)
+            names_by_directory[os.path.dirname(name)] = name
+        for name in names_by_directory.values():
+            self._run_on_path("delete", name, self._sync_deletion)
+
+    def delete_directory(self, name: str) -> None:
+        import shutil
+
+        def delete_tree(path: str) -> None:
+            with suppress(FileNotFoundError):
+                (os.unlink if os.path.islink(path) else shutil.rmtree)(path)
+            self._sync_deletion(path)
+
+        self._run_on_path("delete", name, delete_tree)
 
     def _read_range(
         self, name: str, start: int, stop: int, object_size: int | None, object_version: str
@@ -134,6 +154,13 @@ class PosixStore(RetryingStore):
         with suppress(OSError):  # rmdir fails at the first directory that is not empty.
             while (path := os.path.dirname(path)) != self.location:
                 os.rmdir(path)
+
+    def _sync_deletion(self, path: str) -> None:
+        """Sync the innermost directory of the location that still exists above `path`."""
+        _check_mounted(self._mount)  # Below a bare mount point, every object seems to be absent.
+        while path != self.location:
+            with suppress(FileNotFoundError):
+                return sync_directory(path := os.path.dirname(path))
 
     def _publish_object(
         self, name: str, write_content: Callable[[BinaryIO], object], *, replace: bool
@@ -239,12 +266,26 @@ class SequentialReader:
         self._size = os.fstat(self._descriptor).st_size
 
 
+def check_new_location(store: Store) -> None:
+    """Raise `StorageError` if `store` may only seem new, because its volume is not mounted.
+
+    Other files in the location, such as a launch script's logs, pass the store's own check.
+    """
+    if isinstance(store, PosixStore) and (path := store._mount.find_unmounted_path()):
+        raise StorageError(f"{store.location} has no job, and {_describe_missing_mount(path)}")
+
+
+def _describe_missing_mount(path: str) -> str:
+    return (
+        f"no file system is mounted at {path}; mount it. If /etc/fstab lists it by mistake, remove "
+        f"that entry or set {IGNORE_FSTAB_VARIABLE}=1"
+    )
+
+
 def _check_mounted(mount: Mount) -> None:
     """Keep a missing file system from being taken for an empty location."""
     if not mount.is_mounted():
-        raise TransientError(
-            f"no file system is mounted at {mount.path}; mount it, or remove it from /etc/fstab"
-        )
+        raise TransientError(_describe_missing_mount(mount.path))
 
 
 def _open_file(path: str, flags: int) -> int:
@@ -288,6 +329,7 @@ def _walk_directory(
     try:
         status = os.stat(directory)
         entries = list(os.scandir(directory))
+        subdirectories = [entry for entry in entries if entry.is_dir(follow_symlinks=False)]
     except FileNotFoundError:
         if _has_broken_link(directory):
             raise
@@ -310,3 +352,9 @@ def _walk_directory(
             yield ObjectVersion(name, status.st_size, str(status.st_mtime_ns))
         elif stat.S_ISDIR(status.st_mode):
             yield from _walk_directory(entry.path, f"{name}/", (*ancestors, identity))
+    # A deleted directory has no objects, but those of a renamed one would be omitted.
+    if missing_inodes := {e.inode() for e in subdirectories if not os.path.lexists(e.path)}:
+        with suppress(FileNotFoundError):
+            for entry in list(os.scandir(directory)):
+                if entry.inode() in missing_inodes and entry.is_dir():
+                    raise TransientError(f"a directory was renamed to {entry.path} meanwhile")

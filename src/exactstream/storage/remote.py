@@ -22,6 +22,7 @@ from exactstream.storage.base import (
 from exactstream.storage.client import Backend, get_client
 from exactstream.storage.hedging import RequestRunner
 from exactstream.storage.location_config import select_location_options
+from exactstream.storage.remote_listing import confirm_listing, list_keys
 from exactstream.storage.retry import Result, RetryingStore, TransientError
 from exactstream.storage.urls import parse_url
 
@@ -40,7 +41,6 @@ _UPLOAD_CONCURRENCY = 4
 _UPLOAD_BYTES_PER_TIMEOUT = 256 << 10
 _UPLOAD_TIMEOUT_GROWTH_FACTOR = 4
 _DELETE_BATCH_SIZE = 256  # The limit of Azure. S3 allows 1,000.
-_LIST_PAGE_SIZE = 1000
 
 
 class RemoteStore(RetryingStore):
@@ -114,25 +114,13 @@ class RemoteStore(RetryingStore):
         self._upload_object(name, Path(source_path), os.path.getsize(source_path))
 
     def list_object_versions(self, prefix: str = "") -> list[ObjectVersion]:
-        prefix = prefix.removesuffix("/")
-        directory_key = f"{self._get_key(prefix)}/" if prefix else self.url.key_prefix
+        return self._list_directory(prefix, confirms_end=self.url.service != "http")
 
-        def request_listing() -> list[ObjectVersion]:
-            pages = self._client.multi_request_backend.list(
-                directory_key or None, chunk_size=_LIST_PAGE_SIZE
-            )
-            return [
-                ObjectVersion(
-                    entry["path"].removeprefix(self.url.key_prefix),
-                    entry["size"],
-                    entry["e_tag"] or str(entry["last_modified"]),
-                )
-                for page in pages
-                for entry in page
-                if entry["path"].startswith(directory_key)
-            ]
+    def poll_objects(self, prefix: str) -> list[ObjectVersion]:
+        return self._list_directory(prefix, confirms_end=False)
 
-        return _remove_directory_markers(self._run_request("list", prefix, request_listing))
+    def delete_directory(self, name: str) -> None:
+        self.delete_objects(info.name for info in self.list_objects(name))
 
     def delete_objects(self, names: Iterable[str]) -> None:
         names = list(names)
@@ -140,6 +128,22 @@ class RemoteStore(RetryingStore):
             self._check_writable(names[start])
             keys = [self._get_key(name) for name in names[start : start + _DELETE_BATCH_SIZE]]
             self._run_request("delete", names[start], partial(self._request_delete, keys))
+
+    def _list_directory(self, prefix: str, *, confirms_end: bool) -> list[ObjectVersion]:
+        prefix = prefix.removesuffix("/")
+        directory_key = f"{self._get_key(prefix)}/" if prefix else self.url.key_prefix
+
+        def request_listing() -> list[ObjectVersion]:
+            entries = list_keys(backend := self._client.multi_request_backend, directory_key)
+            if confirms_end:
+                entries = confirm_listing(backend, directory_key, entries, self._count_request)
+            return [
+                entry._replace(name=entry.name.removeprefix(self.url.key_prefix))
+                for entry in entries
+                if entry.name.startswith(directory_key)
+            ]
+
+        return _remove_directory_markers(self._run_request("list", prefix, request_listing))
 
     def _read_range(
         self, name: str, start: int, stop: int, object_size: int | None, object_version: str

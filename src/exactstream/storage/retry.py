@@ -93,6 +93,9 @@ class RetryingStore(ABC):
     def list_objects(self, prefix: str = "") -> list[ObjectInfo]:
         return [ObjectInfo(name, size) for name, size, _ in self.list_object_versions(prefix)]
 
+    def poll_objects(self, prefix: str) -> list[ObjectVersion]:
+        return self.list_object_versions(prefix)
+
     @abstractmethod
     def list_object_versions(self, prefix: str = "") -> list[ObjectVersion]:
         """See `Store.list_object_versions`."""

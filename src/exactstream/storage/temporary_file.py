@@ -5,6 +5,8 @@ import os
 import tempfile
 from typing import IO, Any
 
+from exactstream.errors import StorageError
+
 
 class _RawTemporaryFile(io.FileIO):
     def write(self, data: Any, /) -> int:
@@ -12,7 +14,7 @@ class _RawTemporaryFile(io.FileIO):
             return super().write(data)
         except OSError as error:
             reason = f"{error.strerror} (TMPDIR selects the directory of temporary files)"
-            raise OSError(error.errno, reason, tempfile.gettempdir()) from None
+            raise StorageError(error.errno, reason, tempfile.gettempdir()) from None
 
 
 def open_temporary_file() -> IO[bytes]:
