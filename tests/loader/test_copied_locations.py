@@ -12,9 +12,9 @@ from exactstream import (
     list_checkpoints,
     roll_back_to_checkpoint,
 )
-from exactstream.errors import DamagedCheckpointError
+from exactstream.errors import CheckpointLocationLostError, DamagedCheckpointError
 from exactstream.storage import open_store
-from tests.coordination.commit_log import create_state, start_run
+from tests.coordination.commit_log import commit_step, create_state, start_run
 
 BAD_ROW_IDS = list(range(0, 600, 50))
 
@@ -97,3 +97,32 @@ def test_fork_without_a_needed_object_fails_until_it_is_restored(arguments, tmp_
     (tmp_path / "removed").rename(location / directory)
     fork_checkpoint(location, checkpoint.checkpoint_id, tmp_path / "fork")
     check_job_finishes(arguments, tmp_path / "fork")
+
+
+def test_commit_during_a_restore_leaves_no_record(tmp_path, monkeypatch):
+    store = open_store(location := tmp_path / "job")
+    commit_step(start_run(store), 1)
+    backup = shutil.copytree(location, tmp_path / "backup")
+    run_log, create_object = start_run(store), store.create_object
+
+    def restore_and_create(name, data):
+        if name.startswith("log/"):
+            shutil.rmtree(location)
+            backup.rename(location)
+        return create_object(name, data)
+
+    with monkeypatch.context() as patches, pytest.raises(CheckpointLocationLostError):
+        patches.setattr(store, "create_object", restore_and_create)
+        commit_step(run_log, 9)
+    run_log = start_run(store)
+    assert [commit_step(run_log, step).step for step in (2, 3, 4)] == [2, 3, 4]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a resume verifies only the newest bad rows"
+)
+def test_copy_without_older_bad_rows_is_refused(arguments):
+    first, _ = train_steps(arguments, 15), train_steps(arguments, 15)
+    (arguments["checkpoint_location"] / "bad-rows" / first.checkpoint_id).unlink()
+    with pytest.raises(DamagedCheckpointError):
+        train_steps(arguments, 1)

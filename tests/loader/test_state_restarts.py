@@ -5,13 +5,21 @@ import threading
 
 import pytest
 
-from exactstream import Loader, list_checkpoints, roll_back_to_checkpoint
+from exactstream import (
+    Loader,
+    Source,
+    build_index,
+    list_checkpoints,
+    remove_copies,
+    roll_back_to_checkpoint,
+)
 from exactstream.errors import (
     CheckpointError,
     ConfigurationError,
+    DataError,
     RunSupersededError,
 )
-from tests.support.loader_jobs import run_ranks
+from tests.support.loader_jobs import create_corpus, run_ranks
 
 
 def save_states(arguments, state=None, **other_arguments):
@@ -114,3 +122,32 @@ def test_read_only_loader_checks_arguments_against_its_state(arguments, world_si
     assert run_ranks(world_size, load_state, **arguments) == [1] * world_size
     with pytest.raises(ConfigurationError, match="transform_version"), Loader(**arguments) as other:
         next(other)
+
+
+@pytest.mark.parametrize("is_new_model", [False, True])
+def test_new_row_ids_belong_to_the_build_of_the_loaded_state(arguments, tmp_path, is_new_model):
+    arguments["index_location"] = index = create_corpus(tmp_path, 90)
+    arguments["global_batch_size"] = 1
+    _, state = save_states(arguments, shuffle=False, split_count=1)
+    (tmp_path / "data/added.jsonl").write_text('{"id": -2}\n{"id": -1}\n')
+    build_index(tmp_path / "data", index)
+    arguments |= {"index_location": Source(index, excluded_row_ids=[50]), "shuffle": False}
+    with Loader(**arguments):
+        pass  # This launch ends while it loads its model.
+    with Loader(**arguments) as loader:
+        loader.load_state_dict(None if is_new_model else state)
+        ids = [row["id"] for batch in loader for row in batch.rows]
+    assert set(range(2, 90)).difference(ids) == {48 if is_new_model else 50}
+
+
+def test_erased_rows_of_the_latest_checkpoint_do_not_refuse_another_state(arguments, tmp_path):
+    arguments["index_location"] = index = create_corpus(tmp_path, 90, always_copy=True)
+    _, state = save_states(arguments)
+    remove_copies(index, paths=["shard-000.jsonl"])
+    (tmp_path / "data/shard-000.jsonl").unlink()
+    build_index(tmp_path / "data", index)
+    with Loader(**arguments) as loader:
+        with pytest.raises(DataError, match="erased"):
+            loader.load_state_dict(state)
+        loader.load_state_dict(None)
+        assert sorted(row["id"] for batch in loader for row in batch.rows) == list(range(30, 90))

@@ -182,6 +182,14 @@ def is_state_dict_metadata(metadata: Any) -> bool:
     return isinstance(metadata, dict) and STATE_DICT_METADATA.items() <= metadata.items()
 
 
+def create_missing_state_error(step: int) -> ConfigurationError:
+    return ConfigurationError(
+        f"the latest checkpoint (step {step}) was saved by state_dict, and the model checkpoint "
+        "that refers to it may not exist. Before the first batch, call load_state_dict with the "
+        "state stored with the model, or with None for a new model"
+    )
+
+
 def encode_metadata(metadata: Any) -> str:
     try:
         encoded = json.dumps(metadata)

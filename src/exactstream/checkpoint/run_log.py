@@ -45,6 +45,8 @@ from exactstream.checkpoint.records import (
     LogRecord,
     RollbackRecord,
     StartRecord,
+    create_missing_state_error,
+    is_state_dict_metadata,
 )
 from exactstream.checkpoint.redaction import delete_row_caches
 from exactstream.checkpoint.resumption import ResumePoint, Resumption
@@ -99,6 +101,7 @@ class RunLog:
         self._unresolved: LogRecord | None = None
         self._changes: list[SettingsChange] = []
         self._exclusions: JobExclusions = {}
+        self._has_exclusions_for_replaced_build = False  # New ones, which no record has yet.
         self._resumption: Resumption | None = None
         self._uncommitted_chunks: list[BadRowChunk] = []
         self._attempt_count = 0
@@ -126,6 +129,8 @@ class RunLog:
         while True:
             if self._run.requested_checkpoint_id is not None:
                 check_rollback_holds(self.store, self._last, point.entry)
+            elif point.entry and self._has_exclusions_for_replaced_build:
+                self._check_state_is_final(point.entry)
             if self._resumption:
                 self._resumption.skip_store.write_objects()
             record = StartRecord(
@@ -271,7 +276,14 @@ class RunLog:
         if (record := self._unresolved) is None:
             return
         # The check follows the append, so that it also detects an unmount just before the append.
-        self._run_requests(partial(self._create_record, record), self._check_location)
+        try:
+            self._run_requests(partial(self._create_record, record), self._check_location)
+        except CheckpointLocationLostError:
+            # In a restored location, it would end the job that later reaches its number.
+            stored = find_record(self.store, record.number)
+            if stored and stored.writer_id == record.writer_id:
+                self.store.delete_objects([get_record_name(record.number)])
+            raise
         self._last, self._unresolved = record, None
         if self._retained:
             self._retained.apply_record(record)
@@ -291,6 +303,11 @@ class RunLog:
                 self._location_error = self._create_location_error(self._last)
         if self._location_error:
             raise self._location_error
+
+    def _check_state_is_final(self, entry: CheckpointEntry) -> None:
+        """`load_state_dict` may select another build, for which the row IDs are then meant."""
+        if is_state_dict_metadata(entry.to_checkpoint().metadata):
+            raise create_missing_state_error(entry.step)
 
     def _check_predecessor(self, last: LogRecord | None) -> None:
         predecessor = self._predecessor
@@ -374,6 +391,11 @@ class RunLog:
         recorded = read_exclusions(self.store, self._last, manifest.state.exclusions)
         settings, self._exclusions = extend_exclusions(
             self.store, settings, recorded, self._run.corpora, manifest
+        )
+        self._has_exclusions_for_replaced_build = any(
+            pinned.fingerprint != source.fingerprint
+            and self._exclusions.get(source.name) != recorded.get(source.name)
+            for pinned, source in zip(settings.sources, self._run.settings.sources, strict=True)
         )
         self._changes = manifest.settings_changes
         if settings != saved:

@@ -9,10 +9,11 @@ from exactstream.checkpoint.records import (
     SAVED_MODEL_STEP_KEY,
     STATE_DICT_METADATA,
     Checkpoint,
+    create_missing_state_error,
     is_state_dict_metadata,
 )
 from exactstream.checkpoint.run_log import NO_CHECKPOINT
-from exactstream.errors import CheckpointError, ConfigurationError
+from exactstream.errors import CheckpointError, ConfigurationError, DataError
 from exactstream.runtime.resources import LoaderResources
 from exactstream.runtime.run import Run
 
@@ -75,7 +76,7 @@ class StateDictTracker:
     def find_resumed_checkpoint(self, run: Run) -> Checkpoint | None:
         try:
             run.lifecycle.wait_until_started()
-        except ConfigurationError:
+        except (ConfigurationError, DataError):
             # The arguments may be valid for the state that `load_state_dict` has yet to select.
             store = self._resources.checkpoint_store
             record = read_last_record(store) if store and not self.is_loaded else None
@@ -90,11 +91,7 @@ class StateDictTracker:
         run.lifecycle.wait_until_started()
         if (checkpoint := run.resumed_checkpoint) and self._needs_state(checkpoint):
             self._has_refused_resume = True
-            raise ConfigurationError(
-                f"the latest checkpoint (step {checkpoint.step}) was saved by state_dict, and the "
-                "model checkpoint that refers to it may not exist. Before the first batch, call "
-                "load_state_dict with the state stored with the model, or with None for a new model"
-            )
+            raise create_missing_state_error(checkpoint.step)
 
     def choose_restart(self, run: Run, state: Mapping[str, Any] | None) -> str | None:
         """Return the checkpoint ID of `state`, or None if `run` has started from it."""
@@ -104,7 +101,7 @@ class StateDictTracker:
             raise ConfigurationError("load_state_dict needs a checkpoint_location")
         checkpoint_id = NO_CHECKPOINT if state is None else get_checkpoint_id(state)
         # The arguments contradict the latest checkpoint, or an earlier state was refused.
-        with suppress(ConfigurationError, CheckpointError):
+        with suppress(ConfigurationError, DataError, CheckpointError):
             run.lifecycle.wait_until_started(may_restart=True)
         checkpoint_id = checkpoint_id.removesuffix(f"{_UNLOADED_SUFFIX}{run.run_number}")
         if _UNLOADED_SUFFIX in checkpoint_id:
