@@ -21,11 +21,11 @@ with PreemptionMonitor(loader) as monitor, loader:
     child_ids = set()
     for batch in loader:
         child_ids.update(batch.rows)
-        record = {"step": batch.step, "rank": loader.rank, "process_id": os.getpid()}
+        record = {"step": batch.step, "rank": loader.rank, "group_ids": [os.getpid(), *child_ids]}
         os.write(1, json.dumps(record).encode() + b"\n")
         if monitor.should_stop(batch):
             break
     loader.save_checkpoint()
     # These steps exceed the prefetch, so the same child must still be transforming rows.
     assert {child_id for batch in islice(loader, 40) for child_id in batch.rows} == child_ids
-    assert [os.getpgid(child_id) for child_id in child_ids - {os.getpid()}] == [os.getpid()]
+    assert [os.getpgid(child_id) for child_id in child_ids - {os.getpid()}] == [*child_ids]

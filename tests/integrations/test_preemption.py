@@ -20,7 +20,8 @@ def test_sigterm_to_one_process_group_stops_all_ranks_at_one_step(small_corpus, 
     with Job(WORKER_SCRIPT, small_corpus.index_location, tmp_path) as job:
         job.start_workers(3)
         job.read_through_step(10)
-        os.killpg(job.records[-1]["process_id"], signal.SIGTERM)  # Includes its transform process.
+        for group_id in job.records[-1]["group_ids"][::-1]:  # A transform process and its trainer.
+            os.killpg(group_id, signal.SIGTERM)
         records = job.wait_for_success()
     (checkpoint,) = list_checkpoints(tmp_path)
     for rank in range(3):

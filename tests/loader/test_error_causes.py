@@ -25,7 +25,12 @@ import zstandard
 from exactstream import LoaderOptions, TransformFactory, TransformOptions
 from exactstream.errors import TransformError
 from exactstream.transform.failures import FailureKind, classify_error, reclassify_quotation
-from tests.loader.test_request_errors import StoreHandler, read_with_urllib, server  # noqa: F401
+from tests.loader.test_request_errors import (
+    StoreHandler,
+    read_with_httpx,
+    read_with_urllib,
+    server,  # noqa: F401
+)
 from tests.support.transform_jobs import TransformJob
 
 GOOD_IDS = [row_id for row_id in range(600) if row_id % 50]
@@ -225,3 +230,9 @@ def test_a_log_record_can_hold_any_value(job, caplog):
     record = next(record for record in caplog.records if record.name == "rows")
     assert (record.getMessage(), record.error) == ("row 213", "HTTP Error 404: absent")
     assert (record.sizes, record.keys) == ({"a": [1]}, "{(1,): 2}")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a web server's 404 looks the same")
+def test_a_gateway_makes_no_row_of_a_plain_http_client_bad(server):  # noqa: F811
+    server.status, server.error_code = 404, ""
+    assert classify_call(partial(read_with_httpx, server.endpoint)) is FailureKind.ENVIRONMENT

@@ -2,6 +2,7 @@
 
 import io
 import struct
+import time
 from contextlib import suppress
 
 import numpy as np
@@ -115,3 +116,20 @@ def test_any_exception_of_a_plugin_makes_the_row_bad(tmp_path, values):
     damaged_values = (data[:offset] + b"\xff" + data[offset + 1 :] for offset in range(len(data)))
     values[0] = values[30] = next(filter(raises_runtime_error, damaged_values))
     assert run_epoch(tmp_path, index_images(tmp_path, values))[1] == [0, 30, 41]
+
+
+OPENED_ELSEWHERE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the pipeline process of a pool calls no factory"
+)
+
+
+@pytest.mark.parametrize("process_count", [None, pytest.param(2, marks=OPENED_ELSEWHERE)])
+def test_a_factory_may_change_which_images_can_be_opened(tmp_path, values, process_count):
+    def create_transform():
+        time.sleep(1)
+        Image.MAX_IMAGE_PIXELS = None
+        return lambda row: row["text"].size
+
+    values[:30] = [b"P5 20000 20000 255\n"] * 30
+    index_location, factory = index_images(tmp_path, values), TransformFactory(create_transform)
+    assert run_epoch(tmp_path, index_location, factory, process_count=process_count)[1] == []

@@ -8,6 +8,7 @@ import random
 import sys
 import threading
 import time
+from contextlib import suppress
 from functools import partial
 
 import pytest
@@ -195,3 +196,10 @@ def test_a_transform_in_the_trainer_keeps_its_thread_while_idle(tmp_path, monkey
             if batch.step % 20 == 0:
                 time.sleep(0.2)
     assert len(state.threads) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the sample rows are compared")
+def test_a_setting_that_affects_no_sample_row_applies(arguments, field_size_limit):
+    with suppress(TransformError):
+        rows = read_rows(arguments, lambda row: row["id"] == 513 and csv.field_size_limit())
+        assert rows[513] == field_size_limit

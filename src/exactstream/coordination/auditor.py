@@ -34,6 +34,8 @@ _MAX_RATE_WORKER_COUNT = 32
 _SURGING_WORKER_FRACTION = 0.25
 _WORKER_REMEDY = "Give all workers the same transform, environment, files and lists_as_numpy"
 
+RowKey = tuple[str, int, int]  # The source, the epoch and the row ID.
+
 
 class _SampleResult(NamedTuple):
     origin: str  # For example, "on rank 3".
@@ -44,7 +46,7 @@ class TransformAuditor:
     """Has workers evaluate chosen rows, and raises if the outcomes show that rows would be lost.
 
     `AuditedPlanner` passes it the workers' events. It performs no I/O and reclassifies no row.
-    Checkpoints and the ends of epochs wait until it `is_idle`.
+    The ends of epochs wait until it `is_idle`, and checkpoints until `allows_checkpoint`.
 
     Attributes:
         samples: By source name, the outcomes that checkpoints store and later runs must reproduce.
@@ -67,6 +69,7 @@ class TransformAuditor:
         self._send_request = send_request
         self._request_ids = count()
         self._pending: dict[int, tuple[int, Callable[[ProbeReport], None]]] = {}
+        self._unconfirmed_rows: dict[int, RowKey] = {}  # By the ID of a pending request.
         self._joined_workers: set[int] = set()
         self._unsent_requests: defaultdict[int, list[ProbeRequest]] = defaultdict(list)
         self._unrequested_samples = list_required_sources(settings, state)
@@ -89,6 +92,12 @@ class TransformAuditor:
     def is_idle(self) -> bool:
         return not self._pending
 
+    def allows_checkpoint(self, get_bad_rows: Callable[[], set[RowKey]]) -> bool:
+        """Return whether only bad rows that a checkpoint does not pass remain to be checked."""
+        if 0 < len(self._unconfirmed_rows) == len(self._pending):
+            return get_bad_rows().isdisjoint(self._unconfirmed_rows.values())
+        return self.is_idle
+
     def list_awaited_workers(self) -> list[int]:
         return sorted({worker for worker, _ in self._pending.values()})
 
@@ -102,6 +111,7 @@ class TransformAuditor:
     def handle_event(self, worker: int, event: AuditEvent) -> None:
         """Process one event. An exception ends the run on every rank."""
         if isinstance(event, ProbeReport):
+            self._unconfirmed_rows.pop(event.request_id, None)
             self._pending.pop(event.request_id)[1](event)
         elif isinstance(event, ProbeFailure):
             error_type = errors.find_error_type(event.error_type) or TransformError
@@ -135,13 +145,15 @@ class TransformAuditor:
 
     def _request_probe(
         self, worker: int, request: ProbeRequest, handle_report: Callable[[ProbeReport], None]
-    ) -> None:
+    ) -> int:
+        """Return the ID of the request."""
         request = replace(request, request_id=next(self._request_ids))
         self._pending[request.request_id] = (worker, handle_report)
         if worker in self._joined_workers:
             self._send_request(worker, request)
         else:
             self._unsent_requests[worker].append(request)
+        return request.request_id
 
     def _describe_worker(self, worker: int) -> str:
         replica_index, rank = divmod(worker, self._world_size)
@@ -222,7 +234,8 @@ class TransformAuditor:
 
         if other != worker:
             request = ProbeRequest(cause.source, cause.epoch, [cause.row_id], cause.content)
-            self._request_probe(other, request, check_confirmation)
+            request_id = self._request_probe(other, request, check_confirmation)
+            self._unconfirmed_rows[request_id] = (cause.source, cause.epoch, cause.row_id)
 
     def _start_rate_test(self, source: str, epoch: int) -> None:
         self._surging_workers[source].clear()

@@ -8,10 +8,11 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from exactstream.checkpoint.bad_rows import BadRowChunk
+from exactstream.checkpoint.bad_rows import BadRowChunk, decode_bad_rows
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.status import PendingCheckpointStatus
 from exactstream.coordination.audited_planner import AuditedPlanner
+from exactstream.coordination.auditor import RowKey
 from exactstream.coordination.messages import (
     CheckpointKey,
     CheckpointOutcome,
@@ -37,6 +38,7 @@ class _PendingCheckpoint:
     start_time: float
     reports: dict[int, CursorReport] = field(default_factory=dict)
     are_reports_checked: bool = False
+    bad_rows: set[RowKey] | None = None  # Decoded on demand.
 
 
 class CheckpointCollector:
@@ -188,12 +190,21 @@ class CheckpointCollector:
                 name, epoch = source.settings.name, source.epoch
                 position_count = sum(sum(pending.reports[r].cursors[index].cursors) for r in ranks)
                 auditor.check_checkpoint(name, epoch, position_count, counts[name, epoch])
+        if auditor.allows_checkpoint(partial(self._get_bad_rows, key)):
+            return True
         if self._closed_workers and (
             closed := self._closed_workers.intersection(auditor.list_awaited_workers())
         ):
             names = self._settings.describe_workers(closed)
             self._refuse_checkpoint(key, f"{names} closed before its transform was checked")
-        return auditor.is_idle and key in self._pending
+        return False
+
+    def _get_bad_rows(self, key: CheckpointKey) -> set[RowKey]:
+        """Return the bad rows that checkpoint `key` would add. All its reports have arrived."""
+        if (pending := self._pending[key]).bad_rows is None:
+            rows = decode_bad_rows(c for entry in self._chunks if entry[0] <= key for c in entry[2])
+            pending.bad_rows = {(row.source, row.epoch, row.row_id) for row in rows}
+        return pending.bad_rows
 
     def _count_bad_rows(self, key: CheckpointKey) -> Counter[tuple[str, int]]:
         """Return the bad rows up to checkpoint `key`, by source name and epoch."""

@@ -51,6 +51,7 @@ class ChildProcess:
     Args:
         target: The function, as "module:function". This process does not import the module.
         default_environment: Variables that apply unless this process has them.
+        leads_group: Whether the child starts a process group, all of which is killed with it.
 
     Attributes:
         link: The other end of the function's link.
@@ -60,7 +61,14 @@ class ChildProcess:
         OSError: The process could not be started.
     """
 
-    def __init__(self, target: str, default_environment: Mapping[str, str] | None = None) -> None:
+    def __init__(
+        self,
+        target: str,
+        default_environment: Mapping[str, str] | None = None,
+        *,
+        leads_group: bool = False,
+    ) -> None:
+        self._leads_group, self._parent_id = leads_group, os.getpid()
         with _fork_lock, ExitStack() as parent_ends, ExitStack() as child_ends:
             parent_socket, child_socket = socket.socketpair()
             self.link = Link(parent_ends.enter_context(parent_socket))
@@ -77,13 +85,16 @@ class ChildProcess:
                 [sys.executable, "-P", "-c", _PROGRAM, target, *map(str, descriptors), *sys.path],
                 stdin=subprocess.DEVNULL,
                 pass_fds=descriptors,
+                process_group=0 if leads_group else None,
                 env={**_DEFAULT_ENVIRONMENT, **(default_environment or {}), **os.environ},
             )
             parent_ends.pop_all()
 
     def describe_exit(self) -> str:
         """Wait for the process, whose link has closed, and return text such as "code 3"."""
-        if (return_code := self._process.wait()) < 0:
+        return_code = self._process.wait()
+        self._kill_group()
+        if return_code < 0:
             return f"signal {-return_code} ({signal.strsignal(-return_code)})"
         return f"code {return_code}"
 
@@ -98,10 +109,18 @@ class ChildProcess:
 
     def close(self) -> None:
         """Kill the process and wait for it."""
+        self._kill_group()
         self._process.kill()
         self._process.wait()
         self.link.close()
         self.exit_pipe.close()
+
+    def _kill_group(self) -> None:
+        """Signal the group only once, because its ID can be reused, and never from a fork."""
+        if self._leads_group and os.getpid() == self._parent_id:
+            self._leads_group = False
+            with suppress(ProcessLookupError, PermissionError):
+                os.killpg(self._process.pid, signal.SIGKILL)
 
 
 def run_child(target: str, link_descriptor: str, pipe_descriptor: str) -> NoReturn:
@@ -127,7 +146,10 @@ def run_child(target: str, link_descriptor: str, pipe_descriptor: str) -> NoRetu
 
 def _exit_with_pipe(descriptor: int) -> None:
     """Unlike `PR_SET_PDEATHSIG`, this ties the child neither to a thread nor to one process."""
-    fcntl.fcntl(descriptor, fcntl.F_SETOWN, os.getpid())
+    process_id = os.getpid()
+    fcntl.fcntl(
+        descriptor, fcntl.F_SETOWN, -process_id if os.getpgrp() == process_id else process_id
+    )
     fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGKILL)
     fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC | os.O_NONBLOCK)
     with suppress(BlockingIOError):

@@ -50,7 +50,7 @@ class PipelineHandle:
 
 def start_pipeline_process(options: TransformOptions) -> PipelineHandle:
     """Start the process without waiting for it."""
-    process = ChildProcess(f"{__package__}.server:run_pipeline")
+    process = ChildProcess(f"{__package__}.server:run_pipeline", leads_group=True)
     records, calls = RecordReader(), CallTable(options)
     process.link.send_message("open_memory", files=[records.memory, calls.memory])
     return PipelineHandle(process.link, process.exit_pipe, records, calls, process)

@@ -20,7 +20,7 @@ from exactstream.pipeline.handle import PipelineHandle, start_pipeline_process
 from exactstream.pipeline.replicas import share_pipeline_process
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import ResumeBlocks, StepQueue
-from exactstream.pipeline.trainer_pool import TrainerPool
+from exactstream.pipeline.trainer_pool import TrainerPool, WatchedPool
 from exactstream.transform.call_monitor import CallMonitor
 from exactstream.transform.caller import TransformCaller, is_plain_callable
 from exactstream.transform.executor import TransformPool
@@ -80,7 +80,7 @@ class PipelineLauncher:
         elif process_count:
             self.pool = TransformPool(self._pickled_caller, options.transform)
         else:
-            self.pool = TransformPool(isolate_tokenizers(caller), options.transform)
+            self.pool = WatchedPool(isolate_tokenizers(caller), options.transform)
             try:
                 self.pool.call_factories()
             except BaseException:

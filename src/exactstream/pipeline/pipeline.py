@@ -38,6 +38,7 @@ from exactstream.transform.executor import TransformPool
 from exactstream.transform.probe_queue import ProbeQueue
 
 _STATUS_SECONDS = 0.05  # The interval of status updates while the thread is busy.
+_BLOCKED_SECONDS = 0.5  # Twice the intended duration of a task.
 _CLOSE_SECONDS = 0.5  # How long `close` waits for the thread to release its memory.
 
 logger = logging.getLogger(__name__)
@@ -122,13 +123,18 @@ class Pipeline:
         self._event_count = 0
         self._resume_block_step_count = -1  # The released steps at their last update.
         self._status_time = 0.0
+        self._wake_time = math.inf  # When the thread last stopped waiting. Infinite while it waits.
+        self._has_stopped = threading.Event()
         self._thread = threading.Thread(target=self._run, name="exactstream-prefetch", daemon=True)
 
     def start(self, output: PipelineOutput) -> None:
         self._output = output
         if self.settings.rank == 0:
             self._probes.prefetch_samples()
+        flush_progress, name = self._scheduler.flush_progress, "exactstream-progress"
         self._thread.start()
+        watch_thread = partial(self._flush_while_blocked, flush_progress)
+        threading.Thread(target=watch_thread, name=name, daemon=True).start()
 
     def wake_thread(self, _future: object = None) -> None:
         self._inbox.put(None)
@@ -143,6 +149,7 @@ class Pipeline:
     def close(self) -> None:
         """Stop the thread and release its memory. A running transform call finishes first."""
         self._is_closed = True
+        self._has_stopped.set()
         self._inbox.put(None)
         self._read_threads.close()
         if threading.current_thread() is not self._thread:
@@ -180,7 +187,14 @@ class Pipeline:
                 logger.error("Prefetch failed with %d steps queued: %s", step_count, error)
                 self._end_steps(error)
         finally:
+            self._has_stopped.set()
             del self._scheduler, self._processor
+
+    def _flush_while_blocked(self, flush_progress: Callable[[], None]) -> None:
+        """Keep a slow transform call or local read from delaying the checkpoints of built steps."""
+        while not self._has_stopped.wait(_BLOCKED_SECONDS):
+            if time.monotonic() > self._wake_time + _BLOCKED_SECONDS:
+                flush_progress()
 
     def _end_steps(self, error: BaseException | None) -> None:
         self._is_waiting_for_planner = False
@@ -189,7 +203,11 @@ class Pipeline:
 
     def _handle_events(self, wait_seconds: float) -> None:
         with suppress(Empty):
-            event = self._inbox.get(timeout=wait_seconds if wait_seconds < math.inf else None)
+            self._wake_time = math.inf
+            try:
+                event = self._inbox.get(timeout=wait_seconds if wait_seconds < math.inf else None)
+            finally:
+                self._wake_time = time.monotonic()
             while not self._is_closed:
                 if isinstance(event, _FinishedRead):
                     self._scheduler.finish_read(event.request, event.future.result())

@@ -1,5 +1,6 @@
 """Limits how often a rank reports its progress. See journal/scale-run.md."""
 
+import threading
 from collections.abc import Callable
 
 from exactstream.order.events import Progress, SequencerEvent
@@ -16,6 +17,7 @@ class ProgressFilter:
     def __init__(self, send_event: Callable[[SequencerEvent], None]) -> None:
         self._send_event = send_event
         self._sent = self._latest = Progress(-1, 0)
+        self._lock = threading.RLock()
 
     def add_event(self, event: SequencerEvent) -> None:
         if isinstance(event, Progress):
@@ -25,13 +27,20 @@ class ProgressFilter:
 
     def send_progress(self, required_round: int, stop_round: int | None) -> None:
         """The consumer's next steps need `required_round`, and the phase ends at `stop_round`."""
-        sent, latest = self._sent, self._latest
-        if latest is not sent and (
-            latest.phase_index != sent.phase_index
-            or latest.exhausted_sources
-            or latest.ready_round == stop_round
-            or sent.ready_round - required_round
-            <= _MIN_REPORTED_FRACTION * max(0, latest.ready_round - required_round)
-        ):
-            self._sent = latest
-            self._send_event(latest)
+        with self._lock:
+            sent, latest = self._sent, self._latest
+            if (
+                latest.phase_index != sent.phase_index
+                or latest.exhausted_sources
+                or latest.ready_round == stop_round
+                or sent.ready_round - required_round
+                <= _MIN_REPORTED_FRACTION * max(0, latest.ready_round - required_round)
+            ):
+                self.flush_progress()
+
+    def flush_progress(self) -> None:
+        """Send any withheld progress, which a checkpoint may need. Any thread may call this."""
+        with self._lock:
+            if (latest := self._latest) is not self._sent:
+                self._sent = latest
+                self._send_event(latest)

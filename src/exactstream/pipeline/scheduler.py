@@ -59,6 +59,7 @@ class Scheduler:
     ) -> None:
         self._settings = settings
         self._progress = ProgressFilter(send_event)
+        self.flush_progress = self._progress.flush_progress
         self.sequencer = Sequencer(
             settings.job, state, settings.rank, settings.world_size, self._progress.add_event
         )
@@ -92,6 +93,8 @@ class Scheduler:
         item_count = int(np.maximum(buffer.count_units(), 0).sum()) // buffer.item_length
         item_count += self.sequencer.builder.count_rank_items()
         job_item_count = self.cache.count_arrived_rows() / max(plan.row_rates.sum(), 1e-9)
+        if self._settings.prefetch_rows is not None and not self._queue_item:
+            job_item_count = 0  # Nothing is read ahead. The planned rows only amortize planning.
         byte_count = item_count * self.item_bytes + job_item_count * self._limits.stored_item_bytes
         return item_count + round(job_item_count * self._rank_share), byte_count
 
@@ -128,10 +131,6 @@ class Scheduler:
             sequencer.ready_round < self._stop_slot // sequencer.split_count
             or self._choose_stop_slot() > self._stop_slot
         )
-
-    def flush_progress(self) -> None:
-        """Send any withheld progress, which a checkpoint of a built step may need."""
-        self._progress.send_progress(self.sequencer.ready_round, None)
 
     def take_task(self) -> RowTask | None:
         """Return the next rows whose blocks have arrived or are local, if any are needed."""

@@ -1,6 +1,7 @@
 """Runs the trainer's original of a transform on behalf of a pipeline process."""
 
 import logging
+import sys
 import threading
 from collections.abc import Mapping
 from concurrent.futures import Future
@@ -10,6 +11,7 @@ from typing import Any
 
 from exactstream.errors import TransformError
 from exactstream.index import Index
+from exactstream.ipc.child_process import ChildProcess
 from exactstream.options import TransformOptions
 from exactstream.order.steps import Step
 from exactstream.pipeline.settings import PipelineSettings
@@ -22,11 +24,36 @@ from exactstream.transform.executor import TransformPool
 from exactstream.transform.failure_classifier import FailureClassifier
 from exactstream.transform.isolation import isolate_tokenizers
 from exactstream.transform.results import Definitions, MissingResult, PickledResult, pickle_result
+from exactstream.transform.watchdog import start_watchdog
 
 logger = logging.getLogger(__name__)
 
 
-class TrainerPool(TransformPool):
+class WatchedPool(TransformPool):
+    """Runs the transform in the trainer. On Linux, the first row of a step starts a watchdog."""
+
+    def __init__(self, caller: TransformCaller, options: TransformOptions) -> None:
+        super().__init__(caller, options)
+        self._watchdog: ChildProcess | None = None
+        self._needs_watchdog = sys.platform == "linux"
+        self._watchdog_lock = threading.RLock()
+
+    def close(self) -> None:
+        with self._watchdog_lock:
+            self._needs_watchdog = False
+        if self._watchdog:
+            self._watchdog.close()
+        super().close()
+
+    def _run_in_this_thread(self, task: TransformTask) -> TransformResult:
+        with self._watchdog_lock:
+            if self._needs_watchdog and not task.is_unbatched:
+                self._watchdog = start_watchdog(self.calls, self.options)
+                self._needs_watchdog = False
+        return super()._run_in_this_thread(task)
+
+
+class TrainerPool(WatchedPool):
     """Copies no tokenizer and calls no factory until a task needs it. Any thread may call it."""
 
     def __init__(self, caller: TransformCaller, options: TransformOptions) -> None:

@@ -33,8 +33,9 @@ def describe_task_row(indexes: Mapping[str, Index], keys: RowKeys | None, row_in
     if keys is None:
         return "an unknown row"
     name, row_id = keys.source_names[keys.source_indices[row_index]], int(keys.row_ids[row_index])
-    with suppress(ExactStreamError):
-        return describe_row(indexes[name], row_id)
+    if name in indexes:
+        with suppress(ExactStreamError):
+            return describe_row(indexes[name], row_id)
     return f"row ID {row_id} of source {name!r}"
 
 
@@ -110,6 +111,8 @@ class CallMonitor:
         options: TransformOptions,
         indexes: Mapping[str, Index],
         fail_run: Callable[[Exception], None],
+        *,
+        logs_slow_calls: bool = True,
     ) -> None:
         self.table = table
         self.slow_call_count = 0
@@ -117,6 +120,7 @@ class CallMonitor:
         self._load_timeout_seconds = max(options.timeout_seconds, _MIN_LOAD_TIMEOUT_SECONDS)
         self._indexes = indexes
         self._fail_run = fail_run
+        self._logs_slow_calls = logs_slow_calls
         self._first_seen: dict[CallRecord, tuple[tuple[int, int], float]] = {}
         self._check_time = 0.0
         self._threads = DaemonThreadPool(None, "describe")
@@ -136,7 +140,7 @@ class CallMonitor:
                 self._threads.submit_task(partial(self._report_timeout, self._capture_call(record)))
             elif self._check_time <= start_time + _SLOW_CALL_SECONDS < now:
                 self.slow_call_count += 1
-                if self.slow_call_count.bit_count() == 1:
+                if self._logs_slow_calls and self.slow_call_count.bit_count() == 1:
                     self._threads.submit_task(partial(self._log_call, self._capture_call(record)))
         self._check_time = now
 

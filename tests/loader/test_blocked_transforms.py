@@ -1,0 +1,165 @@
+"""A blocked transform delays no checkpoint, hangs no worker and leaves no process."""
+
+import multiprocessing
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from itertools import islice
+
+import psutil
+import pytest
+
+from exactstream import Loader, LoaderOptions, TransformFactory, TransformOptions
+from exactstream.errors import TransformError
+from tests.support.loader_jobs import create_corpus, wait_until
+from tests.support.worker_processes import is_running
+
+
+def block_call(directory):
+    (directory / "blocked").touch()
+    wait_until((directory / "released").exists)
+
+
+def test_every_queued_step_can_be_saved_during_a_blocked_call(arguments, tmp_path):
+    def transform_rows(rows):
+        if rows[-1]["id"] >= 100:
+            (tmp_path / f"blocked-{rows[0]['id']}").touch()
+            block_call(tmp_path)
+        return [(tmp_path / f"finished-{row['id']}").touch() for row in rows]
+
+    def is_next_step_blocked(step):
+        wait_until(lambda: any(tmp_path.glob(f"*ed-{step}")))
+        return (tmp_path / f"blocked-{step}").exists()
+
+    def create_transform():
+        from exactstream.pipeline import progress
+
+        progress._MIN_REPORTED_FRACTION = 0  # Some progress is then withheld at nearly all times.
+        return transform_rows
+
+    arguments |= {"index_location": create_corpus(tmp_path, 2000), "global_batch_size": 1}
+    arguments |= {"split_count": 1, "shuffle": False, "prefetch_rows": 30}
+    options = LoaderOptions(transform=TransformOptions(batch_size=100))  # One call per task.
+    with Loader(**arguments, transform=TransformFactory(create_transform), options=options) as it:
+        try:
+            step = next(
+                b.step + 1 for b in it if time.sleep(0.02) or is_next_step_blocked(b.step + 1)
+            )
+            assert it.save_checkpoint().result(30).step == step
+        finally:
+            (tmp_path / "released").touch()
+
+
+@pytest.mark.parametrize(("step_count", "must_wait"), [(61, False), (62, True)])
+def test_a_checkpoint_waits_only_for_the_confirmation_of_its_bad_rows(
+    arguments, tmp_path, step_count, must_wait
+):
+    def create_transform(rank):  # Row 61 belongs to rank 0, and rank 1 confirms it.
+        return lambda row: row["id"] == 61 and ((rank and block_call(tmp_path)) or row["missing"])
+
+    rank_1_has_steps = threading.Event()
+    barrier = threading.Barrier(2, (tmp_path / "released").touch, 120)
+
+    def run_rank(rank):
+        factory = TransformFactory(create_transform, rank)
+        with Loader(**arguments, transform=factory, rank=rank, world_size=2) as loader:
+            assert rank or rank_1_has_steps.wait(120)
+            list(islice(loader, step_count))
+            rank_1_has_steps.set()
+            wait_until((tmp_path / "blocked").exists)
+            future = loader.save_checkpoint()
+            with suppress(TimeoutError):
+                future.result(2 if must_wait else 30)
+            has_waited = not future.done()
+            barrier.wait()
+            return has_waited, future.result().step
+
+    arguments |= {"index_location": create_corpus(tmp_path, 2000), "global_batch_size": 2}
+    arguments |= {"split_count": 2, "shuffle": False, "prefetch_rows": 30}
+    with ThreadPoolExecutor(2) as executor:
+        assert list(executor.map(run_rank, range(2))) == [(must_wait, step_count)] * 2
+
+
+BLOCKED_TRAINER = """
+import os, sys, time
+from exactstream import Loader, LoaderOptions, TransformOptions
+from exactstream.errors import TransformError
+
+location, process_count, call = sys.argv[1:]
+
+def transform_row(row):
+    return eval(call) if row["id"] == 413 else os.getpid()  # A copy has other results.
+
+options = LoaderOptions(
+    transform=TransformOptions(process_count=eval(process_count), timeout_seconds=2)
+)
+with Loader(location, global_batch_size=8, transform=transform_row, options=options) as loader:
+    try:
+        list(loader)
+    except TransformError:
+        time.sleep(14)
+"""
+
+
+def test_only_a_call_that_holds_the_trainers_gil_kills_it(index_location):
+    cases = [("0", "sum(range(10**15))"), ("None", "sum(range(10**15))"), ("0", "time.sleep(999)")]
+    command = [sys.executable, "-c", BLOCKED_TRAINER, index_location]
+    trainers = [subprocess.Popen([*command, *case], stderr=subprocess.PIPE) for case in cases]
+    try:
+        outputs = [trainer.communicate(timeout=100)[1] for trainer in trainers]
+    finally:
+        for trainer in trainers:
+            trainer.kill()
+    assert [trainer.returncode for trainer in trainers] == [-signal.SIGKILL, -signal.SIGKILL, 0]
+    assert all(b"timeout_seconds=2, at row ID 413" in output for output in outputs[:2])
+
+
+def start_descendants():
+    fork = multiprocessing.get_context("fork").Process(target=time.sleep, args=[600])
+    fork.start()
+    program = subprocess.Popen(["sleep", "600"])
+    return lambda _: [os.getpid(), fork.pid, program.pid]
+
+
+KILLED_TRAINER = """
+import sys, time
+from exactstream import Loader, TransformFactory
+from tests.loader.test_blocked_transforms import start_descendants
+
+loader = Loader(sys.argv[1], global_batch_size=1, transform=TransformFactory(start_descendants))
+print(*next(loader).rows[0], flush=True)
+time.sleep(600)
+"""
+
+
+def check_processes_end(processes):
+    try:
+        wait_until(lambda: not any(map(is_running, processes)), 20)
+    finally:
+        for process in filter(is_running, processes):
+            process.kill()
+
+
+@pytest.mark.parametrize("has_crash", [False, True])
+def test_the_processes_of_a_transform_end_with_the_loader(arguments, has_crash):
+    factory = TransformFactory(start_descendants)
+    with suppress(TransformError), Loader(**arguments, transform=factory, epoch_count=None) as it:
+        processes = list(map(psutil.Process, next(it).rows[0]))
+        if has_crash:
+            processes[0].kill()
+            list(it)
+    check_processes_end(processes)
+
+
+def test_the_processes_of_a_transform_end_with_a_killed_trainer(index_location, pytestconfig):
+    command = [sys.executable, "-c", KILLED_TRAINER, index_location]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, cwd=pytestconfig.rootpath) as trainer:
+        processes = [psutil.Process(int(text)) for text in trainer.stdout.readline().split()]
+        trainer.kill()
+    assert len(processes) == 3
+    check_processes_end(processes)
