@@ -4,7 +4,7 @@ from collections import deque
 from functools import partial
 
 from exactstream.checkpoint.bad_rows import encode_bad_rows
-from exactstream.coordination.messages import CursorReport, Heartbeat
+from exactstream.coordination.messages import CursorReport, DependencyResult, Heartbeat
 from exactstream.errors import CheckpointError, CheckpointOutcomeUnknownError
 from exactstream.order.events import Confirmation, ProbeRequest, SummaryRequest
 from exactstream.pipeline.step_queue import PrefetchedStep
@@ -27,7 +27,6 @@ class SimulatedConsumer:
         self._step_count = 0
         self._bad_rows = []
         self._last_key = (-1, 0)
-        self._report_time = 0.0
         self._unknown_outcome_count = 0  # In a row.
         self._wait_start_time = None
         self._after_outcomes = None
@@ -145,21 +144,27 @@ class SimulatedConsumer:
         refusal = f"injected {fault}" if fault == "failed_commit_after" else None
         cursors, chunks = snapshot.list_cursors(), encode_bad_rows(self._bad_rows)
         report = CursorReport(
-            key, slot, phase_index, cursors, chunks, str(key[1]), refusal, filtered_counts
+            key, slot, phase_index, cursors, chunks, str(key[1]), bool(fault), filtered_counts
         )
         self._bad_rows = []
         self.unresolved_keys.append(key)
         scheduler = self._simulation.scheduler
-        seconds = self._simulation.draw_duration() if fault == "slow_commit_after" else 0
-        self._report_time = max(self._report_time, scheduler.time + seconds)
-        scheduler.call_at(
-            self._report_time, self._send_report, report, self._step_count, process=self._process
-        )
+        call_at = partial(scheduler.call_at, process=self._process)
+        call_at(scheduler.time, self._send_report, report, self._step_count)
+        if fault:
+            seconds = self._simulation.draw_duration() if fault == "slow_commit_after" else 0
+            result = DependencyResult(key, refusal)
+            call_at(scheduler.time + seconds, self._finish_dependency, result, self._step_count)
 
     def _send_report(self, report, step_count):
-        if report.refusal is None:
+        if not report.has_dependency:
             self.run.step_counts[report.key][self._process.worker] = step_count
         self._process.session.report_cursors(report)
+
+    def _finish_dependency(self, result, step_count):
+        if result.refusal is None:
+            self.run.step_counts[result.key][self._process.worker] = step_count
+        self._process.session.report_dependency(result)
 
     # The methods of `WorkerListener`.
 

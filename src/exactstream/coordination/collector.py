@@ -17,6 +17,7 @@ from exactstream.coordination.messages import (
     CheckpointKey,
     CheckpointOutcome,
     CursorReport,
+    DependencyResult,
     ErrorDescription,
     RunSettings,
 )
@@ -36,6 +37,8 @@ class MergedCheckpoint(NamedTuple):
 @dataclass
 class _PendingCheckpoint:
     start_time: float
+    deadline: float
+    dependent_workers: set[int] = field(default_factory=set)  # Their `commit_after` is unfinished.
     reports: dict[int, CursorReport] = field(default_factory=dict)
     are_reports_checked: bool = False
     bad_rows: set[RowKey] | None = None  # Decoded on demand.
@@ -72,6 +75,10 @@ class CheckpointCollector:
             }
         )
 
+    @property
+    def awaits_dependency(self) -> bool:
+        return any(pending.dependent_workers for pending in self._pending.values())
+
     def add_report(self, worker: int, report: CursorReport, now: float) -> None:
         key, describe_worker = report.key, partial(self._settings.describe_workers, [worker])
         if key <= self._last_keys.get(worker, (-1, 0)):
@@ -90,37 +97,60 @@ class CheckpointCollector:
             self._send_outcome(worker, self._refusals[key])
             return
         is_first_report = key not in self._pending
-        self._pending.setdefault(key, _PendingCheckpoint(now)).reports[worker] = report
-        if report.refusal is not None:
-            self._refuse_checkpoint(key, f"{describe_worker()}: {report.refusal}")
-        elif is_first_report:
+        pending = self._pending.setdefault(
+            key, _PendingCheckpoint(now, now + self._timeout_seconds)
+        )
+        pending.reports[worker] = report
+        if report.has_dependency:
+            pending.dependent_workers.add(worker)
+        if is_first_report:
             self._check_missing_reports(key)
+
+    def add_dependency_result(self, worker: int, result: DependencyResult) -> None:
+        if (pending := self._pending.get(result.key)) and result.refusal is None:
+            pending.dependent_workers.discard(worker)
+        elif pending:
+            name = self._settings.describe_workers([worker])
+            self._refuse_checkpoint(result.key, f"{name}: {result.refusal}")
 
     def close_worker(self, worker: int) -> None:
         self._closed_workers.add(worker)
         for key, pending in list(self._pending.items()):
-            if worker not in pending.reports:
+            if worker in pending.dependent_workers:
+                name = self._settings.describe_workers([worker])
+                self._refuse_checkpoint(key, f"{name} closed before its commit_after finished")
+            elif worker not in pending.reports:
                 self._check_missing_reports(key)
 
     def refuse_unconfirmed(self, reason: str) -> None:
         """Refuse the checkpoints that lack only a confirmation, which will never come."""
-        for key, pending in list(self._pending.items()):
+        for key, pending in sorted(self._pending.items()):
+            if pending.dependent_workers:
+                return
             if len(pending.reports) == self._settings.worker_count:
                 self._refuse_checkpoint(key, reason)
 
-    def check_timeouts(self, now: float) -> None:
-        for key, pending in list(self._pending.items()):
-            if now - pending.start_time > self._timeout_seconds:
-                missing = self._settings.describe_workers(self._list_missing_workers(pending))
-                self._refuse_checkpoint(
-                    key, f"{missing} did not report within {self._timeout_seconds:g} s"
+    def check_timeouts(self, now: float, get_receive_time: Callable[[int], float]) -> None:
+        """A worker that still answers limits the wait for its `commit_after` future itself."""
+        seconds, follows_dependency = self._timeout_seconds, False
+        for key, pending in sorted(self._pending.items()):
+            follows_dependency |= bool(pending.dependent_workers)
+            if follows_dependency and len(pending.reports) == self._settings.worker_count:
+                pending.deadline = now + seconds
+            silent = [w for w in pending.dependent_workers if now - get_receive_time(w) > seconds]
+            if silent or now > pending.deadline:
+                names = self._settings.describe_workers(
+                    silent or self._list_missing_workers(pending)
                 )
+                self._refuse_checkpoint(key, f"{names} did not report within {seconds:g} s")
 
     def take_merged(self) -> Iterator[MergedCheckpoint]:
         """Yield, in step order, each checkpoint that has all reports and whose rounds are final."""
         for key in sorted(self._pending):
             reports = self._pending[key].reports
             if len(reports) < self._settings.worker_count:
+                return
+            if self._pending[key].dependent_workers:
                 return
             phase_index = self._planner.find_phase_index(reports[0].slot, reports[0].phase_index)
             if phase_index is None:
@@ -171,6 +201,7 @@ class CheckpointCollector:
 
     def _list_missing_workers(self, pending: _PendingCheckpoint) -> list[int]:
         missing = self._settings.list_missing_workers(pending.reports)
+        missing = missing or sorted(pending.dependent_workers)
         planner = self._planner
         return missing or planner.auditor.list_awaited_workers() or planner.list_awaited_workers()
 

@@ -25,6 +25,7 @@ from exactstream.coordination.messages import (
     PROTOCOL_VERSION,
     Abort,
     CursorReport,
+    DependencyResult,
     ErrorDescription,
     Heartbeat,
     HeartbeatReply,
@@ -163,7 +164,7 @@ class Coordinator:
         self._awaited = None
         if self.error or self._is_shut_down or not (self._collector and self._departures):
             return
-        self._collector.check_timeouts(now)
+        self._collector.check_timeouts(now, lambda w: self.membership.members[w].receive_time)
         if timeout_error := self._stop_collector.find_timeout(now):
             self.abort_run(timeout_error)
         self.remove_exited_workers(now, is_urgent=False)
@@ -297,6 +298,8 @@ class Coordinator:
             self._stop_collector.add_proposal(member.worker, message.step, now)
         elif isinstance(message, CursorReport) and self._collector and self._writer:
             self._collector.add_report(member.worker, message, now)
+        elif isinstance(message, DependencyResult) and self._collector:
+            self._collector.add_dependency_result(member.worker, message)
         elif isinstance(message, ReplayReport) and self._replay_collector:
             self._replay_collector.reports[member.worker] = message
         elif isinstance(message, ReassignmentReply):
@@ -346,7 +349,9 @@ class Coordinator:
             if self._awaited is None:
                 self._awaited = self._describe_awaited_workers()
             awaited = self._awaited
-        member.channel.send_unnumbered(HeartbeatReply(awaited, self._stall_collector.stall))
+        awaits_dependency = bool(self._collector and self._collector.awaits_dependency)
+        reply = HeartbeatReply(awaited, self._stall_collector.stall, awaits_dependency)
+        member.channel.send_unnumbered(reply)
 
     def _describe_awaited_workers(self) -> str:
         if self._replay_collector and (reports := self._replay_collector.reports):

@@ -125,9 +125,16 @@ class CursorReport(Message, frozen=True):
     cursors: list[SourceCursors]
     bad_row_chunks: list[BadRowChunk]  # Consumed since the worker's previous report.
     metadata_json: str = "null"
-    refusal: str | None = None  # Why the checkpoint must not be committed.
+    has_dependency: bool = False  # Whether the commit must wait for a `DependencyResult`.
     filtered_row_counts: dict[str, int] = msgspec.field(default_factory=dict)  # In this run.
     resume_blocks: BlockRecords = msgspec.field(default_factory=dict)
+
+
+class DependencyResult(Message, frozen=True):
+    """How the `commit_after` future of a reported checkpoint ended."""
+
+    key: CheckpointKey
+    refusal: str | None  # Why the checkpoint must not be committed.
 
 
 class ReplayReport(Message, frozen=True):
@@ -182,6 +189,7 @@ class Reassignment(Message, frozen=True):
 class HeartbeatReply(Message, frozen=True):
     awaited: str  # What the start of the run, or the next confirmation, waits for.
     stall: Stall | None = None  # That of the job.
+    awaits_dependency: bool = False  # Whether a checkpoint waits for a `DependencyResult`.
 
 
 class CheckpointOutcome(Message, frozen=True):
@@ -253,6 +261,7 @@ WorkerMessage = (
     | Reconnection
     | SessionEnd
     | CursorReport
+    | DependencyResult
     | Leave
     | StopProposal
     | ReplayReport

@@ -1,6 +1,5 @@
 """A worker's state machine."""
 
-import math
 from typing import Protocol
 
 import msgspec
@@ -24,6 +23,7 @@ from exactstream.coordination.messages import (
     CheckpointOutcome,
     ConfirmationEnd,
     CursorReport,
+    DependencyResult,
     ErrorDescription,
     Heartbeat,
     HeartbeatReply,
@@ -42,11 +42,11 @@ from exactstream.coordination.messages import (
     StopDecision,
     StopQuery,
 )
+from exactstream.coordination.pending_reports import PendingReports
 from exactstream.coordination.stopping import StopParticipant
 from exactstream.coordination.worker_channel import WorkerChannel
 from exactstream.errors import (
     CheckpointError,
-    CheckpointOutcomeUnknownError,
     CoordinationError,
     RunSupersededError,
     TooManyBadRowsError,
@@ -133,7 +133,7 @@ class WorkerSession:
         self._timeouts = timeouts
         self._listener = listener
         self._create_time = self._receive_time = self._heartbeat_time = now
-        self._timer_time = self._commit_time = now
+        self._timer_time = now
         self._peer_wait_start_time, self._peer_wait_step = now, 0
         self._leave_time: float | None = None
         self._replay_report_time: float | None = None  # Until the next `Reassignment`.
@@ -141,7 +141,7 @@ class WorkerSession:
         self._replay: ReplayTask | None = None
         self._generation = 0
         self._held_events: list[SequencerEvent] = []
-        self._report_times: dict[CheckpointKey, float] = {}  # Of those without an outcome.
+        self._reports = PendingReports(self.channel, timeouts, listener.finish_checkpoint)
         self._awaited = ""
         self._pipeline_error: Exception | None = None
         self._confirmation_end: str | None = None
@@ -200,8 +200,10 @@ class WorkerSession:
         if self._final_error:
             self._listener.finish_checkpoint(report.key, self._final_error)
         else:
-            self._report_times[report.key] = self._timer_time
-            self.channel.send_message(report)
+            self._reports.send_report(report, self._timer_time)
+
+    def report_dependency(self, result: DependencyResult) -> None:
+        self._reports.send_dependency_result(result, self._timer_time)
 
     def report_replay(self, report: ReplayReport) -> None:
         self._replay_report_time = self._timer_time
@@ -240,8 +242,8 @@ class WorkerSession:
             )
         self.channel.check_timers(now)
         if receive_idle_seconds > self._timeouts.checkpoint_seconds:
-            self._abandon_checkpoints(f"no answer from {self.describe_awaited()}")
-        self._abandon_stalled_commits(now)
+            self._reports.abandon_committable(f"no answer from {self.describe_awaited()}")
+        self._reports.check_timers(now)
         if error := self.find_connection_error() or self._find_timeout(heartbeat, now):
             self.finish_session(error)
 
@@ -254,8 +256,8 @@ class WorkerSession:
         if isinstance(error, RunSupersededError):
             self._refuse_checkpoints(error)
         elif not self._final_error:
-            self._final_error = CheckpointError(f"the checkpoint was refused: {cause}")
-            self._abandon_checkpoints(cause)
+            self._reports.abandon_committable(cause)
+            self._refuse_checkpoints(CheckpointError(f"the checkpoint was refused: {cause}"))
         self.stop_participant.set_decision(None, error)
         self._listener.finish_session(error)
 
@@ -280,13 +282,12 @@ class WorkerSession:
             self._handle_reassignment(message)
         elif isinstance(message, HeartbeatReply):
             self._awaited, self.stall = message.awaited, message.stall
+            if message.awaits_dependency:
+                self._reports.progress_time = self._receive_time
         elif isinstance(message, ConfirmationEnd):
             self._confirmation_end = message.reason
-        elif isinstance(message, CheckpointOutcome) and message.key in self._report_times:
-            if result := message.error.to_error() if message.error else message.entry:
-                self._finish_checkpoint(message.key, result)
-            if message.entry:
-                self._commit_time = self._receive_time
+        elif isinstance(message, CheckpointOutcome):
+            self._reports.handle_outcome(message, self._receive_time)
         elif isinstance(message, StopQuery):
             self.request_stop()
         elif isinstance(message, StopDecision):
@@ -361,30 +362,10 @@ class WorkerSession:
             return self._awaited or "other ranks"
         return f"the coordinator at rank 0 ({self.channel.problem})"
 
-    def _finish_checkpoint(self, key: CheckpointKey, result: CheckpointEntry | Exception) -> None:
-        del self._report_times[key]
-        self._listener.finish_checkpoint(key, result)
-
     def _refuse_checkpoints(self, error: Exception) -> None:
         """Fail the pending checkpoints and all later ones, none of which can be saved."""
         self._final_error = error
-        for key in list(self._report_times):
-            self._finish_checkpoint(key, error)
-
-    def _abandon_checkpoints(self, cause: str, cutoff_time: float = math.inf) -> None:
-        for key in [key for key, time in self._report_times.items() if time < cutoff_time]:
-            message = f"the checkpoint at step {key[0]} may or may not be saved: {cause}"
-            self._finish_checkpoint(key, CheckpointOutcomeUnknownError(message))
-
-    def _abandon_stalled_commits(self, now: float) -> None:
-        """A coordinator whose file system hangs still answers heartbeats."""
-        limit = self._timeouts.checkpoint_seconds + self._timeouts.peer_seconds
-        if now - self._commit_time <= limit:  # A long queue of commits is making progress.
-            return
-        self._abandon_checkpoints(
-            f"rank 0 did not finish writing it within checkpoint_seconds + peer_seconds={limit:g}",
-            now - limit,
-        )
+        self._reports.refuse_all(error)
 
     def _find_timeout(self, heartbeat: Heartbeat, now: float) -> Exception | None:
         if heartbeat.is_waiting_for_peers and self._confirmation_end:

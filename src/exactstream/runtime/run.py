@@ -7,7 +7,13 @@ from functools import partial
 from exactstream.checkpoint.records import Checkpoint, CheckpointEntry
 from exactstream.checkpoint.run_log import RunLog
 from exactstream.checkpoint.skip_replay import ReplayTask
-from exactstream.coordination.messages import CheckpointKey, CursorReport, Heartbeat, RunSettings
+from exactstream.coordination.messages import (
+    CheckpointKey,
+    CursorReport,
+    DependencyResult,
+    Heartbeat,
+    RunSettings,
+)
 from exactstream.coordination.transport.network import NetworkThread, RestartRequest
 from exactstream.errors import DataError, LaunchError, TooManyBadRowsError
 from exactstream.metrics import Stall, ThreadTimer
@@ -58,7 +64,9 @@ class Run:
         self.call_monitors: list[CallMonitor] = []
         self.thread_timer = ThreadTimer()
         self.lifecycle = RunLifecycle()
-        self.saver = CheckpointSaver(self._send_report, timeouts.commit_after_seconds)
+        self.saver = CheckpointSaver(
+            self._send_report, self._send_dependency_result, timeouts.commit_after_seconds
+        )
         self.delivery = StepDelivery(
             self.lifecycle, self.saver, saves_checkpoints=resources.saves_checkpoints
         )
@@ -130,7 +138,7 @@ class Run:
         with self._close_lock:
             if not self.lifecycle.enter_state(RunState.CLOSED):
                 return
-            self._network.announce_closing()
+            self._network.announce_closing(is_failing=isinstance(active_error, Exception))
             if self.delivery.original_check:
                 self.delivery.original_check.is_cancelled = True
             try:
@@ -191,6 +199,9 @@ class Run:
 
     def _send_report(self, report: CursorReport) -> None:
         self._network.call_soon(self._network.session.report_cursors, report)
+
+    def _send_dependency_result(self, result: DependencyResult) -> None:
+        self._network.call_soon(self._network.session.report_dependency, result)
 
     def _send_event(self, generation: int, event: SequencerEvent | ResumeBlocks) -> None:
         if isinstance(event, ResumeBlocks):
@@ -257,7 +268,6 @@ class Run:
             release_subkey(self._resources)
         if error:
             self._fail_run(error)
-        self.saver.interrupt_waits()
 
     def check_timers(self, now: float) -> None:
         for monitor in self.call_monitors:

@@ -13,7 +13,7 @@ from typing import Any
 
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.checkpoint.records import Checkpoint, CheckpointEntry
-from exactstream.coordination.messages import CheckpointKey, CursorReport
+from exactstream.coordination.messages import CheckpointKey, CursorReport, DependencyResult
 from exactstream.errors import (
     CheckpointError,
     CheckpointOutcomeUnknownError,
@@ -82,6 +82,7 @@ class CheckpointSaver:
     def __init__(
         self,
         send_report: Callable[[CursorReport], None],
+        send_dependency_result: Callable[[DependencyResult], None],
         commit_after_seconds: float,
     ) -> None:
         self.saved_count = 0
@@ -89,6 +90,7 @@ class CheckpointSaver:
         self.last_latency_seconds: float | None = None
         self.resume_blocks: deque[ResumeBlocks] = deque(maxlen=_RESUME_BLOCKS_COUNT)
         self._send_report = send_report
+        self._send_dependency_result = send_dependency_result
         self._commit_after_seconds = commit_after_seconds
         self._bad_rows: deque[tuple[tuple[int, int], list[BadRow]]] = deque()
         self._requests: dict[CheckpointKey, _SaveRequest] = {}
@@ -99,8 +101,6 @@ class CheckpointSaver:
         self._uncounted_outcomes: dict[CheckpointKey, CheckpointEntry | Exception | None] = {}
         self._consecutive_failures: list[Exception] = []
         self._report_error: CheckpointError | None = None
-        self._is_interrupted = False
-        self._wakeup = threading.Event()  # Of the current wait for a `commit_after` future.
         self._unreported_requests: SimpleQueue[_SaveRequest | None] = SimpleQueue()
         self._spare_futures: list[_ObservableFuture] = []  # The report thread creates them ahead.
         # The futures' callbacks are user code, which must not block the network thread.
@@ -147,11 +147,6 @@ class CheckpointSaver:
                 f"{_MAX_CONSECUTIVE_FAILURES} checkpoints in a row failed; the last: {failures[-1]}"
             )
 
-    def interrupt_waits(self) -> None:
-        """Stop waiting for `commit_after` futures, because the run has ended."""
-        self._is_interrupted = True
-        self._wakeup.set()
-
     def wait_for_outcomes(self, timeout_seconds: float | None) -> BaseException | None:
         """Wait for all checkpoints. Return the last one's error if nobody has seen it."""
         wait(list(self._recent_futures), timeout_seconds)
@@ -171,7 +166,6 @@ class CheckpointSaver:
 
     def close(self) -> None:
         """End the threads after their queued tasks, which resolve the remaining futures."""
-        self.interrupt_waits()
         self._unreported_requests.put(None)
 
     def _abandon_requests(self) -> None:
@@ -211,6 +205,8 @@ class CheckpointSaver:
             if self._report_error:
                 raise self._report_error
             self._send_report(self._create_report(key, request))
+            if request.commit_after:
+                request.commit_after.add_done_callback(partial(self._report_dependency, key))
         except BaseException as error:
             # A later checkpoint would lack this one's bad rows, so none may be reported.
             failure = CheckpointError(f"step {key[0]} could not be reported: {error!r}")
@@ -229,27 +225,19 @@ class CheckpointSaver:
             boundary.cursors.list_cursors(),
             encode_bad_rows(bad_rows),
             request.metadata_json,
-            self._wait_for_dependency(request.commit_after) if request.commit_after else None,
+            request.commit_after is not None,
             boundary.filtered_row_counts,
             next((e.blocks for e in reversed(entries) if e.step <= boundary.step), {}),
         )
 
-    def _wait_for_dependency(self, commit_after: Future[Any]) -> str | None:
-        """Return why the checkpoint must be refused, or None once `commit_after` has succeeded."""
-        # `wait` would miss a future that is cancelled meanwhile.
-        self._wakeup = wakeup = threading.Event()
-        commit_after.add_done_callback(lambda _: wakeup.set())
-        if not self._is_interrupted:
-            wakeup.wait(self._commit_after_seconds)
-        if not commit_after.done():
-            return f"commit_after took over commit_after_seconds={self._commit_after_seconds:g}"
+    def _report_dependency(self, key: CheckpointKey, commit_after: Future[Any]) -> None:
+        refusal = None
         if commit_after.cancelled():
-            return "commit_after was cancelled"
-        if (error := commit_after.exception()) is not None:
-            return (
-                f"commit_after failed with {type(error).__name__}: {format_message(error)[:1000]}"
-            )
-        return None
+            refusal = "commit_after was cancelled"
+        elif (error := commit_after.exception()) is not None:
+            message = format_message(error)[:1000]
+            refusal = f"commit_after failed with {type(error).__name__}: {message}"
+        self._send_dependency_result(DependencyResult(key, refusal))
 
     def _resolve_request(self, key: CheckpointKey, result: CheckpointEntry | Exception) -> None:
         request = self._requests[key]

@@ -5,7 +5,6 @@ import logging
 import math
 import secrets
 import socket
-import sys
 import threading
 import time
 from collections.abc import Callable
@@ -112,9 +111,9 @@ class NetworkThread:
     def call_soon(self, function: Callable[..., object], *arguments: object) -> None:
         self._loop.call_soon(function, *arguments)
 
-    def announce_closing(self) -> None:
-        """Stop waiting for peers that have exited. During an exception, a hangup proves that."""
-        self.call_soon(self._announce_closing, isinstance(sys.exception(), Exception))
+    def announce_closing(self, *, is_failing: bool) -> None:
+        """Stop waiting for peers that have exited. With `is_failing`, a hangup proves that."""
+        self.call_soon(self._announce_closing, is_failing)
 
     def close(
         self, required_round: int, error: BaseException | None, release_seconds: float | None = None

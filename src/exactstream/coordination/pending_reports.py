@@ -1,0 +1,86 @@
+"""A worker's checkpoints, from their report to their outcome."""
+
+import math
+from collections.abc import Callable
+
+from exactstream.checkpoint.records import CheckpointEntry
+from exactstream.coordination.channel import Channel
+from exactstream.coordination.messages import (
+    CheckpointKey,
+    CheckpointOutcome,
+    CursorReport,
+    DependencyResult,
+)
+from exactstream.errors import CheckpointOutcomeUnknownError
+from exactstream.options import TimeoutOptions
+
+
+class PendingReports:
+    """Calls `finish_checkpoint` exactly once for each report.
+
+    Attributes:
+        progress_time: When the coordinator last committed, or waited for a `commit_after` future.
+    """
+
+    def __init__(
+        self,
+        channel: Channel,
+        timeouts: TimeoutOptions,
+        finish_checkpoint: Callable[[CheckpointKey, CheckpointEntry | Exception], None],
+    ) -> None:
+        self.progress_time = self._dependency_time = -math.inf
+        self._channel = channel
+        self._timeouts = timeouts
+        self._finish_checkpoint = finish_checkpoint
+        self._report_times: dict[CheckpointKey, float] = {}
+        self._dependent_keys: set[CheckpointKey] = set()  # Their `commit_after` is unfinished.
+
+    def send_report(self, report: CursorReport, now: float) -> None:
+        self._report_times[report.key] = now
+        if report.has_dependency:
+            self._dependent_keys.add(report.key)
+        self._channel.send_message(report)
+
+    def send_dependency_result(self, result: DependencyResult, now: float) -> None:
+        if result.key in self._dependent_keys:
+            self._dependent_keys.remove(result.key)
+            self._report_times[result.key] = now
+            self._channel.send_message(result)
+            if result.refusal is None:  # The next model save may have been queued behind this one.
+                self._dependency_time = now
+
+    def handle_outcome(self, outcome: CheckpointOutcome, now: float) -> None:
+        if outcome.entry:
+            self.progress_time = now
+        result = outcome.error.to_error() if outcome.error else outcome.entry
+        if result and outcome.key in self._report_times:
+            self._finish_report(outcome.key, result)
+
+    def refuse_all(self, error: Exception) -> None:
+        for key in list(self._report_times):
+            self._finish_report(key, error)
+
+    def abandon_committable(self, cause: str, cutoff_time: float = math.inf) -> None:
+        """Stop waiting for the checkpoints that need nothing more from this worker."""
+        for key, report_time in list(self._report_times.items()):
+            if report_time < cutoff_time and key not in self._dependent_keys:
+                message = f"the checkpoint at step {key[0]} may or may not be saved: {cause}"
+                self._finish_report(key, CheckpointOutcomeUnknownError(message))
+
+    def check_timers(self, now: float) -> None:
+        limit = self._timeouts.commit_after_seconds
+        for key in sorted(self._dependent_keys):
+            if now - max(self._report_times[key], self._dependency_time) > limit:
+                refusal = f"commit_after took over commit_after_seconds={limit:g}"
+                self.send_dependency_result(DependencyResult(key, refusal), now)
+        # A coordinator whose file system hangs still answers heartbeats.
+        limit = self._timeouts.checkpoint_seconds + self._timeouts.peer_seconds
+        if now - self.progress_time > limit:
+            name = "checkpoint_seconds + peer_seconds"
+            cause = f"rank 0 did not finish writing it within {name}={limit:g}"
+            self.abandon_committable(cause, now - limit)
+
+    def _finish_report(self, key: CheckpointKey, result: CheckpointEntry | Exception) -> None:
+        del self._report_times[key]
+        self._dependent_keys.discard(key)
+        self._finish_checkpoint(key, result)

@@ -1,0 +1,77 @@
+"""Checkpoints whose `commit_after` futures end at different times on different ranks."""
+
+import signal
+import time
+from concurrent.futures import Future
+from contextlib import ExitStack, closing, suppress
+
+import pytest
+
+from exactstream import CheckpointError, Loader, LoaderOptions, TimeoutOptions, list_checkpoints
+from tests.support.loader_jobs import wait_until
+
+pytestmark = pytest.mark.timeout(120)
+
+
+@pytest.fixture
+def open_loaders(arguments):
+    def open_loaders(world_size, **timeouts):
+        options = LoaderOptions(timeouts=TimeoutOptions(**timeouts))
+        loaders = [
+            Loader(**arguments, rank=rank, world_size=world_size, options=options)
+            for rank in range(world_size)
+        ]
+        for loader in loaders:
+            next(stack.enter_context(loader))
+        return loaders
+
+    with ExitStack() as stack:
+        yield open_loaders
+
+
+@pytest.mark.parametrize("slow_rank", [0, 1])
+def test_model_save_of_one_rank_may_outlast_the_other_timeouts(open_loaders, slow_rank):
+    loaders, model_save = open_loaders(2, checkpoint_seconds=3, peer_seconds=5), Future()
+    futures = [
+        loader.save_checkpoint(commit_after=model_save if loader.rank == slow_rank else None)
+        for loader in loaders
+    ]
+    futures += [loader.save_checkpoint(after_batch=next(loader)) for loader in loaders]
+    time.sleep(10)
+    assert not any(future.done() for future in futures)
+    model_save.set_result(None)
+    assert [future.result().step for future in futures] == [1, 1, 2, 2]
+
+
+@pytest.mark.parametrize("closing_rank", [0, 2])
+def test_waiting_checkpoint_is_refused_when_another_rank_closes(open_loaders, closing_rank):
+    loaders = open_loaders(3)
+    futures = [loader.save_checkpoint(commit_after=Future()) for loader in loaders]
+    with suppress(CheckpointError), closing(loaders[closing_rank]):
+        raise ZeroDivisionError
+    assert f"refused: rank {closing_rank} closed" in str(futures[1].exception(60))
+    assert [type(future.exception()) for future in futures] == [CheckpointError] * 3
+
+
+def test_timeout_restarts_only_after_a_successful_model_save(arguments, open_loaders):
+    (loader,) = open_loaders(1, commit_after_seconds=6)
+    model_saves = [Future() for _ in range(16)]
+    futures = [loader.save_checkpoint(commit_after=future) for future in model_saves]
+    for model_save in model_saves[:4]:
+        time.sleep(2)
+        model_save.set_result(None)
+    assert "commit_after_seconds=6" in str(futures[-1].exception(50))
+    model_saves[-1].set_result(None)
+    loader.close()
+    assert len(list_checkpoints(arguments["checkpoint_location"])) == 4
+
+
+def test_rank_that_pauses_during_its_model_save_is_named(arguments, start_worker):
+    program = "loader = Loader(**arguments); loader.save_checkpoint(commit_after=Future())"
+    worker = start_worker(f"{program}; wait_for_test()", rank=1, world_size=2)
+    options = LoaderOptions(timeouts=TimeoutOptions(checkpoint_seconds=5))
+    with Loader(**arguments, rank=0, world_size=2, options=options) as loader:
+        wait_until(lambda: loader._run._network._host.server.coordinator._collector._pending, 60)
+        worker.send_signal(signal.SIGSTOP)
+        assert "rank 1 did not report within 5 s" in str(loader.save_checkpoint().exception())
+        worker.send_signal(signal.SIGCONT)
