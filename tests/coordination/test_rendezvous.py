@@ -42,8 +42,8 @@ def test_finding_an_address_takes_one_request_and_reads_no_object(bucket):
 def test_workers_of_a_machine_share_one_listing(store, poller_state, monkeypatch):
     rendezvous, listings = StoreRendezvous(store, "key"), []
     rendezvous.publish_address(ADDRESS)
-    list_objects = store.list_objects
-    monkeypatch.setattr(store, "list_objects", lambda p: listings.append(p) or list_objects(p))
+    poll_objects = store.poll_objects
+    monkeypatch.setattr(store, "poll_objects", lambda p: listings.append(p) or poll_objects(p))
 
     async def find_addresses():
         with ExitStack() as stack:
@@ -69,8 +69,8 @@ def test_workers_of_a_machine_share_one_listing(store, poller_state, monkeypatch
 def test_followers_of_a_delayed_poller_list_only_while_it_does_not_answer(store, monkeypatch):
     rendezvous, listings = StoreRendezvous(store, "key"), []
     rendezvous.publish_address(ADDRESS)
-    list_objects = store.list_objects
-    monkeypatch.setattr(store, "list_objects", lambda p: listings.append(p) or list_objects(p))
+    poll_objects = store.poll_objects
+    monkeypatch.setattr(store, "poll_objects", lambda p: listings.append(p) or poll_objects(p))
     poller, follower = (SharedAddressLookup(rendezvous, 8) for _ in range(2))
 
     async def count_listings(executor, delay_seconds):

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from exactstream import Loader, PreemptionMonitor, list_checkpoints
+from exactstream import Loader, PreemptionMonitor, TimeoutOptions, list_checkpoints
 from exactstream.coordination.membership import Membership
 from exactstream.coordination.messages import RunSettings
 from exactstream.coordination.stopping import StopCollector
@@ -82,7 +82,9 @@ def test_no_rank_stops_early_once_another_has_finished(small_corpus, tmp_path):
 
 def test_an_unanswered_stop_request_names_the_missing_ranks():
     settings = RunSettings(job=None, world_size=3)
-    collector = StopCollector(settings, Membership(settings, "token"), timeout_seconds=10)
+    collector = StopCollector(
+        settings, Membership(settings, "token", TimeoutOptions()), timeout_seconds=10
+    )
     collector.add_proposal(1, step=4, now=100)
     assert collector.find_timeout(110) is None
     assert str(collector.find_timeout(111)).endswith("checkpoint_seconds=10 for ranks 0, 2")

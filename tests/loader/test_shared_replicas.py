@@ -170,7 +170,7 @@ def test_a_replica_that_loses_its_process_to_a_refusal_raises_the_cause(
             send_message(link, method_name, *message, files=files)
 
     def delay_abort(session, frame, now):
-        if session._worker == 3 and isinstance(decode_frame(frame).message, Abort):
+        if session._join.worker == 3 and isinstance(decode_frame(frame).message, Abort):
             follower_sockets[0].close()
             time.sleep(0.5)
         receive_frame(session, frame, now)

@@ -1,6 +1,6 @@
 """Where a coordinator publishes its address, and where workers and later launches find it."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -43,6 +43,14 @@ class AddressEntry(NamedTuple):
         return f"{_DIRECTORY}/{_SEPARATOR.join(fields)}".replace(":", "!")  # SMB forbids colons.
 
 
+def _parse_names(names: Iterable[str]) -> list[AddressEntry]:
+    entries = []
+    for name in names:
+        with suppress(ValueError):
+            entries.append(AddressEntry.parse_name(name))
+    return entries
+
+
 class StoreRendezvous(NamedTuple):
     """Publishes and finds coordinator addresses in a store.
 
@@ -61,8 +69,9 @@ class StoreRendezvous(NamedTuple):
         self.store.write_object(name, msgspec.json.encode(address))
 
     def find_address(self) -> Address | None:
-        """Return the address with the highest number under `key`."""
-        return self.select_address(self.list_entries())
+        """Return the address with the highest number under `key`. A fault may hide it, so poll."""
+        names = (info.name for info in self.store.poll_objects(_DIRECTORY))
+        return self.select_address(_parse_names(names))
 
     def select_address(self, entries: list[AddressEntry]) -> Address | None:
         addresses = (entry.address for entry in entries if match_keys(entry.key, self.key))
@@ -78,11 +87,7 @@ class StoreRendezvous(NamedTuple):
 
     def list_entries(self) -> list[AddressEntry]:
         """Return the addresses under all keys."""
-        entries = []
-        for info in self.store.list_objects(_DIRECTORY):
-            with suppress(ValueError):
-                entries.append(AddressEntry.parse_name(info.name))
-        return entries
+        return _parse_names(info.name for info in self.store.list_objects(_DIRECTORY))
 
     def delete_entries(self, entries: list[AddressEntry]) -> None:
         self.store.delete_objects([entry.format_name() for entry in entries])
