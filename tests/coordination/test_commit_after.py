@@ -1,6 +1,7 @@
 """Checkpoints whose `commit_after` futures end at different times on different ranks."""
 
 import signal
+import sys
 import time
 from concurrent.futures import Future
 from contextlib import ExitStack, closing, suppress
@@ -64,6 +65,19 @@ def test_timeout_restarts_only_after_a_successful_model_save(arguments, open_loa
     model_saves[-1].set_result(None)
     loader.close()
     assert len(list_checkpoints(arguments["checkpoint_location"])) == 4
+
+
+@pytest.mark.parametrize("is_saved", [True, False])
+def test_exit_in_a_callback_blocks_neither_close_nor_other_callbacks(open_loaders, is_saved):
+    (loader,), model_save, finished_futures = open_loaders(1), Future(), []
+    futures = [loader.save_checkpoint(commit_after=model_save) for _ in range(2)]
+    for future in futures:
+        future.add_done_callback(lambda _: sys.exit(1))
+        future.add_done_callback(finished_futures.append)
+    model_save.set_result(None) if is_saved else model_save.cancel()
+    assert (futures[1].exception() is None) == is_saved
+    loader.close()
+    assert finished_futures == futures
 
 
 def test_rank_that_pauses_during_its_model_save_is_named(arguments, start_worker):

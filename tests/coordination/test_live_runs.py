@@ -4,7 +4,7 @@ import shutil
 import signal
 import socket
 import threading
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from itertools import islice
 
 import pytest
@@ -23,6 +23,7 @@ from exactstream.coordination.transport.live_runs import request_run_status
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
 from exactstream.errors import CoordinationError
 from exactstream.storage import open_store
+from tests.coordination.namespaces import create_unshare_command
 from tests.coordination.worker_process import IDLE_PROGRAM
 from tests.support.loader_jobs import start_ranks, wait_until
 
@@ -108,6 +109,46 @@ def test_live_run_belongs_to_a_link_to_its_location_but_not_to_a_copy(
         assert launch_at("copy", options).result().step == 1
         assert "live run" in str(launch_at("link", NO_WAIT).exception())
         assert old.save_checkpoint().result().step == 1
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a copy that is made during a launch holds an address that still admits workers",
+)
+def test_worker_of_a_copy_does_not_join_the_starting_original(arguments, tmp_path):
+    location, copy_location = arguments.pop("checkpoint_location"), tmp_path / "copy"
+    timeouts = TimeoutOptions(launch_error_seconds=1, join_seconds=60)
+    arguments |= {"world_size": 2, "options": LoaderOptions(timeouts=timeouts)}
+    with closing(Loader(**arguments, checkpoint_location=location, rank=0)):
+        wait_until(StoreRendezvous(open_store(location), "").list_entries)
+        shutil.copytree(location, copy_location, ignore=shutil.ignore_patterns(".*"))
+        with (
+            suppress(CoordinationError),
+            Loader(**arguments, checkpoint_location=copy_location, rank=1) as loader,
+        ):
+            assert not loader.run_number
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="status writes nothing, so it can tell a copy from the original only by its path",
+)
+def test_status_of_a_copy_at_the_path_of_the_original_has_no_live_run(
+    arguments, start_worker, tmp_path
+):
+    location, copy_location = arguments["checkpoint_location"], tmp_path / "copy"
+    program = f"""
+        from exactstream.coordination.transport.live_runs import request_run_status
+        from exactstream.storage import open_store
+        assert os.system("mount --bind {copy_location} {location}") == 0
+        print(int(request_run_status(open_store({location!r})) is None))
+    """
+    command = create_unshare_command("--mount")
+    with Loader(**arguments):
+        shutil.copytree(location, copy_location, ignore=shutil.ignore_patterns(".*"))
+        assert int(start_worker(program, command).stdout.readline())
 
 
 @pytest.mark.parametrize("means", ["supersede", "rollback"])

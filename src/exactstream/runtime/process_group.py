@@ -1,5 +1,7 @@
 """Shares the coordinator's address through the store of a `torch.distributed` process group."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import cache
 
 from exactstream.coordination.transport.rendezvous import (
@@ -7,7 +9,17 @@ from exactstream.coordination.transport.rendezvous import (
     ValueRendezvous,
     match_keys,
 )
+from exactstream.errors import CoordinationError, describe_error
 from exactstream.runtime.environment import find_torch_distributed
+
+
+@contextmanager
+def _convert_store_errors() -> Iterator[None]:
+    try:
+        yield
+    except RuntimeError as error:
+        message = f"the store of the process group failed: {describe_error(error)}"
+        raise CoordinationError(message) from error
 
 
 def find_process_group_rendezvous(key: str, min_group_size: int = 1) -> ValueRendezvous | None:
@@ -25,10 +37,12 @@ def find_process_group_rendezvous(key: str, min_group_size: int = 1) -> ValueRen
     def read_value(name: str) -> bytes:
         return bytes(get_client().get(name)) if get_client().check([name]) else b""
 
+    @_convert_store_errors()
     def read_address() -> bytes:
         newest_key, _, data = read_value(newest_name).partition(b" ")
         return data if match_keys(key, newest_key.decode()) else read_value(name)
 
+    @_convert_store_errors()
     def write_address(data: bytes) -> None:
         get_client().set(newest_name, f"{key} ".encode() + data)
         get_client().set(name, data)

@@ -40,6 +40,15 @@ class _ObservableFuture(Future[Checkpoint]):
         self.is_observed = False
         self.set_running_or_notify_cancel()  # One rank cannot cancel a collective operation.
 
+    def add_done_callback(self, callback: Callable[[Future[Checkpoint]], object]) -> None:
+        def run_callback(future: Future[Checkpoint]) -> None:
+            try:
+                callback(future)
+            except BaseException:  # `Future` would pass a `SystemExit` on to the saver.
+                logger.exception("A checkpoint's callback raised")
+
+        super().add_done_callback(callback if self.done() else run_callback)
+
     def result(self, timeout: float | None = None) -> Checkpoint:
         self.exception(timeout)
         return super().result()
@@ -240,7 +249,7 @@ class CheckpointSaver:
         self._send_dependency_result(DependencyResult(key, refusal))
 
     def _resolve_request(self, key: CheckpointKey, result: CheckpointEntry | Exception) -> None:
-        request = self._requests[key]
+        request = self._requests.pop(key)
         self._count_outcome(key, result)
         if isinstance(result, CheckpointEntry):
             self.saved_count += 1
@@ -251,7 +260,6 @@ class CheckpointSaver:
             self.failed_count += 1
             logger.warning("A checkpoint failed: %s", result)
             request.future.set_exception(result)
-        del self._requests[key]
 
     def _count_outcome(self, key: CheckpointKey, result: CheckpointEntry | Exception) -> None:
         self._uncounted_outcomes[key] = result
