@@ -1,13 +1,22 @@
+import errno
+import os
 import re
 import signal
 import time
 from functools import partial
+from pathlib import Path
 
 import pytest
 import torch
 from transformers import TrainerCallback, TrainingArguments
 
-from exactstream import Loader, LoaderOptions, list_checkpoints, roll_back_to_checkpoint
+from exactstream import (
+    Loader,
+    LoaderOptions,
+    fork_checkpoint,
+    list_checkpoints,
+    roll_back_to_checkpoint,
+)
 from exactstream.errors import CheckpointError, ConfigurationError, RolledBackError
 from exactstream.integrations.huggingface import LoaderTrainer, find_last_checkpoint
 
@@ -30,7 +39,6 @@ def create_trainer(small_corpus, tmp_path):
         small_corpus.index_location,
         global_batch_size=7,
         transform=lambda row: row["text"] and {"input_ids": [row["id"]]},
-        checkpoint_location=tmp_path / "data",
         epoch_count=2,
     )
     create_arguments = partial(
@@ -48,12 +56,17 @@ def create_trainer(small_corpus, tmp_path):
         include_num_input_tokens_seen="all",
     )
 
-    def create_trainer(trainer_type=LoaderTrainer, retained_count=None, **arguments):
+    def create_trainer(
+        trainer_type=LoaderTrainer, retained_count=None, location="data", **arguments
+    ):
         options = LoaderOptions(retained_checkpoint_count=retained_count)
         return trainer_type(
             RowCounter(),
             create_arguments(**arguments),
-            create_loader=partial(create_loader, options=options),
+            create_loader=partial(
+                create_loader, options=options, checkpoint_location=tmp_path / location
+            ),
+            eval_dataset=[{"input_ids": [0]}],
             padding_row={"input_ids": [50]},
         )
 
@@ -203,3 +216,82 @@ def test_tensor_parallelism_without_replicas_is_refused(create_trainer):
 def test_retention_keeps_the_state_of_the_last_complete_model(create_trainer, tmp_path):
     create_trainer(retained_count=1, max_steps=5).train()
     assert [checkpoint.step for checkpoint in list_checkpoints(tmp_path / "data")] == [4, 5]
+
+
+def create_evaluating_trainer(create_trainer, best_step, **arguments):
+    class EvaluatingTrainer(LoaderTrainer):
+        def evaluate(self, *_, **__):
+            return {"eval_loss": abs(self.state.global_step - best_step)}
+
+    arguments |= {"eval_strategy": "steps", "eval_steps": 3, "save_steps": 3, "save_total_limit": 1}
+    return create_trainer(EvaluatingTrainer, 1, load_best_model_at_end=True, **arguments)
+
+
+def test_preemption_keeps_the_last_checkpoint_beside_the_best(create_trainer, tmp_path):
+    trainer = create_evaluating_trainer(create_trainer, 3, enable_jit_checkpoint=True)
+    manager = trainer.callback_handler.callbacks[-1].jit_manager
+    request_stop = partial(setattr, manager, "is_checkpoint_requested", True)
+    call_at_event(trainer, "on_step_begin", 9, request_stop)
+    trainer.train()
+    assert sorted(path.name for path in tmp_path.glob("model/*")) == [
+        "checkpoint-10",
+        "checkpoint-3",
+    ]
+    (trainer := create_evaluating_trainer(create_trainer, 3)).train(True)
+    assert trainer.state.best_model_checkpoint == str(tmp_path / "model/checkpoint-3")
+    assert trainer.state.num_input_tokens_seen == 98
+
+
+def test_last_step_of_the_loader_is_evaluated(create_trainer, small_corpus):
+    (trainer := create_evaluating_trainer(create_trainer, 14)).train()
+    assert_trained_two_epochs(trainer, small_corpus)
+
+
+@pytest.mark.parametrize("name", ["model", "model/checkpoint-2"])
+def test_unreadable_directory_is_not_taken_for_empty(tmp_path, name):
+    (tmp_path / name).parent.mkdir(exist_ok=True)
+    (tmp_path / name).symlink_to(Path(name).name)  # A loop also fails for root.
+    with pytest.raises(OSError, match=os.strerror(errno.ELOOP)):
+        find_last_checkpoint(tmp_path / "model")
+
+
+def test_last_directory_with_an_expired_state_is_replaced(create_trainer, tmp_path):
+    """Skips carry the loader past the discarded state before the trainer reaches its directory."""
+    create_trainer(max_steps=6).train()
+    checkpoint_id = list_checkpoints(tmp_path / "data")[1].checkpoint_id
+    roll_back_to_checkpoint(tmp_path / "data", checkpoint_id, skip_steps=range(2, 7))
+    create_trainer(retained_count=1, max_steps=4).train(True)
+    (trainer := create_trainer(retained_count=1)).train(True)
+    assert trainer.model.counts.sum().item() == pytest.approx(7 * 9)
+
+
+def test_fork_replaces_and_rotates_only_its_links(create_trainer, small_corpus, tmp_path):
+    create_trainer(max_steps=4).train()
+    base = (tmp_path / "model").rename(tmp_path / "base")
+    files = {path: path.read_bytes() for path in base.glob("*/*")}
+    (tmp_path / "model").mkdir()
+    for path in base.iterdir():
+        (tmp_path / "model" / path.name).symlink_to(path)
+    checkpoint_id = list_checkpoints(tmp_path / "data")[1].checkpoint_id
+    fork_checkpoint(tmp_path / "data", checkpoint_id, tmp_path / "fork")
+    (trainer := create_trainer(location="fork", save_total_limit=4)).train(True)
+    assert_trained_two_epochs(trainer, small_corpus)
+    assert len(list(tmp_path.glob("model/*"))) == 4
+    assert files == {path: path.read_bytes() for path in base.glob("*/*")}
+
+
+def test_new_model_needs_a_new_location(create_trainer, small_corpus):
+    create_trainer(max_steps=1).train()
+    with pytest.raises(CheckpointError, match="use another checkpoint_location"):
+        create_trainer().train()
+    (trainer := create_trainer(location="other")).train()
+    assert_trained_two_epochs(trainer, small_corpus)
+
+
+def test_sequence_parallelism_is_refused(create_trainer):
+    class ParallelTrainer(LoaderTrainer):
+        def get_sp_size(self):
+            return 2
+
+    with pytest.raises(ConfigurationError, match="sp_size=2"):
+        create_trainer(ParallelTrainer)

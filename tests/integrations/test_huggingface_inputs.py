@@ -274,3 +274,27 @@ def test_trainer_refuses_a_model_that_ignores_boundaries(tmp_path, model_type, i
             train_model("checked")
     else:
         torch.testing.assert_close(train_model("checked"), unchecked_weights, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize(
+    "attention_offset",
+    [
+        1,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="after attention, a new recurrent layer's effect is below the limit",
+            ),
+        ),
+    ],
+)
+def test_new_hybrid_model_is_refused(attention_offset, dtype):
+    torch.manual_seed(0)
+    layers = {"attn_layer_period": 2, "attn_layer_offset": attention_offset, "num_experts": 2}
+    config = AutoConfig.for_model("jamba", **MODEL_SIZES | {"initializer_range": 0.02}, **layers)
+    model = AutoModelForCausalLM.from_config(config).to(dtype)
+    with pytest.raises(ConfigurationError, match="ignores the boundaries"):
+        check_document_boundaries(model, torch.Size([2, 32]), lambda inputs: inputs)

@@ -1,13 +1,14 @@
 """The data module in one process, under the trainer settings that affect its data fetcher."""
 
 import os
+import shutil
 import signal
 from functools import partial
 
 import lightning
 import pytest
 import torch
-from lightning.pytorch.callbacks import ModelCheckpoint, OnExceptionCheckpoint
+from lightning.pytorch.callbacks import LearningRateFinder, ModelCheckpoint, OnExceptionCheckpoint
 from lightning.pytorch.plugins import AsyncCheckpointIO
 from lightning.pytorch.plugins.environments import SLURMEnvironment
 
@@ -240,3 +241,160 @@ def test_retention_keeps_the_last_resumable_checkpoint(
     model = RowCounter()
     create_trainer().fit(model, LoaderDataModule(create_loader), ckpt_path=tmp_path / "4.ckpt")
     assert model.counts.tolist() == expected_counts
+
+
+def fit_until_failure(trainer, model, create_loader, **arguments):
+    with pytest.raises(RuntimeError, match="injected failure"):
+        trainer.fit(model, LoaderDataModule(create_loader), **arguments)
+
+
+def test_last_checkpoint_on_an_object_store(
+    create_loader, create_trainer, expected_counts, bucket, monkeypatch
+):
+    pytest.importorskip("s3fs").S3FileSystem.clear_instance_cache()
+    configuration = pytest.importorskip("fsspec.config").conf
+    monkeypatch.setitem(configuration, "s3", {"endpoint_url": bucket.endpoint})
+    create_callback = partial(
+        ModelCheckpoint, f"{bucket.url}/model", every_n_train_steps=2, save_last=True
+    )
+    fit_until_failure(create_trainer(callbacks=create_callback()), RowCounter(5), create_loader)
+    trainer, model = create_trainer(callbacks=create_callback()), RowCounter(failing_step=3)
+    trainer.fit(model, LoaderDataModule(create_loader), ckpt_path="last")
+    assert model.counts.tolist() == expected_counts
+
+
+@pytest.mark.parametrize("save_last", [True, "link"])
+def test_other_callbacks_do_not_expire_the_state_of_the_last_checkpoint(
+    create_loader, create_trainer, expected_counts, tmp_path, save_last
+):
+    create_loader = partial(create_loader, options=LoaderOptions(retained_checkpoint_count=1))
+    create_callback = partial(
+        ModelCheckpoint, tmp_path / "model", every_n_train_steps=4, save_last=save_last
+    )
+    callbacks = [create_callback(), ModelCheckpoint(tmp_path / "scratch", every_n_train_steps=1)]
+    fit_until_failure(create_trainer(callbacks=callbacks), RowCounter(7), create_loader)
+    shutil.rmtree(tmp_path / "scratch")
+    assert list_checkpoints(tmp_path / "data")[0].step == 4
+    trainer, model = create_trainer(callbacks=create_callback()), RowCounter(failing_step=3)
+    trainer.fit(model, LoaderDataModule(create_loader), ckpt_path="last")
+    assert model.counts.tolist() == expected_counts
+
+
+def test_modification_time_does_not_select_an_older_model(
+    create_loader, create_trainer, expected_counts, tmp_path
+):
+    create_callback = partial(
+        ModelCheckpoint, tmp_path, "{step}", every_n_train_steps=2, save_last=True, save_top_k=-1
+    )
+    fit_until_failure(create_trainer(callbacks=create_callback()), RowCounter(7), create_loader)
+    shutil.copy(tmp_path / "step=2.ckpt", tmp_path / "last-v1.ckpt")
+    trainer, model = create_trainer(callbacks=create_callback()), RowCounter(failing_step=5)
+    trainer.fit(model, LoaderDataModule(create_loader), ckpt_path="last")
+    assert model.counts.tolist() == expected_counts
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_learning_rate_finder_consumes_no_rows(
+    create_loader, create_trainer, expected_counts, tmp_path, is_resumed
+):
+    def create_searching_trainer():
+        finder = LearningRateFinder(
+            num_training_steps=3, early_stop_threshold=None, update_attr=False
+        )
+        callback = ModelCheckpoint(tmp_path / "model", every_n_train_steps=2, save_last=True)
+        return create_trainer(callbacks=[finder, callback])
+
+    if is_resumed:
+        fit_until_failure(create_searching_trainer(), RowCounter(7), create_loader)
+    model = RowCounter()
+    create_searching_trainer().fit(model, LoaderDataModule(create_loader), ckpt_path="last")
+    assert model.counts.tolist() == expected_counts
+
+
+@pytest.mark.parametrize("has_batch_count", [True, False], ids=["current", "4c9f779"])
+@pytest.mark.parametrize("failing_step", [4, 5])
+def test_resume_keeps_the_batches_of_each_optimizer_step(
+    create_loader, create_trainer, tmp_path, failing_step, has_batch_count
+):
+    create_loader = partial(create_loader, global_batch_size=4)
+    create_trainer = partial(create_trainer, accumulate_grad_batches=3, max_steps=4)
+    callback = OnExceptionCheckpoint(tmp_path)
+    fit_until_failure(create_trainer(callbacks=callback), RowCounter(failing_step), create_loader)
+    if not has_batch_count:
+        checkpoint = torch.load(callback.ckpt_path)
+        checkpoint["LoaderDataModule"].pop("batch_count", None)
+        torch.save(checkpoint, callback.ckpt_path)
+    model = RowCounter()
+    trainer = create_trainer()
+    trainer.fit(model, LoaderDataModule(create_loader), ckpt_path=callback.ckpt_path)
+    assert trainer.fit_loop.total_batch_idx == 4 * 3 - 1
+    assert model.counts.tolist().count(1) == 4 * 3 * 4
+
+
+@pytest.mark.parametrize("is_automatic", [True, False])
+def test_exception_within_an_optimizer_step_saves_nothing(
+    create_loader, create_trainer, tmp_path, is_automatic
+):
+    class FailingOptimizer(torch.optim.Optimizer):
+        def step(self, closure):
+            closure()
+            raise RuntimeError("injected failure")
+
+    class InterruptedRowCounter(RowCounter):
+        def configure_optimizers(self):
+            return FailingOptimizer(self.parameters(), {})
+
+        def training_step(self, batch):
+            return super().training_step(batch) if is_automatic else self.optimizers().step()
+
+    model = InterruptedRowCounter()
+    model.automatic_optimization = is_automatic
+    trainer = create_trainer(callbacks=OnExceptionCheckpoint(tmp_path))
+    with pytest.raises(CheckpointError, match="interrupted optimizer"):
+        trainer.fit(model, LoaderDataModule(create_loader))
+    with pytest.raises(CheckpointError, match="no loader state matches"):
+        trainer.save_checkpoint(tmp_path / "final.ckpt")
+    assert not list(tmp_path.glob("*.ckpt"))
+
+
+def test_save_after_an_interrupted_fit_replaces_no_checkpoint(
+    create_loader, create_trainer, expected_counts, tmp_path
+):
+    path = tmp_path / "model.ckpt"
+    (trainer := create_trainer(max_steps=2)).fit(RowCounter(), LoaderDataModule(create_loader))
+    trainer.save_checkpoint(path)
+    fit_until_failure(trainer := create_trainer(), RowCounter(3), create_loader, ckpt_path=path)
+    with pytest.raises(CheckpointError, match="save_on_exception=True"):
+        trainer.save_checkpoint(path)
+    trainer = create_trainer(callbacks=ModelCheckpoint(save_on_exception=True))
+    fit_until_failure(trainer, RowCounter(3), create_loader, ckpt_path=path)
+    trainer.save_checkpoint(path)
+    create_trainer().fit(model := RowCounter(2), LoaderDataModule(create_loader), ckpt_path=path)
+    assert model.counts.tolist() == expected_counts
+
+
+def test_steps_of_an_unwrapped_optimizer_are_recorded(
+    create_loader, create_trainer, expected_counts, tmp_path
+):
+    class ManualRowCounter(RowCounter):
+        automatic_optimization = False
+
+        def training_step(self, batch):
+            self.manual_backward(super().training_step(batch))
+            (optimizer := self.optimizers(use_pl_optimizer=False)).step()
+            optimizer.zero_grad()
+
+        def on_train_batch_end(self, *_):
+            self.trainer.save_checkpoint(path)
+
+    path, model = tmp_path / "model.ckpt", ManualRowCounter()
+    fit_until_failure(create_trainer(), ManualRowCounter(3), create_loader)
+    create_trainer().fit(model, LoaderDataModule(create_loader), ckpt_path=path)
+    assert model.counts.tolist() == expected_counts
+
+
+@pytest.mark.parametrize("limit", [{"min_steps": 20}, {"min_epochs": 20}], ids=str)
+def test_training_stops_with_the_loader_below_a_minimum(create_loader, create_trainer, limit):
+    trainer = create_trainer(max_epochs=30, **limit)
+    trainer.fit(RowCounter(), LoaderDataModule(create_loader))
+    assert (trainer.global_step, trainer.current_epoch) == (8, 2)

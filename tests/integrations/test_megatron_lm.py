@@ -3,6 +3,7 @@
 These tests need a checkout of Megatron-LM on `PYTHONPATH`. See CONTRIBUTING.md.
 """
 
+import shutil
 from dataclasses import replace
 from functools import partial
 from importlib.util import find_spec
@@ -20,10 +21,13 @@ from tests.integrations.token_counts import megatron_job
 from megatron.core.datasets.gpt_dataset import GPTDataset
 from megatron.core.datasets.indexed_dataset import IndexedDataset
 from megatron.core.datasets.utils import Split
+from megatron.core.rerun_state_machine import RerunStateMachine
+from megatron.training import checkpointing
 from megatron.training.argument_utils import gpt_data_config_from_args
 from megatron.training.config import DataloaderConfig
 from megatron.training.global_vars import get_run_config
 
+from exactstream import LoaderOptions, list_checkpoints, roll_back_to_checkpoint
 from exactstream.integrations import megatron
 from exactstream.integrations.megatron_flags import convert_flags
 from exactstream.integrations.megatron_training import DatasetProvider
@@ -65,7 +69,7 @@ def run_job(tmp_path, monkeypatch):
         flags = ["--tensor-model-parallel-size=1", *flags.split()]
         exit_code, records = launch.run_workers(partial(train_model, flags=flags, **arguments))
         print((tmp_path / "log").read_text()[-3000:])
-        assert bool(exit_code) == ("errors" in records)
+        assert bool(exit_code) == ("errors" in records or "kills" in records)
         return records
 
     return run_job
@@ -200,6 +204,18 @@ def test_loader_resumes_with_the_model(
     assert list((tmp_path / state_directory).glob("iter_0000004/*/train_dataloader_*.pt"))
 
 
+def train_without_state_argument(launch, **arguments):
+    """Save models as 4c9f779 and earlier releases did, with the state only in separate files."""
+
+    def generate_state_dict(*arguments, generate=checkpointing.generate_state_dict, **keywords):
+        state_dict = generate(*arguments, **keywords)
+        vars(state_dict["args"]).pop("exactstream_state", None)
+        return state_dict
+
+    checkpointing.generate_state_dict = generate_state_dict
+    return megatron_job.train_model(launch, **arguments)
+
+
 def count_targets_after_row_ends(launch, flags, step_count):
     collate_samples, masks = megatron.collate_samples, []
 
@@ -210,7 +226,7 @@ def count_targets_after_row_ends(launch, flags, step_count):
         return batch
 
     megatron.collate_samples = record_masks
-    megatron_job.train_model(launch, flags=flags, step_count=step_count)
+    train_without_state_argument(launch, flags=flags, step_count=step_count)
     assert masks
     return np.array(np.count_nonzero(masks))
 
@@ -226,3 +242,89 @@ def test_a_job_of_503a2e6_keeps_its_targets(run_job, tmp_path):
     del saved["dataloader_state_dict"]["always_masks_row_ends"]
     torch.save(saved, path)
     assert (count_targets(6), count_targets(8)) == (0, 0)
+
+
+def assert_trained_once(records, sequence_count):
+    token_counts = next(filter(any, records["counts"]))[:VOCABULARY_SIZE]
+    assert sum(token_counts) == token_counts.count(1) == sequence_count * SEQUENCE_LENGTH
+
+
+@pytest.mark.parametrize("train_model", [megatron_job.train_model, train_without_state_argument])
+def test_modification_time_selects_no_state(run_job, tmp_path, train_model):
+    run_job(train_model, "--exit-interval=4", process_count=2, step_count=6, stage_count=2)
+    (discarded_path,) = tmp_path.glob("model/exactstream/iter_0000004/*/*.pt")
+    call_in_child(roll_back_to_first_checkpoint, tmp_path / "data", None)
+    run_job(train_model, "--exit-interval=4 --ckpt-step=2", step_count=6)
+    discarded_path.touch()
+    assert_trained_once(run_job(train_model, "", step_count=6), 6 * GLOBAL_BATCH_SIZE)
+
+
+def roll_back_to_first_checkpoint(location, skip_steps):
+    checkpoint_id = list_checkpoints(location)[0].checkpoint_id
+    roll_back_to_checkpoint(location, checkpoint_id, skip_steps=skip_steps)
+
+
+def train_with_loader_arguments(launch, flags, step_count, **loader_arguments):
+    PackedLaunch.create_loader = staticmethod(partial(launch.create_loader, **loader_arguments))
+    return megatron_job.train_model(launch, step_count, flags=flags)
+
+
+def test_persistent_model_outlives_the_non_persistent_ones(run_job, tmp_path):
+    def train_model(launch, flags, killed_step_count):
+        launch.step_count = killed_step_count
+        return train_with_loader_arguments(launch, flags, 12, options=options)
+
+    options = LoaderOptions(retained_checkpoint_count=1)
+    flags = "--save-interval=5 --non-persistent-save-interval=1 --non-persistent-ckpt-type=global"
+    for step_count in (6, 3):
+        run_job(train_model, flags, killed_step_count=step_count)
+    names = sorted(path.name for path in tmp_path.glob("model/non_persistent/iter_*"))
+    assert names == ["iter_0000008", "iter_0000009"]
+    shutil.rmtree(tmp_path / "model/non_persistent")
+    records = run_job(train_model, flags, killed_step_count=None)
+    assert records["steps"][0] == 5
+    assert_trained_once(records, 12 * GLOBAL_BATCH_SIZE)
+
+
+@pytest.mark.parametrize("process_count", [1, 2])
+def test_rerun_checkpoint_excludes_the_unapplied_step(run_job, tmp_path, process_count):
+    def reject_result(launch, flags):
+        def validate_result(machine, result, rejection_func, *arguments, **keywords):
+            is_rejected = megatron_job.get_train_state().iteration == 3
+            validate(machine, result, lambda _: is_rejected, *arguments, **keywords)
+
+        validate, RerunStateMachine.validate_result = (
+            RerunStateMachine.validate_result,
+            validate_result,
+        )
+        with pytest.raises(SystemExit, match="16"):
+            megatron_job.train_model(launch, 6, flags=flags)
+        return np.zeros(0)
+
+    run_job(reject_result, "", process_count)
+    assert (tmp_path / "model/latest_checkpointed_iteration.txt").read_text() == "3"
+    assert [c.step for c in call_in_child(list_checkpoints, tmp_path / "data")] == [2, 3]
+    records = run_job(megatron_job.train_model, "", 3 - process_count, step_count=6)
+    assert records["steps"] == [3, 4, 5]
+    token_counts = records["counts"][0][:VOCABULARY_SIZE]  # They include the rejected passes.
+    assert np.count_nonzero(token_counts) == 6 * GLOBAL_BATCH_SIZE * SEQUENCE_LENGTH
+
+
+def test_middle_pipeline_stage_skips_iterations(run_job):
+    flags = "--num-layers=3 --save-interval=100 --iterations-to-skip 2 20 21"
+    records = run_job(megatron_job.train_model, flags, 3, step_count=23, stage_count=3)
+    assert_trained_once(records, 20 * GLOBAL_BATCH_SIZE)
+
+
+def test_batch_size_schedule_counts_skipped_steps(run_job, tmp_path, monkeypatch):
+    """The size changes at the loader's step 6, which is then Megatron's iteration 4."""
+    arguments = megatron_job._ARGUMENTS.replace(f"--global-batch-size {GLOBAL_BATCH_SIZE}", "")
+    monkeypatch.setattr(megatron_job, "_ARGUMENTS", arguments)
+    flags = f"--step-batch-size-schedule=0:4,{6 * 4 * SEQUENCE_LENGTH}:12 --eval-iters=0"
+    run_job = partial(
+        run_job, train_with_loader_arguments, step_count=7, global_batch_size={0: 4, 6: 12}
+    )
+    run_job(f"{flags} --exit-interval=2")
+    call_in_child(roll_back_to_first_checkpoint, tmp_path / "data", range(3, 5))
+    assert run_job(flags) == {"steps": [2, 3]}  # Megatron exits at each change.
+    assert_trained_once(run_job(flags), 4 * 4 + 3 * 12)

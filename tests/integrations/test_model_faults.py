@@ -9,6 +9,7 @@ import pytest
 
 REQUIRED_MODULES = {
     "checkpointer": "torch",
+    "deepspeed_async": "deepspeed",
     "huggingface": "accelerate",
     "lightning": "lightning",
     "megatron": "pretrain_gpt",
@@ -18,7 +19,7 @@ REQUIRED_MODULES = {
 NEW_NAMESPACE = ["unshare", "--mount", "--propagation=private"]
 
 
-@pytest.fixture(params=REQUIRED_MODULES)
+@pytest.fixture(params=[name for name in REQUIRED_MODULES if name != "deepspeed_async"])
 def run_case(request, tmp_path):
     if not find_spec(module_name := REQUIRED_MODULES[request.param]):
         pytest.skip(f"{module_name} is not installed. See CONTRIBUTING.md")
@@ -46,3 +47,29 @@ def test_confirmed_model_survives_a_disk_fault(run_case, tmp_path, case):
     if subprocess.run(script, shell=True, cwd=tmp_path, check=False).returncode:
         pytest.skip("needs root, unshare, mkfs.ext4 and a loop device")
     run_case(case, prefix=NEW_NAMESPACE)
+
+
+@pytest.mark.parametrize(
+    "run_case", ["huggingface", "lightning", "megatron", "torchtitan"], indirect=True
+)
+@pytest.mark.parametrize("case", ["older_model", "interrupted_replacement"])
+def test_restart_after_a_launch_that_went_back(run_case, case):
+    run_case(case)
+
+
+@pytest.mark.parametrize("run_case", ["deepspeed_async"], indirect=True)
+def test_asynchronous_deepspeed_save_is_complete(run_case):
+    run_case("kill_after_save")
+
+
+@pytest.mark.parametrize("run_case", ["torchtitan"], indirect=True)
+@pytest.mark.parametrize("case", ["excluded_state", "end_of_data"])
+def test_torchtitan_settings(run_case, case):
+    run_case(case)
+
+
+@pytest.mark.parametrize("run_case", ["torchtitan", "torchtitan_async"], indirect=True)
+def test_superseded_upload_mixes_no_shards(run_case, bucket, monkeypatch):
+    pytest.importorskip("s3fs")
+    monkeypatch.setenv("FSSPEC_S3_ENDPOINT_URL", bucket.endpoint)
+    run_case("superseded_upload", f"{bucket.url}/model")

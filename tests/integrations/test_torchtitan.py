@@ -41,25 +41,35 @@ def tokenize_row(row):
     return encode_text(row["text"])
 
 
-def read_microbatches(config):
-    loader = config.build(
+def build_data_loader(config):
+    return config.build(
         dp_world_size=1,
         dp_rank=0,
         tokenizer=SimpleNamespace(encode=encode_text),
         max_context_length=SEQUENCE_LENGTH,
         num_tokens_per_microbatch=2 * SEQUENCE_LENGTH,
     )
-    with closing(loader):
+
+
+def read_microbatches(config):
+    with closing(build_data_loader(config)) as loader:
         return list(loader)
 
 
-def read_adapter(directory, transform=tokenize_row, split_documents=False, **settings):
+def read_adapter(
+    directory,
+    transform=tokenize_row,
+    split_documents=False,
+    global_batch_size=8,
+    sequence_length=SEQUENCE_LENGTH,
+    **settings,
+):
     create_loader = partial(
         Loader,
         create_corpus(directory, ROW_COUNT, create_row=create_row),
-        global_batch_size=8,
+        global_batch_size=global_batch_size,
         transform=transform,
-        packing=PackingOptions(SEQUENCE_LENGTH, None, split_documents=split_documents),
+        packing=PackingOptions(sequence_length, None, split_documents=split_documents),
     )
     return read_microbatches(TorchtitanLoader.Config(create_loader=create_loader, **settings))
 
@@ -125,3 +135,50 @@ def test_loss_mask_selects_the_targets(tmp_path):
     expected = Counter(target for target in count_targets(read_grain(tmp_path)) if target[1] >= 2)
     assert count_targets(microbatches) == expected
     assert not any(batch.model_kwargs for batch in microbatches)
+
+
+def test_padding_has_the_fields_of_the_transform(tmp_path):
+    def add_weights(row):
+        tokens = tokenize_row(row)[:2]
+        return {"input_ids": tokens, "weights": [0.5] * len(tokens)}
+
+    microbatches = read_adapter(tmp_path, add_weights, global_batch_size=12)
+    assert microbatches[-1].padding_mask.all()
+    for batch in microbatches:
+        assert batch.model_kwargs["weights"].tolist() == (~batch.padding_mask * 0.5).tolist()
+
+
+def test_configuration_accepts_the_argument_of_the_validator(tmp_path):
+    assert count_targets(read_adapter(tmp_path, repeat=True)) == count_targets(read_grain(tmp_path))
+
+
+def test_padding_of_short_sequences_fits_the_attention_segments(tmp_path):
+    microbatches = read_adapter(
+        tmp_path, lambda row: tokenize_row(row)[:3], sequence_length=4, max_num_documents=16
+    )
+    expected = Counter(target for target in count_targets(read_grain(tmp_path)) if target[1] < 2)
+    assert count_targets(microbatches, max_num_documents=16) == expected
+
+
+def test_arguments_are_checked_only_against_the_loaded_state(tmp_path):
+    def build_loader(global_batch_size):
+        arguments = {"global_batch_size": global_batch_size, "split_count": 2}
+        return closing(
+            build_data_loader(
+                TorchtitanLoader.Config(create_loader=partial(create_loader, **arguments))
+            )
+        )
+
+    create_loader = partial(
+        Loader,
+        create_corpus(tmp_path, ROW_COUNT, create_row=create_row),
+        transform=tokenize_row,
+        packing=PackingOptions(SEQUENCE_LENGTH, None),
+        checkpoint_location=tmp_path / "checkpoints",
+    )
+    with build_loader(2) as loader:
+        steps = [(next(loader).input.tolist(), loader.state_dict()) for _ in range(4)]
+    with build_loader({0: 2, 2: 4}) as loader:
+        assert loader.state_dict().keys() == steps[0][1].keys()  # PyTorch's load calls it first.
+        loader.load_state_dict(steps[0][1])
+        assert next(loader).input.tolist() == steps[1][0]

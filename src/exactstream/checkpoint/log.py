@@ -167,7 +167,7 @@ def _list_dependent_objects(store: Store) -> list[str]:
     directories = [
         names.FILE_TABLE_DIRECTORY,
         names.SETTINGS_DIRECTORY,
-        names.STATUS_DIRECTORY,
+        *names.RUN_DIRECTORIES,
         names.SKIP_DIRECTORY,
         names.SKIPPED_ROW_DIRECTORY,
         names.ROW_CACHE_DIRECTORY,
@@ -181,7 +181,7 @@ def _list_dependent_objects(store: Store) -> list[str]:
 
 def _requires_later_record(name: str, last_number: int) -> bool:
     """Return whether the object shows that a log without a hint should not end at `last_number`."""
-    if name.startswith(f"{names.STATUS_DIRECTORY}/"):
+    if name.partition("/")[0] in names.RUN_DIRECTORIES:
         return int(name.rpartition("/")[2]) > last_number
     if name.startswith(f"{names.ROW_CACHE_DIRECTORY}/"):
         return last_number == 0

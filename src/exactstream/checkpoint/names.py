@@ -13,6 +13,11 @@ EXCLUSION_DIRECTORY = "exclusions"
 SKIP_DIRECTORY = "skips"
 SKIPPED_ROW_DIRECTORY = "skipped-rows"
 STATUS_DIRECTORY = "status"
+SAVED_MODEL_DIRECTORY = "saved-models"
+RUN_DIRECTORIES = (
+    STATUS_DIRECTORY,
+    SAVED_MODEL_DIRECTORY,
+)  # Their objects are named by run number.
 # Holds the number of some record. It saves a listing, and reveals a deleted end of the log.
 HINT_NAME = "log-hint"
 
@@ -49,5 +54,5 @@ def is_own_name(name: str) -> bool:
         return re.fullmatch(rf"{directory}/(heads|rows)/[0-9]+-[0-9a-f-]+", name) is not None
     if directory in (MANIFEST_DIRECTORY, BAD_ROW_DIRECTORY, SETTINGS_DIRECTORY):
         return parse_record_number(name) is not None
-    pattern = "[0-9]{12}" if name.startswith(f"{STATUS_DIRECTORY}/") else "[0-9a-f]{16,}"
+    pattern = "[0-9]{12}" if directory in RUN_DIRECTORIES else "[0-9a-f]{16,}"
     return re.fullmatch(pattern, name.partition("/")[2]) is not None

@@ -12,7 +12,7 @@ import torch
 from transformers import GenerationMixin, Trainer
 from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_jit_checkpoint import JITCheckpointCallback
-from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, SaveStrategy
+from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, IntervalStrategy, SaveStrategy
 
 from exactstream.batch import Batch
 from exactstream.errors import ConfigurationError
@@ -23,6 +23,7 @@ from exactstream.integrations.huggingface_checkpoints import (
     find_last_checkpoint,
     list_surplus_names,
     list_trainer_checkpoints,
+    list_zero_types,
 )
 from exactstream.integrations.model_directory import ModelDirectory
 from exactstream.integrations.trainer_state import (
@@ -150,6 +151,8 @@ class LoaderTrainer(Trainer):
             self._loader = self.current_batch = self._applied_batch = None
             directory = self._select_checkpoint(resume_from_checkpoint)
             self._saved_directory = Path(directory).resolve() if directory else None
+            if self.is_deepspeed_enabled:
+                self._cleanup.enter_context(torch.serialization.safe_globals(list_zero_types()))
             return super().train(directory, *args, **kwargs)
 
     def get_train_dataloader(self) -> Any:
@@ -189,7 +192,8 @@ class LoaderTrainer(Trainer):
         if self._needs_boundary_check and "cu_seq_lens_q" in first_inputs:
             check_document_boundaries(model, first_inputs["input_ids"].shape, self._prepare_inputs)
             self._needs_boundary_check = False
-        always_synchronizes = self.is_deepspeed_enabled or self.is_fsdp_enabled
+        is_static = getattr(model, "static_graph", False)  # DDP then fails in a first `no_sync`.
+        always_synchronizes = self.is_deepspeed_enabled or self.is_fsdp_enabled or is_static
         losses = []
         for index, (microbatch, weight) in enumerate(inputs.microbatches, start=1):
             is_last = index == len(inputs.microbatches)
@@ -205,6 +209,11 @@ class LoaderTrainer(Trainer):
                 self._loss_weight = None
         return torch.stack(losses).sum()
 
+    def _is_loss_normalized(self) -> bool | None:
+        """Return whether the user's own loss is normalized over a whole step. None is unknown."""
+        is_declared: bool | None = getattr(self, "loss_is_scaled_for_ga", None)
+        return True if is_declared is None and self.compute_loss_func else is_declared
+
     def _weigh_microbatch(
         self, inputs: Any, row_weight: float, step_label_count: Any
     ) -> tuple[float, Any]:
@@ -213,7 +222,7 @@ class LoaderTrainer(Trainer):
         Many models accept that count but ignore it, in all or a part of their loss. Given the
         microbatch's own count, every model returns a mean over the microbatch.
         """
-        if is_normalized := getattr(self, "loss_is_scaled_for_ga", None):
+        if is_normalized := self._is_loss_normalized():
             return float(row_weight > 0), step_label_count
         if step_label_count is None:
             return row_weight, None
@@ -377,7 +386,12 @@ class LoaderTrainer(Trainer):
         return None if is_finished else next(self._get_loader(), None)
 
     def _stop_training(self) -> None:
+        """End as `Trainer` does at `max_steps`, with an evaluation and a save."""
         self.control.should_training_stop = True
+        if self.current_batch and self.args.eval_strategy == IntervalStrategy.STEPS:
+            step = self.state.global_step
+            is_evaluated = step % self.state.eval_steps == 0
+            self.control.should_evaluate = not is_evaluated and step >= self.args.eval_delay
         saved_step = self._stored_states.get(STATE_KEY, {}).get("global_step")
         if self.args.save_strategy == SaveStrategy.STEPS and saved_step != self.state.global_step:
             self.control.should_save = True
@@ -394,7 +408,7 @@ class LoaderTrainer(Trainer):
         if self._loss_weight is None:  # In evaluation, where the result can be a tuple.
             return compute_loss(*args, **kwargs)
         # With this setting, `Trainer` multiplies by the process count, which the weight includes.
-        is_normalized = bool(getattr(self, "loss_is_scaled_for_ga", None))
+        is_normalized = bool(self._is_loss_normalized())
         with override_attribute(self.args, "average_tokens_across_devices", is_normalized):
             loss = compute_loss(*args, **kwargs)
         return (loss if self._loss_weight else loss.nan_to_num()) * self._loss_weight

@@ -19,7 +19,7 @@ _MAX_DEPENDENCE_RATIO = 0.1
 def check_document_boundaries(
     model: torch.nn.Module, shape: torch.Size, prepare_inputs: Callable[[Any], Any]
 ) -> None:
-    """Raise `ConfigurationError` if the logits of a document depend on the document before it.
+    """Raise `ConfigurationError` if the outputs for a document depend on the document before it.
 
     Every process calls this before the first step. It runs four forward passes without gradients,
     on synthetic `input_ids` of `shape`.
@@ -27,16 +27,26 @@ def check_document_boundaries(
     if not (length := min(_MAX_DOCUMENT_LENGTH, shape[1] // 2)):
         return
 
-    def compute_logits(first_token_id: int, boundaries: list[int]) -> Any:
+    def compute_outputs(first_token_id: int, boundaries: list[int]) -> dict[str, Any]:
         token_ids, zeros = 10 + np.arange(shape[1], dtype=np.int32) % 7, [0] * len(boundaries[1:])
         token_ids[:length] = first_token_id
         sequences = [PackedSequence(token_ids, boundaries, zeros, zeros, 0)] * shape[0]
-        outputs = model(**prepare_inputs(PackedCollator(shift_labels=False)(sequences)))
-        return outputs["logits"][0, length : 2 * length].to(torch.float32, copy=True)
+        inputs = prepare_inputs(PackedCollator(shift_labels=False)(sequences))
+        outputs = model(**inputs, output_hidden_states=True)
+        tensors = {"logits": outputs["logits"]}
+        # In a new hybrid model, the attention layers hide a recurrent layer's effect on the logits.
+        for state in (outputs.get("hidden_states") or ())[1:2]:
+            if state.shape[:2] == shape:
+                tensors["first layer's output"] = state
+        return {
+            name: tensor[0, length : 2 * length].to(torch.float32, copy=True)
+            for name, tensor in tensors.items()
+        }
 
-    def measure_dependence(*boundaries: int) -> float:
-        """Return how much the logits after `length` change with the tokens before it."""
-        return float((compute_logits(8, [*boundaries]) - compute_logits(9, [*boundaries])).norm())
+    def measure_dependence(*boundaries: int) -> dict[str, float]:
+        """Return how much each output after `length` changes with the tokens before it."""
+        first, second = compute_outputs(8, [*boundaries]), compute_outputs(9, [*boundaries])
+        return {name: float((first[name] - second[name]).norm()) for name in first}
 
     training_modes = {module: module.training for module in model.modules()}
     model.eval()
@@ -44,9 +54,11 @@ def check_document_boundaries(
         separate, joined = measure_dependence(0, length, shape[1]), measure_dependence(0, shape[1])
     for module, is_training in training_modes.items():
         module.training = is_training
-    if separate > _MAX_DEPENDENCE_RATIO * joined:
-        raise ConfigurationError(
-            "the model ignores the boundaries of packed documents: replacing a document changes "
-            f"the logits of the next by {separate:.3g} with a boundary, and by {joined:.3g} "
-            "without one. Train without packing, or pass allow_cross_document_attention=True"
-        )
+    for name, change in separate.items():
+        if change > _MAX_DEPENDENCE_RATIO * joined[name]:
+            raise ConfigurationError(
+                "the model ignores the boundaries of packed documents: replacing a document "
+                f"changes the {name} of the next by {change:.3g} with a boundary, and by "
+                f"{joined[name]:.3g} without one. Train without packing, or pass "
+                "allow_cross_document_attention=True"
+            )

@@ -4,11 +4,13 @@ import json
 import os
 from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
+from pkgutil import resolve_name
+from typing import Any, NamedTuple
 
 from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, sort_checkpoints
 
+from exactstream.integrations.model_directory import restore_replaced_models
 from exactstream.integrations.model_files import list_directory
 from exactstream.integrations.trainer_state import SavedState
 
@@ -23,6 +25,7 @@ class TrainerCheckpoint(NamedTuple):
 
 def list_trainer_checkpoints(output_directory: str | os.PathLike[str]) -> list[TrainerCheckpoint]:
     """Return the complete checkpoints, by increasing step."""
+    restore_replaced_models(output_directory)
     checkpoints = []
     for path in list_directory(Path(output_directory)):
         if not path.name.startswith(f"{PREFIX_CHECKPOINT_DIR}-"):
@@ -42,6 +45,17 @@ def find_last_checkpoint(output_directory: str | os.PathLike[str]) -> str | None
     """
     checkpoints = list_trainer_checkpoints(output_directory)
     return checkpoints[-1].directory if checkpoints else None
+
+
+def list_zero_types() -> list[Any]:
+    """Return the classes in ZeRO's files. Its asynchronous engine loads with `weights_only`."""
+    names = (
+        "runtime.fp16.loss_scaler:LossScaler",
+        "runtime.fp16.loss_scaler:DynamicLossScaler",
+        "runtime.zero.config:ZeroStageEnum",
+        "utils.tensor_fragment:fragment_address",
+    )
+    return [resolve_name(f"deepspeed.{name}") for name in names]
 
 
 def list_surplus_names(saved: Path, limit: int | None, best_directory: str | None) -> list[str]:

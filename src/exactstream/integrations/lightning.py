@@ -4,7 +4,7 @@ import signal
 import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, cast
@@ -41,6 +41,11 @@ _UNOBSERVED_BATCH_MESSAGE = (
     "record it. Pass the data module to Trainer.fit, call super() in an override of that method, "
     "and let training_step take `batch` instead of `dataloader_iter`"
 )
+_OUTDATED_STATE_MESSAGE = (
+    "an exception ended Trainer.fit and closed the loader, so no loader state matches the model in "
+    "memory. Resume from the previous checkpoint. To save at an exception or SIGTERM, use "
+    "ModelCheckpoint(save_on_exception=True)"
+)
 
 
 @dataclass(frozen=True)
@@ -63,6 +68,8 @@ class _TrainingProgress:
         self._applied_global_step = trainer.global_step
         self._batch_progress = trainer.fit_loop.epoch_loop.batch_progress
         self._applied_batch_count = self._batch_progress.total.ready
+        self._has_stepped = False  # Since `_applied`, also if `global_step` does not count it.
+        self._saved: Batch | None = None
         self._updating_global_step: int | None = None  # When an optimizer last changed weights.
         self._state = self._create_state(loader.state_dict())
         self._requeue_job = _defer_requeue_signal(loader, trainer)
@@ -71,7 +78,7 @@ class _TrainingProgress:
         # Lightning discards the batch that it read ahead whenever it starts an epoch.
         discarded = deque(self._unstarted)
         if not (batch := discarded.popleft() if discarded else self._fetch_batch()):
-            self._trainer.should_stop = True
+            self._stop_training()
         while batch:
             yield batch
             if batch.is_last_in_epoch:
@@ -90,18 +97,27 @@ class _TrainingProgress:
             # With `limit_train_batches`, Lightning would discard the gradients accumulated so far.
             self._batch_progress.is_last_batch = True
             if not self._fetch_batch():
-                self._trainer.should_stop = True
+                self._stop_training()
 
     def save_state(self) -> SavedState:
-        self._check_optimizer_steps()
-        self._update_applied_batch()
-        if self._applied_global_step != self._state["global_step"]:
+        if self.has_unsaved_steps():
             if self._applied is None:
                 raise ConfigurationError(_UNOBSERVED_BATCH_MESSAGE)
             self._state = self._create_state(self._loader.state_dict(after_batch=self._applied))
+            self._saved = self._applied
         return self._state
 
-    def observe_optimizer_step(self, optimizer: object, args: Any, kwargs: Any) -> Any:
+    def has_unsaved_steps(self) -> bool:
+        """Raises `CheckpointError` if the weights may include only a part of a step."""
+        self._check_optimizer_steps()
+        self._update_applied_batch()
+        is_counted = self._applied_global_step != self._state["global_step"]
+        return is_counted or self._applied is not self._saved
+
+    def finish_optimizer_step(self, *_: object) -> None:
+        self._has_stepped = True
+
+    def start_optimizer_step(self, optimizer: object, args: Any, kwargs: Any) -> Any:
         """Note when the weights start to change, which is after the step's closure."""
         if (closure := kwargs.get("closure")) is None:
             self._updating_global_step = self._trainer.global_step
@@ -138,6 +154,11 @@ class _TrainingProgress:
                 "rows. Resume from the previous checkpoint"
             )
 
+    def _stop_training(self) -> None:
+        loop = self._trainer.fit_loop
+        # Below these limits, Lightning would ignore the request and run empty epochs.
+        self._trainer.should_stop, loop.min_epochs, loop.epoch_loop.min_steps = True, 0, None
+
     def _fetch_batch(self) -> Batch | None:
         if len(self._unstarted) >= _MAX_UNSTARTED_BATCH_COUNT:
             raise ConfigurationError(_UNOBSERVED_BATCH_MESSAGE)
@@ -147,8 +168,9 @@ class _TrainingProgress:
 
     def _update_applied_batch(self) -> None:
         """Accumulated gradients are in no checkpoint, so only an optimizer step applies a batch."""
-        if self._trainer.global_step != self._applied_global_step:
+        if self._has_stepped or self._trainer.global_step != self._applied_global_step:
             self._applied, self._applied_global_step = self._started, self._trainer.global_step
+            self._applied_batch_count, self._has_stepped = self._batch_progress.total.ready, False
 
 
 class LoaderDataModule(LightningDataModule):
@@ -172,6 +194,8 @@ class LoaderDataModule(LightningDataModule):
         trainer.fit(module, datamodule=LoaderDataModule(create_loader), ckpt_path="last")
     """
 
+    _trainer: Trainer
+
     def __init__(
         self,
         create_loader: Callable[[], Loader],
@@ -181,6 +205,7 @@ class LoaderDataModule(LightningDataModule):
         self._create_loader = create_loader
         self._create_validation_loader = create_validation_loader
         self._state: SavedState | None = None
+        self._is_state_outdated = False  # Whether `fit` raised after further optimizer steps.
         self._progress: _TrainingProgress | None = None
         self._training_cleanup = ExitStack()
         self._validation_cleanup = ExitStack()
@@ -192,9 +217,11 @@ class LoaderDataModule(LightningDataModule):
 
     @trainer.setter
     def trainer(self, trainer: Trainer) -> None:
-        self._trainer = trainer
         if trainer and trainer.state.fn == TrainerFn.FITTING:
             self._request = ResumeRequest(trainer)
+            if not (trainer is self._trainer or trainer.global_step):
+                self._state, self._is_state_outdated = None, False
+        self._trainer = trainer
 
     def train_dataloader(self) -> Iterable[Batch]:
         """Return the training batches. Raises `ConfigurationError` without a trainer."""
@@ -225,9 +252,11 @@ class LoaderDataModule(LightningDataModule):
                 self._state = self._progress.save_state()
             except CheckpointError as error:
                 if self.trainer.interrupted:  # Lightning then skips `on_exception`.
-                    self._close_loaders(error)
+                    self.on_exception(error)
                 raise
-        elif self.trainer and self.trainer.training and not self.trainer.global_step:
+        elif self._is_state_outdated:
+            raise CheckpointError(_OUTDATED_STATE_MESSAGE)
+        elif self._state is None and self.trainer and self.trainer.training:
             # Lightning restores no empty state, and its tuners restore this one after their steps.
             return dict(SavedState(global_step=0, loader=create_state_dict(None)))
         return dict(self._state or {})
@@ -235,15 +264,20 @@ class LoaderDataModule(LightningDataModule):
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         """Make the next loader resume from `state_dict`. Lightning calls this for `ckpt_path`."""
         self._close_loaders(None)
-        self._state = cast(SavedState, state_dict)
+        self._state, self._is_state_outdated = cast(SavedState, state_dict), False
 
     def teardown(self, stage: str) -> None:
         """Save the loader's state and close it. Lightning calls this at the end of `stage`."""
-        self.state_dict()  # For a `Trainer.save_checkpoint` or another `fit` after this one.
+        if self._progress:
+            self.state_dict()  # For a `Trainer.save_checkpoint` or another `fit` after this one.
         self._close_loaders(None)
 
     def on_exception(self, exception: BaseException) -> None:
         """Close the loaders with `exception`, so that the other ranks do not wait for this one."""
+        if self._progress:
+            self._is_state_outdated = True
+            with suppress(CheckpointError):
+                self._is_state_outdated = self._progress.has_unsaved_steps()
         self._close_loaders(exception)
 
     def _iterate_training_epoch(self) -> Iterator[Batch]:
@@ -255,8 +289,11 @@ class LoaderDataModule(LightningDataModule):
             self._progress = _TrainingProgress(loader, self.trainer)
             for optimizer in self.trainer.optimizers:
                 if hasattr(optimizer, "_optimizer_step_pre_hooks"):  # Some wrappers have no hooks.
-                    hook = optimizer.register_step_pre_hook(self._progress.observe_optimizer_step)
-                    self._training_cleanup.callback(hook.remove)
+                    for hook in (
+                        optimizer.register_step_pre_hook(self._progress.start_optimizer_step),
+                        optimizer.register_step_post_hook(self._progress.finish_optimizer_step),
+                    ):
+                        self._training_cleanup.callback(hook.remove)
         return self._progress.iterate_epoch()
 
     def _open_training_loader(self) -> Loader:
@@ -276,6 +313,8 @@ class LoaderDataModule(LightningDataModule):
 
     def _resume_loader(self, loader: Loader) -> None:
         trainer = self.trainer
+        if self._is_state_outdated:
+            raise CheckpointError(_OUTDATED_STATE_MESSAGE)
         state = get_loader_state(self._state, trainer.global_step)
         # Without a file, a second `fit` continues the model in memory.
         is_explicit = self._request.is_explicit or not trainer.ckpt_path

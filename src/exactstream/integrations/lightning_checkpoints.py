@@ -17,7 +17,7 @@ from lightning.pytorch.plugins import AsyncCheckpointIO, TorchCheckpointIO
 
 from exactstream.errors import CheckpointError, redact_secrets
 from exactstream.integrations.attributes import override_attribute
-from exactstream.integrations.model_directory import ModelDirectory
+from exactstream.integrations.model_directory import ModelDirectory, restore_replaced_models
 from exactstream.integrations.model_files import sync_entry, sync_tree
 from exactstream.integrations.saved_models import check_fence
 from exactstream.integrations.trainer_state import get_checkpoint_store, mark_model_saved
@@ -42,6 +42,11 @@ class ResumeRequest:
         def observe_selection(function: Any, path: Any, **kwargs: Any) -> Any:
             self.is_explicit = connector._user_managed or path not in (None, "last", "hpc")
             self.asks_for_last = path == "last"
+            directories = _list_directories(trainer) if self.asks_for_last else []
+            for directory in filter(None, map(_get_local_path, directories)):
+                restore_replaced_models(directory)
+            if path and self.is_explicit and (local_path := _get_local_path(path)):
+                restore_replaced_models(local_path.parent)
             remote_path = self.asks_for_last and _find_remote_last_file(trainer)
             return select_path(function, remote_path or path, **kwargs)
 
@@ -70,8 +75,8 @@ class CheckpointWriter:
         self._plugin = plugin.checkpoint_io if self._async_plugin else plugin
         # Another plugin may write elsewhere, or store the path.
         self._is_standard = type(self._plugin).save_checkpoint is TorchCheckpointIO.save_checkpoint
-        for directory in filter(_is_local_file_protocol, _list_directories(trainer)):
-            self._open_directory(Path(url_to_fs(directory)[1]))
+        for directory in filter(None, map(_get_local_path, _list_directories(trainer))):
+            self._open_directory(directory)
 
     @contextmanager
     def intercept_calls(self) -> Iterator[None]:
@@ -205,8 +210,8 @@ def _find_remote_last_file(trainer: Trainer) -> str | None:
     paths = [
         path
         for callback in _list_callbacks(trainer)
-        if callback.dirpath and not _is_local_file_protocol(callback.dirpath)
-        for path in _list_files(str(callback.dirpath))
+        if not _is_local_file_protocol(directory := _get_directory(trainer, callback))
+        for path in _list_files(directory)
         if re.match(callback.CHECKPOINT_NAME_LAST, path.rpartition("/")[2])
     ]
     return max(paths, key=lambda path: url_to_fs(path)[0].modified(path), default=None)
@@ -218,7 +223,12 @@ def _list_callbacks(trainer: Trainer) -> list[ModelCheckpoint]:
 
 
 def _list_directories(trainer: Trainer) -> list[str]:
-    return sorted({str(c.dirpath) for c in _list_callbacks(trainer) if c.dirpath})
+    return sorted({_get_directory(trainer, callback) for callback in _list_callbacks(trainer)})
+
+
+def _get_directory(trainer: Trainer, callback: Any) -> str:
+    """The default of `dirpath` is set only after a checkpoint has been selected."""
+    return str(callback._ModelCheckpoint__resolve_ckpt_dir(trainer))
 
 
 def _list_files(directory: str) -> list[str]:

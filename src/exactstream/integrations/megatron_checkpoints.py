@@ -15,7 +15,7 @@ from megatron.training.global_vars import get_args, get_run_config, get_train_st
 from exactstream.checkpoint.names import parse_record_number
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.attributes import override_attribute
-from exactstream.integrations.model_directory import ModelDirectory
+from exactstream.integrations.model_directory import ModelDirectory, restore_replaced_models
 from exactstream.integrations.model_files import list_directory, sync_entry, sync_tree
 from exactstream.integrations.trainer_state import mark_model_saved, run_in_first_process
 from exactstream.loader import Loader
@@ -35,7 +35,7 @@ class MegatronCheckpoints:
 
     def __init__(self) -> None:
         self.is_intercepting = False
-        self._loaded_state: State | None = None
+        self._loaded_states: dict[int | None, State] = {}  # By iteration. One may be a teacher's.
         self._state_directory = Path()
         self._loader: Loader | None = None  # Only in process 0.
         self._save_state: Callable[[], State | None] | None = None
@@ -65,10 +65,9 @@ class MegatronCheckpoints:
         self._state_directory = _configure_state_directories(config)
         if not iteration:
             return None
-        if self._loaded_state and config.checkpoint.override_ckpt_iteration is None:
-            return dict(self._loaded_state)
-        if state := _find_state(self._state_directory, iteration):
-            return state
+        state = self._loaded_states.get(iteration)
+        if state := state or _find_state(self._state_directory, iteration):
+            return dict(state)
         raise ConfigurationError(
             f"Megatron resumes at iteration {iteration}, but {self._state_directory}/"
             f"{_get_name(iteration)}/*/{_STATE_FILE_NAME} does not exist. To start the data at "
@@ -85,10 +84,7 @@ class MegatronCheckpoints:
     def _take_over_models(self, loader: Loader | None, state: State | None) -> None:
         assert loader
         self._loader, settings = loader, get_run_config().checkpoint
-        paths = {True: settings.save} if settings.save else {}
-        if paths and settings.non_persistent_ckpt_type == "global":
-            default_path = Path(settings.save, checkpointing._NON_PERSISTENT_CKPT_SUBDIR)
-            paths[False] = settings.non_persistent_global_ckpt_dir or default_path
+        paths = _list_model_directories(settings.save)
         self._directories = {key: ModelDirectory(path, loader) for key, path in paths.items()}
         for directory in self._directories.values():
             directory.fence_earlier_runs()
@@ -101,9 +97,12 @@ class MegatronCheckpoints:
             # The loaded model is non-persistent, so a restart can fall back to the other.
             loader.mark_state_saved(min(state, fallback_state, key=lambda entry: entry["step"]))
 
-    def _observe_load(self, load: Any, *args: Any, **kwargs: Any) -> Any:
-        result = load(*args, **kwargs)
-        self._loaded_state = getattr((result[0] or {}).get("args"), _STATE_ARGUMENT, None)
+    def _observe_load(self, load: Any, load_dir: str | None, *args: Any, **kwargs: Any) -> Any:
+        for directory in _list_model_directories(load_dir).values():
+            restore_replaced_models(directory)
+        result = load(load_dir, *args, **kwargs)
+        if state := getattr((result[0] or {}).get("args"), _STATE_ARGUMENT, None):
+            self._loaded_states[result[0].get("iteration")] = state
         return result
 
     def _save_model(self, save: Any, iteration: int, *args: Any, **kwargs: Any) -> None:
@@ -164,6 +163,15 @@ class MegatronCheckpoints:
         if expired_names:
             trash_directory = directory.move_to_trash(expired_names)
             threading.Thread(target=shutil.rmtree, args=(trash_directory, True)).start()
+
+
+def _list_model_directories(root: str | None) -> dict[bool, Path]:
+    """Return the directories of `--save` or `--load`, by whether their models are persistent."""
+    settings, paths = get_run_config().checkpoint, {True: Path(root)} if root else {}
+    if root and settings.non_persistent_ckpt_type == "global":
+        default_path = Path(root, checkpointing._NON_PERSISTENT_CKPT_SUBDIR)
+        paths[False] = Path(settings.non_persistent_global_ckpt_dir or default_path)
+    return paths
 
 
 def _is_previous_expired(directory: Path, previous: int, iteration: int, interval: int) -> bool:

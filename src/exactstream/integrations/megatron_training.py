@@ -130,11 +130,11 @@ class DatasetProvider(ExitStack[bool | None]):
 
     def _align_skipped_iterations(self, iterator: MicrobatchIterator) -> None:
         """For `--iterations-to-skip`, a middle pipeline stage reads a step without earlier ones."""
-        skip_step, first_iteration = training.dummy_train_step, get_train_state().iteration
+        skip_step = training.dummy_train_step
 
         def skip_current_step(*args: Any, **kwargs: Any) -> None:
             distributed.barrier()  # No pipeline keeps the sender from running ahead.
-            iterator.step_count = get_train_state().iteration - first_iteration
+            iterator.step_count = run_in_first_process(lambda: iterator.step_count)
             skip_step(*args, **kwargs)
 
         self.enter_context(override_attribute(training, "dummy_train_step", skip_current_step))

@@ -27,6 +27,8 @@ from exactstream.integrations.trainer_state import get_checkpoint_store
 from exactstream.loader import Loader
 from exactstream.storage import open_store
 
+_STAGING_PREFIX = ".exactstream-staging-"
+_REPLACED_NAME = ".replaced"  # In a staging directory, it holds what the staged entries replace.
 # FUSE clients of object stores report with these that they cannot rename a directory.
 _UNSUPPORTED_ERROR_NUMBERS = (errno.EXDEV, errno.ENOSYS, errno.ENOTSUP)
 
@@ -38,7 +40,7 @@ class ModelDirectory:
         self.path = Path(path).absolute()
         self._checkpoint_store = get_checkpoint_store(loader)
         self._run_number = loader.run_number
-        self._prefix = f".exactstream-staging-{get_job_tag(self._checkpoint_store)}-"
+        self._prefix = f"{_STAGING_PREFIX}{get_job_tag(self._checkpoint_store)}-"
         self._store = open_store(self.path, loader._resources.options.storage)
         check_mounted(self._store)  # The first request determines the expected mount.
 
@@ -51,6 +53,7 @@ class ModelDirectory:
                 unused_path = self._get_unique_path()
                 with suppress(FileNotFoundError):
                     _move_path(path, unused_path)
+                    _restore_entries(unused_path)
                     shutil.rmtree(unused_path, ignore_errors=True)
 
     def get_staging_directory(self, state: Mapping[str, Any]) -> Path:
@@ -72,7 +75,8 @@ class ModelDirectory:
             for name in names:
                 source, target = staging_directory / name, self.path / name
                 if os.path.lexists(target) and (source.is_dir() or target.is_dir()):
-                    _move_path(target, staging_directory / f"replaced-{name}")
+                    (staging_directory / _REPLACED_NAME).mkdir(exist_ok=True)
+                    _move_path(target, staging_directory / _REPLACED_NAME / name)
                 _move_path(source, target)
                 sync_entry(target)
         except FileNotFoundError as error:
@@ -114,6 +118,21 @@ class ModelDirectory:
     def _check_writable(self) -> None:
         check_mounted(self._store)
         check_fence(self._checkpoint_store, self._run_number)
+
+
+def restore_replaced_models(directory: str | os.PathLike[str]) -> None:
+    """Undo a replacement that ended between its two renames. Call this before selecting a model."""
+    for path in list_directory(Path(directory)):
+        if path.name.startswith(_STAGING_PREFIX):
+            _restore_entries(path)
+
+
+def _restore_entries(staging_directory: Path) -> None:
+    for path in list_directory(staging_directory / _REPLACED_NAME):
+        if not os.path.lexists(target := staging_directory.parent / path.name):
+            with suppress(FileNotFoundError):  # Another process has restored it.
+                _move_path(path, target)
+            sync_entry(target)
 
 
 def _move_path(source: Path, target: Path) -> None:

@@ -118,8 +118,7 @@ class ModelLocation:
                 and name not in retained_names
                 and time.monotonic() < deadline
             ):
-                objects = self._model_store.list_objects(name)
-                self._model_store.delete_objects(info.name for info in objects)
+                self._model_store.delete_directory(name)
 
     def _list_writer_ids(self) -> set[str]:
         objects = self._store.list_objects(_WRITER_DIRECTORY)

@@ -9,18 +9,17 @@ from msgspec import Struct
 from exactstream.checkpoint.encoding import encode_object, read_object
 from exactstream.checkpoint.history import read_entry
 from exactstream.checkpoint.log import iterate_takeovers, read_last_record
+from exactstream.checkpoint.names import SAVED_MODEL_DIRECTORY, is_own_name
 from exactstream.checkpoint.records import (
     SAVED_MODEL_STEP_KEY,
     CheckpointEntry,
     LogRecord,
     RollbackRecord,
-    StartRecord,
+    TakeoverRecord,
     is_state_dict_metadata,
 )
 from exactstream.errors import CheckpointError, DamagedCheckpointError, RunSupersededError
 from exactstream.storage import Store
-
-_DIRECTORY = "saved-models"
 
 
 class _ModelRecord(Struct, frozen=True):
@@ -44,7 +43,7 @@ class SavedModel(Struct, frozen=True):
 def check_fence(store: Store, run_number: int) -> None:
     """Raise `RunSupersededError` if a run or a rollback has followed the start of `run_number`."""
     for record in iterate_takeovers(store, read_last_record(store), run_number):
-        if isinstance(record, StartRecord | RollbackRecord):
+        if isinstance(record, TakeoverRecord):
             raise RunSupersededError(
                 f"this run was superseded by record {record.number} of {store.location}, and "
                 "must not write or delete a model checkpoint"
@@ -65,23 +64,24 @@ def find_saved_model(store: Store, last: LogRecord) -> SavedModel | None:
 
 
 def _get_name(run_number: int) -> str:
-    return f"{_DIRECTORY}/{run_number:012d}"
+    return f"{SAVED_MODEL_DIRECTORY}/{run_number:012d}"
 
 
 def _read_newest_record(store: Store, last: LogRecord) -> tuple[int, SavedModel | None]:
-    names = (info.name.removeprefix(f"{_DIRECTORY}/") for info in store.list_objects(_DIRECTORY))
-    for run_number in sorted(map(int, filter(str.isdecimal, names)), reverse=True):
-        record = read_object(store, _get_name(run_number), _ModelRecord)
+    """Return the number of the run that wrote it. That of the first log record stands for none."""
+    names = filter(is_own_name, (info.name for info in store.list_objects(SAVED_MODEL_DIRECTORY)))
+    for name in sorted(names, reverse=True):
+        if (run_number := int(name.rpartition("/")[2])) > last.number:
+            continue  # It was copied later than the log.
+        record = read_object(store, name, _ModelRecord)
         try:
             entry = read_entry(store, last, record.checkpoint_id)
         except DamagedCheckpointError:
             raise
-        except (
-            CheckpointError
-        ):  # A loop without an adapter has continued, or a copy's log is older.
+        except CheckpointError:  # The same, or a loop without an adapter has continued the job.
             break
         return run_number, SavedModel(entry.step, entry, record.path)
-    return 1, None  # The first record is never a rollback.
+    return 1, None
 
 
 def _infer_saved_model(latest: CheckpointEntry) -> SavedModel | None:

@@ -9,7 +9,7 @@ from torch import distributed
 from exactstream.errors import ConfigurationError, CoordinationError
 from exactstream.integrations.fixed_microbatches import Microbatches
 
-# A receiver waits through evaluations and saves. The trainer's own collectives detect a hang.
+# The receiving thread waits through evaluations and saves. `receive_step` detects a hang.
 _GROUP_TIMEOUT = timedelta(days=7)
 # It bounds the memory of a process that reads no batches, such as a middle pipeline stage.
 _MAX_QUEUED_STEP_COUNT = 16
@@ -59,10 +59,20 @@ class StepBroadcast:
         """Wait for the step with this number, counted from 1. It is empty after the stream's end.
 
         Raises:
-            CoordinationError: The sender has failed, or is too many steps ahead.
+            CoordinationError: The sender has failed, is too many steps ahead, or has sent nothing
+                within the default process group's timeout.
         """
+        world: Any = distributed.group.WORLD
+        seconds = world._get_backend(world._device_types[0]).options._timeout.total_seconds()
         with self._condition:
-            self._condition.wait_for(lambda: self._has_ended or self._received_count >= number)
+            if not self._condition.wait_for(
+                lambda: self._has_ended or self._received_count >= number,
+                seconds,
+            ):
+                raise CoordinationError(
+                    f"process {self._sender_index} has sent no step within the process group's "
+                    f"timeout of {seconds:g} s"
+                )
             if number in self._steps:
                 return self._steps.pop(number)
             if number <= self._received_count:

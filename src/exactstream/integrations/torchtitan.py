@@ -71,6 +71,7 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
         **_: Any,
     ) -> None:
         self.max_num_documents: int | None = config.max_num_documents
+        self._max_context_length = max_context_length
         self._prediction_depth: int = config.num_mtp_layers
         self._collate = pin_results(_collate_sequences)
         self._microbatches: Microbatches = []  # The rest of the current step.
@@ -96,6 +97,7 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
         if not self._microbatches:
             self._microbatches = self._reader.read_microbatches()
         if not self._microbatches:
+            self._checkpoints.save_final_model()
             raise StopIteration
         return self._create_microbatch(self._microbatches.pop(0))
 
@@ -134,6 +136,8 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
         tensors = self._collate(sequences)
         inputs = {"input": tensors.pop("input_ids"), "positions": tensors.pop("position_ids")}
         inputs |= {name: tensors.pop(name) for name in ("labels", "padding_mask")}
+        if self._length < self._max_context_length:
+            self._join_padding(inputs["positions"], sequences)
         loss_counts, routing_counts = get_mtp_token_counts(
             target_mask=inputs["labels"] != IGNORED_LABEL,
             positions=inputs["positions"],
@@ -146,6 +150,14 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
             routing_token_counts=routing_counts,
             model_kwargs=tensors,
         )
+
+    def _join_padding(self, positions: torch.Tensor, sequences: list[PackedSequence]) -> None:
+        """torchtitan reserves one attention segment of padding per `max_context_length` tokens."""
+        for row, sequence in zip(positions.view(len(sequences), -1), sequences, strict=True):
+            if token_count := sequence.document_boundaries[-1]:
+                row[token_count:] += row[token_count - 1] + 1
+        padding = positions[self._length * sum(bool(s.row_ids) for s in sequences) :]
+        padding.copy_(torch.arange(len(padding)) % self._max_context_length)
 
 
 def _load_model(manager: Any, step: int = -1, load: Any = BaseCheckpointManager.load) -> Any:

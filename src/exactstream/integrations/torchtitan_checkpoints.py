@@ -3,16 +3,21 @@
 import queue
 from collections.abc import Callable
 from concurrent.futures import Future
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 from torch import distributed
-from torchtitan.components.checkpointer import DATALOADER
+from torch.distributed.checkpoint import state_dict_saver
+from torch.distributed.checkpoint.default_planner import DefaultSavePlanner
+from torch.distributed.checkpoint.filesystem import _StoragePrefix
+from torchtitan.components.checkpointer import DATALOADER, dcp
 from torchtitan.tools import filesystem
 
 from exactstream.integrations.attributes import override_attribute
-from exactstream.integrations.model_directory import ModelDirectory
+from exactstream.integrations.model_directory import ModelDirectory, restore_replaced_models
 from exactstream.integrations.saved_models import check_fence
 from exactstream.integrations.trainer_state import (
     DiscardedModelError,
@@ -25,6 +30,21 @@ from exactstream.integrations.trainer_state import (
 from exactstream.loader import Loader
 
 _OPTIONS = "checkpointer.load_step, or initial_load_path and initial_load_model_only=False"
+
+
+class _RunSavePlanner(DefaultSavePlanner):
+    """Names the shards by run, so that two runs' saves to one URL cannot mix."""
+
+    def __init__(self, run_number: int) -> None:
+        super().__init__()
+        self._run_number = run_number
+
+    def create_global_plan(self, all_plans: Any) -> Any:
+        plans, metadata = super().create_global_plan(all_plans)
+        return [
+            replace(plan, storage_data=_StoragePrefix(f"__{rank}_run{self._run_number}_"))
+            for rank, plan in enumerate(plans)
+        ], metadata
 
 
 class TorchtitanCheckpoints:
@@ -63,6 +83,8 @@ class TorchtitanCheckpoints:
             for name, wrapper in wrappers.items():
                 if hasattr(manager, name):  # No state of another kind of manager is marked.
                     setattr(manager, name, partial(wrapper, getattr(manager, name)))
+        if not filesystem.is_remote(manager.folder):
+            run_in_first_process(partial(restore_replaced_models, manager.folder))
         self._is_explicit = step != -1
         try:
             is_loaded = load(step)
@@ -77,6 +99,15 @@ class TorchtitanCheckpoints:
         if state := self.state:
             run_in_first_process(partial(mark_model_saved, self._loader, state, self._model_path))
         return is_loaded
+
+    def save_final_model(self) -> None:
+        """Save as after `training.steps`, which torchtitan omits if the data ends earlier."""
+        if (manager := self._manager) and (engine := manager.states.get("train_state")):
+            manager.maybe_wait_for_saving()
+            step = engine.num_completed_steps
+            path = manager._create_last_step_id(step)
+            if step and run_in_first_process(lambda: path != self._model_path):
+                manager.save(step, last_step=True)
 
     def _observe_load(self, load: Any, states: Any, checkpoint_id: str, **kwargs: Any) -> None:
         self._model_path = checkpoint_id
@@ -113,8 +144,17 @@ class TorchtitanCheckpoints:
             mark_model_saved(self._loader, state, checkpoint_id)
             self._model_path = checkpoint_id
 
-        path = str(staging_directory / name) if staging_directory else checkpoint_id
-        result = save({**state_dict, DATALOADER: state}, checkpoint_id=path, **kwargs)
+        save = partial(save, {**state_dict, DATALOADER: state}, **kwargs)
+        if staging_directory:
+            result = save(checkpoint_id=str(staging_directory / name))
+        else:
+            planner = _RunSavePlanner(self._loader.run_number)
+            functions = SimpleNamespace(
+                save=partial(state_dict_saver.save, planner=planner),
+                async_save=partial(state_dict_saver.async_save, planner=planner),
+            )
+            with override_attribute(dcp, "dcp", functions):
+                result = save(checkpoint_id=checkpoint_id)
         if isinstance(result, Future):
             return _extend_upload(result, publish_model)
         if hasattr(result, "upload_completion"):

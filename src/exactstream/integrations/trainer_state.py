@@ -105,7 +105,9 @@ def get_loader_state(state: SavedState | None, global_step: int) -> dict[str, An
             f"the trainer resumes at global_step={global_step} and needs that step's loader state, "
             f"but its checkpoint has {found}"
         )
-    return state["loader"] if state and global_step else None
+    # Lightning does not count the steps of an optimizer that it has not wrapped.
+    is_trained = state and state["global_step"] == global_step and state["loader"]["step"]
+    return state["loader"] if state and is_trained else None
 
 
 def resume_loader(

@@ -89,6 +89,45 @@ def check_missing_model(job):
     job.finish_training(2)
 
 
+def check_older_model(job):
+    """A launch goes back on purpose. The next one continues it, not the highest step."""
+    job.train_until_killed(7, keeps_models=True)
+    job.train_until_killed(3, keeps_models=True, load_step=2)
+    job.finish_training(4)
+
+
+def check_interrupted_replacement(job):
+    job.train_until_killed(5, keeps_models=True)
+    job.expect_failure(keeps_models=True, load_step=2, fault="kill_before_rename")
+    job.finish_training(4)
+    assert not list(job.directory.glob("model/**/.exactstream-*"))
+
+
+def check_kill_after_save(job):
+    job.train_until_killed(2)
+    job.finish_training(2)
+
+
+def check_superseded_upload(job, url):
+    job.torchtitan_settings = {"folder": url}
+    check_superseded_run(job, "pause_before_upload")
+
+
+def check_excluded_state(job):
+    job.train_until_killed(3)
+    job.torchtitan_settings = {"exclude_from_loading": ["dataloader"]}
+    job.expect_refusal(NO_MODEL_PATTERN)
+    job.torchtitan_settings = {}
+    job.finish_training(2)
+
+
+def check_end_of_data(job):
+    job.torchtitan_settings = {"step_count": job.step_count + 3}
+    job.train_until_killed(3)
+    job.finish_training(1)  # The launch also records the step that finds no data.
+    assert (job.directory / f"model/checkpoint/exports/step-{job.step_count}/.metadata").exists()
+
+
 def check_power_loss(job):
     """A copy of a mounted image has what the disk would hold. It needs a mount namespace."""
     models, image, copy = (job.directory / name for name in ("model", "image", "copy"))

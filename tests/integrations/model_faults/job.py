@@ -7,7 +7,7 @@ import time
 from contextlib import contextmanager
 from functools import partial
 from importlib import import_module
-from multiprocessing import get_context
+from multiprocessing import get_context, set_start_method
 
 import numpy as np
 import psutil
@@ -21,6 +21,7 @@ from tests.support import loader_jobs
 
 TRAINER_MODULES = {
     "checkpointer": "row_counts.pytorch_jobs",
+    "deepspeed_async": "row_counts.deepspeed_jobs",
     "huggingface": "row_counts.huggingface_jobs",
     "lightning": "row_counts.lightning_jobs",
     "megatron": "token_counts.megatron_job",
@@ -54,6 +55,7 @@ class ModelJob:
         self.trainer_name, self.directory = trainer_name, directory
         self.skipped_steps = range(0)
         self.retained_count = None
+        self.torchtitan_settings = {}
         self._module = import_module(f"tests.integrations.{TRAINER_MODULES[trainer_name]}")
         self._is_packed = "token_counts" in self._module.__name__
         self._index_location = call_in_child(create_index, directory / "corpus", self._is_packed)
@@ -132,6 +134,11 @@ class ModelJob:
         match self.trainer_name:
             case "checkpointer":
                 return module.train_model(launch)
+            case "deepspeed_async":
+                os.environ.update(CROSS_SIZE="1", CROSS_RANK="0", LOCAL_SIZE=str(_PROCESS_COUNT))
+                set_start_method("spawn", force=True)  # DeepSpeed's choice, unless one is set.
+                writer = {"type": "python", "decoupled": True, "data_parallel": "replica"}
+                return module.train_model(launch, zero_stage=1, checkpoint={"writer": writer})
             case "huggingface":
                 if step:
                     launch.resume_path = f"{self.directory}/model/checkpoint-{step}"
@@ -149,4 +156,6 @@ class ModelJob:
         mode = "async" if self.trainer_name == "torchtitan_async" else "disabled"
         if mode == "async" and launch.step_count:
             launch.kill_stage = -1  # Never reached. The job then waits for each upload.
-        return module.train_model(launch, self.step_count, mode, load_step=step or -1)
+        settings = {"step_count": self.step_count, "load_step": step or -1}
+        settings["keep_latest_k"] = 0 if keeps_models else 2
+        return module.train_model(launch, async_mode=mode, **settings | self.torchtitan_settings)

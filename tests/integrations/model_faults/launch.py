@@ -8,6 +8,8 @@ from dataclasses import dataclass
 from operator import itemgetter
 from pathlib import Path
 
+from torch.distributed.checkpoint import filesystem
+
 from exactstream import Loader, LoaderOptions, PackingOptions, StorageOptions
 from tests.integrations.row_counts.launch import Launch
 from tests.integrations.token_counts.launch import GLOBAL_BATCH_SIZE, SEQUENCE_LENGTH
@@ -18,7 +20,8 @@ class FaultyLaunch(Launch):
     """Attributes:
 
     fault: It strikes process 0 at the launch's first save. One of `pause_before_save`,
-        `pause_before_write`, `pause_before_rename` and `deny_writes`, or a function to call.
+        `pause_before_write`, `pause_before_rename`, `pause_before_upload`, `kill_before_rename`
+        and `deny_writes`, or a function to call.
     load_step: The trainer's step of the model to load, instead of the last one.
     """
 
@@ -50,8 +53,20 @@ class FaultyLaunch(Launch):
                 self.fault()
             elif self.fault == "pause_before_save":
                 self._pause_process()
+            elif self.fault == "pause_before_upload":
+                self._intercept_upload()
             else:
                 sys.addaudithook(self._handle_file_event)
+
+    def _intercept_upload(self):
+        """The process is killed once it has uploaded its shard, and before the metadata."""
+
+        def write_data(*arguments, write=filesystem._FileSystemWriter.write_data):
+            self._pause_process()
+            write(*arguments).wait()
+            signal.raise_signal(signal.SIGKILL)
+
+        filesystem._FileSystemWriter.write_data = write_data
 
     def _handle_file_event(self, event, arguments):
         is_write = event == "open" and arguments[2] & os.O_CREAT
@@ -65,6 +80,8 @@ class FaultyLaunch(Launch):
         # The rename that makes a model visible, after any check that the run is still current.
         name = path.relative_to(directory).parts[0]
         is_published = event == "os.rename" and not name.startswith(".")
+        if self.fault == "kill_before_rename" and is_published:
+            self._kill_process(self.fault)
         if self.fault == "pause_before_write" or (self.fault and is_published):
             self._pause_process()
 

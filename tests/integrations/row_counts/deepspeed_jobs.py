@@ -11,7 +11,7 @@ from tests.integrations.row_counts.huggingface_jobs import run_trainer
 deepspeed.ops.__compatible_ops__["deepspeed_shm_comm"] = False
 
 
-def train_model(launch, zero_stage):
+def train_model(launch, zero_stage, **settings):
     os.environ["ACCELERATE_USE_DEEPSPEED"] = "true"
     PartialState(backend="gloo")  # Accelerate has no default backend for DeepSpeed on CPUs.
     configuration = {
@@ -20,10 +20,13 @@ def train_model(launch, zero_stage):
         "gradient_clipping": "auto",
         "zero_optimization": {"stage": zero_stage, "reduce_bucket_size": 100_000},
         "zero_allow_untested_optimizer": True,
+        **settings,
     }
     trainer = run_trainer(
         launch, deepspeed=configuration, accelerator_config={"use_configured_state": True}
     )
     assert trainer.deepspeed.global_steps == trainer.state.global_step
     with deepspeed.zero.GatheredParameters([trainer.model.counts]):
-        return trainer.model.counts.clone()
+        counts = trainer.model.counts.clone()
+    trainer.deepspeed.destroy()  # Ends the process of an asynchronous writer.
+    return counts

@@ -89,8 +89,7 @@ def create_config(launch, step_count, async_mode, **checkpointer_settings):
         checkpointer=CheckpointManager.Config(
             interval=launch.save_interval,
             async_mode=async_mode,
-            keep_latest_k=2,
-            **checkpointer_settings,
+            **{"keep_latest_k": 2} | checkpointer_settings,
         ),
         tokenizer=UnusedTokenizer.Config(),
         activation_remat=None,
