@@ -10,8 +10,11 @@ from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.redaction import redact_location
 from exactstream.errors import ConfigurationError, StorageError
 from exactstream.index.exclusions import sort_row_ids
-from exactstream.index.takedown import erase_content, lock_takedowns
-from exactstream.index.takedown_scope import OriginalFile, TakedownScope, open_builds, select_scope
+from exactstream.index.index_log import add_takedown, end_takedown_on_exit, read_index_log
+from exactstream.index.recovery import open_builds
+from exactstream.index.takedown import erase_content
+from exactstream.index.takedown_scope import OriginalFile, TakedownScope, select_scope
+from exactstream.index.tombstone_list import add_tombstones, write_mirrors
 from exactstream.order.state import BadRow
 from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.storage.remnants import clean_remnants
@@ -56,6 +59,7 @@ def remove_copies(
     checkpoint_locations: Collection[Location] = (),
     fingerprint: str | None = None,
     allow_unchecked_versions: bool = False,
+    supersede: bool = False,
     storage_options: StorageOptions | None = None,
 ) -> TakedownReport:
     """Erase files and rows from all builds of an index and from checkpoints, and verify the result.
@@ -74,12 +78,15 @@ def remove_copies(
             default, `paths` cover the latest build, all that it replaced, and those that failed.
         allow_unchecked_versions: Whether to only warn if earlier versions or incomplete uploads
             cannot be listed, as on GCS and Azure. The caller has then checked them by other means.
+        supersede: Whether to proceed although another takedown has no end record. Its process must
+            have ended. This call then erases its rows from the index too, but not from checkpoints.
         storage_options: Retry and connection settings for all locations.
 
     Raises:
         ConfigurationError: A path, a row ID or a checkpoint location is unknown or ambiguous, or
             other rows need the same copy. Nothing is erased then.
         CoordinationError: Another takedown is running or was interrupted.
+        DataError: An object that the takedown needs is damaged, and has no backup.
         IncompleteTakedownError: A bucket keeps earlier versions of the erased objects, or they
             cannot be listed.
         StorageError: An object still holds a row when it is read back.
@@ -100,15 +107,24 @@ def remove_copies(
                 raise ConfigurationError(
                     f"checkpoint_locations has {checkpoint_store.location}, which no job has used"
                 )
-        builds = resources.enter_context(open_builds(store, index_location, storage_options))
-        scope = select_scope(store, builds, paths, sort_row_ids(row_ids), fingerprint)
-        with lock_takedowns(store, scope.description):
+        log, sorted_ids = read_index_log(store), sort_row_ids(row_ids)
+        while True:  # A build that is published before the start record changes the scope.
+            builds = resources.enter_context(open_builds(store, storage_options))
+            scope = select_scope(store, storage_options, builds, paths, sorted_ids, fingerprint)
+            state = add_takedown(log, scope.takedown, supersede)
+            state = add_tombstones(store, state, scope.tombstones, scope.unidentified_paths)
+            if log.append_state(state):
+                break
+        with end_takedown_on_exit(log, scope.takedown):
+            write_mirrors(store, state)
             names, prefixes = erase_content(
-                store, scope.tombstones, scope.sidecars, scope.manifests
+                store, storage_options, scope.tombstones, scope.manifests
             )
-            store_prefixes, redacted_urls = {store: [*prefixes, *scope.sidecar_prefixes]}, []
+            store_prefixes, redacted_urls = {store: sorted(prefixes)}, []
             for checkpoint_store in checkpoint_stores:
-                urls, store_prefixes[checkpoint_store] = _redact_store(checkpoint_store, scope)
+                urls, store_prefixes[checkpoint_store] = _redact_store(
+                    checkpoint_store, scope, supersede
+                )
                 redacted_urls += urls
         original_files, warnings = scope.find_original_files()
         if targets := scope.list_related_paths():
@@ -117,7 +133,7 @@ def remove_copies(
                 f"{targets[:10]}, which keep them; take those down too"
             )
         report = TakedownReport(
-            names,
+            sorted(names.union(scope.sidecars)),
             redacted_urls,
             sorted(scope.paths),
             scope.list_row_ids(),
@@ -142,13 +158,17 @@ def remove_file_copies(
     ).removed_objects
 
 
-def _redact_store(store: Store, scope: TakedownScope) -> tuple[list[str], list[str]]:
+def _redact_store(
+    store: Store, scope: TakedownScope, supersede: bool
+) -> tuple[list[str], list[str]]:
     """Return the URLs of the changed objects, and `Redaction.prefixes`."""
 
     def is_erased(row: BadRow) -> bool:
         return scope.contains_row(row.path, row.row_index)
 
-    with lock_takedowns(store, scope.description):  # A mixture has several indexes.
+    log = read_index_log(store)  # The takedowns of a mixture's indexes share this location.
+    log.update_state(lambda _: add_takedown(log, scope.takedown, supersede))
+    with end_takedown_on_exit(log, scope.takedown):
         changed_names, prefixes = redact_location(store, is_erased)
         if remaining_names := redact_location(store, is_erased).changed_names:
             raise StorageError(

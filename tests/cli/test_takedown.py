@@ -151,7 +151,7 @@ def test_killed_takedown_under_load_leaves_no_marker_and_loses_no_row(location):
             cleanup.callback(step_barrier.abort)
             futures = [executor.submit(consume_epoch, rank) for rank in range(2)]
             barrier.wait()
-            store.write_object("row-cache/1/0", zstandard.compress(b"<<400>> cached" * 9))
+            store.write_object("row-cache/rows/1-0-0", zstandard.compress(b"<<400>> cached" * 9))
             assert find_numbers(run) >= old_messages.keys() | {400}
             for directory in ("copies", "redacted", "bad-rows", None):
                 assert directory is None or find_numbers(index, run) & removed_ids

@@ -52,7 +52,7 @@ def test_job_outlives_two_builds_and_a_new_job_gets_the_last(tmp_path, expected_
     assert consume_steps(tmp_path, 3, 5) == expected_steps[5:10]
     write_files(tmp_path / "data", ADDED_CONTENTS)
     build_index(tmp_path / "data", tmp_path / "index")
-    assert len(list(tmp_path.glob("index/tables/*/root"))) == 2
+    assert len(list(tmp_path.glob("index/tables/*/root"))) == 3
     assert consume_steps(tmp_path, 9) == expected_steps[10:]  # With a coordinator process.
     new_steps = consume_steps(tmp_path, 1, job_name="new")
     assert sorted(i for ids in new_steps for i in ids) == list(range(400))

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -39,7 +40,9 @@ def data_directory(tmp_path_factory):
 
 
 def read_tables(directory):
+    """Omit the log, which has random writer IDs, and the copies of the root, which has its path."""
     paths = [path for path in directory.glob("*/**/*") if path.is_file()]
+    paths = [path for path in paths if not re.search("-log/|/root$|/backup-", str(path))]
     return {path.relative_to(directory): path.read_bytes() for path in paths}
 
 

@@ -130,7 +130,8 @@ def test_damaged_replaced_build_does_not_fail_later_builds(tmp_path, caplog):
     fingerprint = run_build(tmp_path, prefer_in_place=True).fingerprint
     sidecar_paths = set(tmp_path.glob("index/sidecars/*"))
     run_build(tmp_path, prefer_in_place=True, exclude="000*")
-    (tmp_path / f"index/tables/{fingerprint}/files").unlink()
+    for path in tmp_path.glob(f"index/tables/{fingerprint}/[fb]*"):  # The table and its backup.
+        path.unlink()
     run_build(tmp_path)
     assert read_all_rows(tmp_path / "index") == ROWS
     assert sidecar_paths <= set(tmp_path.glob("index/sidecars/*"))

@@ -85,6 +85,7 @@ def test_lost_identities_are_refused_and_the_remedy_uses_intact_objects(tmp_path
     remove_copies(tmp_path / "index", row_ids=[erased_row_id])
     for damaged_name in (name := name.format(fingerprint), BACKUP_NAME):
         DAMAGES[damage](tmp_path / "index" / damaged_name)
+    DAMAGES[damage](*tmp_path.glob(f"index/tables/{fingerprint}/backup-*"))
     for options in ({}, {"index_name": "new", "previous_index": tmp_path / "index"}):
         with pytest.raises(DataError, match=f"index/{name} is .*--allow-damaged-index"):
             rebuild_index(tmp_path, always_copy=True, **options)
@@ -104,7 +105,9 @@ def test_takedown_survives_damage_to_its_list(tmp_path, damage):
     rebuild_index(tmp_path, always_copy=True, block_bytes=500)
     with pytest.raises(DataError, match="takedown has erased"):
         open_index(tmp_path / "index").read_row(7)
-    flip_byte(tmp_path / f"index/{TOMBSTONES_NAME}-backup")
+    DAMAGES[damage](*tmp_path.glob("index/exactstream-log/tombstones-*"))
+    rebuild_index(tmp_path, always_copy=True, block_bytes=500)
+    DAMAGES[damage](tmp_path / f"index/{TOMBSTONES_NAME}-backup")
     with pytest.raises(DataError, match="repeat all takedowns"):
         rebuild_index(tmp_path, always_copy=True, block_bytes=600)
     assert not list(tmp_path.glob("index/sidecars/*"))

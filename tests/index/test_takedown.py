@@ -3,6 +3,7 @@
 import gzip
 import json
 import random
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -186,19 +187,26 @@ def test_copies_of_a_failed_build_are_erased(corpus, failing_step, has_published
         corpus.index.delete_objects([name for name, _ in new_objects if name.endswith(".blocks")])
     assert corpus.find_markers() == "abcd"
     corpus.remove_copies("d.jsonl.zst")
-    assert corpus.find_markers() == "abc"
+    # No block table or file table says which rows the other objects of the failed build hold.
+    has_known_objects = has_published_build or failing_step == "publish_index"
+    assert corpus.find_markers() == "abc" * has_known_objects
+    excluded_paths = ["d.jsonl.zst"]
+    if failing_step == "collect_files":  # The file had no ID to which tombstones could refer.
+        with pytest.raises(DataError, match=r"takedown.*d\.jsonl\.zst"):
+            corpus.build_index()
+        corpus.data.delete_objects([excluded_paths.pop()])
     corpus.build_index()  # The restart must not rely on a deleted sidecar.
-    # The data file still exists. Before `collect_files`, it had no ID to which tombstones refer.
-    assert corpus.find_markers() == ("abcd" if failing_step == "collect_files" else "abc")
-    steps = corpus.read_steps(excluded_paths=["d.jsonl.zst"])
+    assert corpus.find_markers() == "abc"
+    steps = corpus.read_steps(excluded_paths=excluded_paths)
     assert sorted(i for row_ids, _ in steps for i in row_ids) == list(range(3 * ROW_COUNT))
 
 
 def test_interrupted_takedown_blocks_others_until_it_is_repeated(corpus, monkeypatch):
+    monkeypatch.setattr("exactstream.index.takedown._CONCURRENT_OBJECT_COUNT", 1)
     corpus.build_index()
     expected_steps = corpus.read_steps()
-    run_before_upload(monkeypatch, "/1", raise_storage_error)
-    with pytest.raises(StorageError, match="injected"):
+    run_before_upload(monkeypatch, "/1", sys.exit)
+    with pytest.raises(SystemExit):
         corpus.remove_copies(PATH)
     assert (corpus.find_markers(), corpus.read_steps()) == ("abc", expected_steps)
     with pytest.raises(CoordinationError, match=f"{PATH}.*interrupted"):
@@ -311,7 +319,7 @@ def test_refused_build_keeps_no_staged_rows_of_other_erased_files(corpus, tmp_pa
         corpus.build_index()
     with pytest.raises(DataError, match=f"1 edited.*{PATH}"):
         build_index(corpus.data.location, tmp_path / "other", previous_index=corpus.index.location)
-    assert (corpus.find_markers(), find_markers(tmp_path / "other")) == ("a", {"a"})
+    assert (corpus.find_markers(), find_markers(tmp_path / "other")) == ("a", set())
     corpus.build_index(exclude=PATH)
     assert corpus.find_markers() == "a"
 

@@ -131,3 +131,13 @@ def test_paused_source_of_format_2_keeps_its_part_of_an_index(
     with pytest.raises(ConfigurationError, match=r"'added'.*leave no row"):
         read_keys({"a": a, "added": Source("index", allow_repeated_rows=True)}, "job")
     assert keys | read_keys({"a": a, "b": b}, "job") == {*A, *B}
+
+
+@pytest.mark.parametrize("ignored_name", ["none", "*-log"], ids=["copy", "earlier_release"])
+def test_list_that_the_log_does_not_know_is_the_latest(ignored_name):
+    rebuild_index()
+    for row_count, location in ((1, "list"), (2, "list"), (50, "other")):
+        compile_excluded_row_ids("index", range(row_count), location)
+    ignore_names = shutil.ignore_patterns(ignored_name)
+    shutil.copytree("other", "list", ignore=ignore_names, dirs_exist_ok=True)
+    assert read_keys(excluded_row_ids="list") == {*A[50:], *B}

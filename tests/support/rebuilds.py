@@ -3,10 +3,15 @@
 import gzip
 import json
 import random
+import re
+import signal
+import subprocess
+import sys
 from itertools import islice
 from pathlib import Path
 
 from exactstream import Loader, Source, build_index
+from exactstream.storage.posix import PosixStore
 
 
 def build_and_confirm(*locations, build=build_index, **options):
@@ -16,6 +21,38 @@ def build_and_confirm(*locations, build=build_index, **options):
         summary = build(*locations, confirm_deletions=key, **options)
     assert not summary.confirmation_key
     return summary
+
+
+def inject_call(monkeypatch, method_name, pattern, action, is_after=False):
+    """Run `action` once, at the next call of that `PosixStore` method on a matching name."""
+    method, pending = getattr(PosixStore, method_name), [action]
+
+    def call_method(store, name, *arguments):
+        actions = [pending.pop()] if pending and re.search(pattern, str(name)) else []
+        if actions and not is_after:
+            action()
+        result = method(store, name, *arguments)
+        if actions and is_after:
+            action()
+        return result
+
+    monkeypatch.setattr(PosixStore, method_name, call_method)
+
+
+def run_killed_command(method_name, pattern, *arguments):
+    """Run the command line, which gets SIGKILL after the call that `inject_call` selects."""
+    program = f"""
+import os, sys, types
+from exactstream.cli import main
+from tests.support.rebuilds import inject_call
+patcher = types.SimpleNamespace(setattr=setattr)
+inject_call(patcher, {method_name!r}, {pattern!r}, lambda: os.kill(os.getpid(), 9), True)
+os.chdir({str(Path.cwd())!r})
+main(sys.argv[1:])"""
+    command = [sys.executable, "-c", program, *arguments]
+    result = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True)
+    if result.returncode != -signal.SIGKILL:
+        raise RuntimeError(f"the command was not killed: {result}")
 
 
 def list_keys(name, row_count=200):

@@ -62,7 +62,8 @@ def redact_location(store: Store, is_erased: Callable[[BadRow], bool]) -> Redact
 
 def delete_row_caches(store: Store) -> list[str]:
     """Delete the corpus text that runs of checkpoint format 2 left, and return the object names."""
-    cache_names = [info.name for info in store.list_objects(names.ROW_CACHE_DIRECTORY)]
+    infos = store.list_objects(names.ROW_CACHE_DIRECTORY)
+    cache_names = [info.name for info in infos if names.is_own_name(info.name)]
     store.delete_objects(cache_names)
     return cache_names
 

@@ -29,6 +29,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="succeed although earlier object versions cannot be listed, as on GCS and Azure",
     )
+    add("--supersede", action="store_true", help="proceed after another takedown was killed")
     add_json_option(parser)
     add_storage_options(parser)
 
@@ -48,6 +49,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             checkpoint_locations=arguments.checkpoint_location,
             fingerprint=arguments.fingerprint,
             allow_unchecked_versions=arguments.allow_unchecked_versions,
+            supersede=arguments.supersede,
             storage_options=create_storage_options(arguments),
         )
     except IncompleteTakedownError as error:

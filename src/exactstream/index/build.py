@@ -17,7 +17,7 @@ from exactstream.index import distributed
 from exactstream.index.build_plan import BuildPlan
 from exactstream.index.builder import RankBuilder, ReportProgress
 from exactstream.index.file_table import FileTable, IndexedFile, ScanOptions, read_file_table
-from exactstream.index.history_merge import check_common_files
+from exactstream.index.index_log import read_index_log
 from exactstream.index.kept_blocks import plan_scan_tasks
 from exactstream.index.layout import Root
 from exactstream.index.listing import DataFile, add_content_versions, list_data_files
@@ -35,8 +35,9 @@ from exactstream.index.recovery import restore_tables
 from exactstream.index.scan import TaskInputs, compute_key
 from exactstream.index.selection import IgnoredFile, SelectionRequest
 from exactstream.index.shuffled.groups import find_kept_files
-from exactstream.index.shuffled.tombstones import read_tombstones
+from exactstream.index.sidecars import delete_incomplete_results
 from exactstream.index.takedown import inherit_tombstones
+from exactstream.index.tombstone_list import read_tombstones
 from exactstream.storage import Location, StorageOptions, open_store
 from exactstream.validation import (
     check_integer,
@@ -170,7 +171,7 @@ def build_index(
         DataError: A file is damaged or unsupported, an edited file may hold rows that a takedown
             erased, the previous build's file identities are lost, or the corpus has no rows.
         CoordinationError: Other ranks did not finish in time, or a concurrent build published
-            another index at `index_location`.
+            another index at `index_location`, or a concurrent command deleted this one's objects.
 
     Example:
         build_index("s3://corpus/web", "s3://corpus/web-index", pattern="**/*.jsonl.zst")
@@ -204,6 +205,9 @@ def build_index(
         files = add_content_versions(data_store, files)
         # A scan does not depend on `columns`, so a build with a misspelled one keeps its results.
         scan_options = msgspec.structs.replace(options, columns=None)
+        log_state = read_index_log(index_store).state
+        if world_size == 1:  # Another rank would not notice that a result is gone.
+            delete_incomplete_results(index_store)
         # Rank 0 deletes results after publishing, so a late rank lists them before anything else.
         finished_names = distributed.list_finished_tasks(index_store)
         replaced_key = distributed.read_published_key(index_store)
@@ -214,11 +218,9 @@ def build_index(
         if rank == 0:
             restore_tables(index_store)
         if previous_index is not None and rank == 0:
-            if previous and (other := previous.other_build):
-                check_common_files(
-                    *(b.table.files + b.table.absent_files for b in (previous, other))
-                )
-            inherit_tombstones(index_store, previous_index, storage_options)
+            builds = filter(None, [previous, previous and previous.other_build])
+            own_table = next((b.table for b in builds if b.location == index_store.location), None)
+            inherit_tombstones(index_store, own_table, previous_index, storage_options)
         # Unlike `previous`, this is the same before and after rank 0 publishes.
         imported_fingerprint = previous.imported_fingerprint if previous else ""
         confirmations = filter(None, [*cleaned_paths, confirm_deletions])
@@ -246,6 +248,8 @@ def build_index(
             kept_files,
             cleaned_paths,
             confirm_deletions or "",
+            log_state,
+            previous_index,
         )
         RankBuilder(
             plan,

@@ -9,11 +9,12 @@ from exactstream.errors import DataError
 from exactstream.formats.registry import TOKEN_FORMATS
 from exactstream.index.file_identity import PreviousFiles, identify_files
 from exactstream.index.file_table import IndexedFile, ScanOptions
+from exactstream.index.index_log import IndexState
 from exactstream.index.kept_blocks import KeptBlocksTask
 from exactstream.index.listing import DataFile
 from exactstream.index.previous_build import DigestTask, PreviousBuild
 from exactstream.index.scan import ScannedFile, ScanTask, iterate_task_results
-from exactstream.storage import Store
+from exactstream.storage import Location, Store
 
 _MAX_LISTED_DAMAGED_FILES = 20
 
@@ -26,6 +27,7 @@ class BuildPlan(NamedTuple):
         replaced_key: The `key` of the index that the location held before this build, or "".
         digest_tasks: They finish before any of `tasks` starts.
         kept_files: By path, the summaries of the files whose copy is kept, and which have no task.
+        log_state: That of the index location before anything else was read from it.
     """
 
     key: str
@@ -40,6 +42,8 @@ class BuildPlan(NamedTuple):
     kept_files: Mapping[str, ScannedFile]
     cleaned_paths: Sequence[str] = ()
     confirmation_key: str = ""
+    log_state: IndexState = IndexState()
+    previous_index: Location | None = None
 
 
 def iterate_scanned_files(plan: BuildPlan, store: Store) -> Iterator[tuple[DataFile, ScannedFile]]:

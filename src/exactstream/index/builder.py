@@ -1,21 +1,26 @@
 """One rank's part in a build: its tasks of each phase, and on rank 0 the steps between them."""
 
+import logging
 import os
 from collections.abc import Callable, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import chain
 
-from exactstream.errors import CoordinationError, DataError
+from exactstream.errors import CoordinationError, DataError, StorageError
 from exactstream.index import distributed
+from exactstream.index.build_check import BuildCheck
 from exactstream.index.build_plan import BuildPlan, collect_files
 from exactstream.index.file_identity import PreviousFiles, mark_ambiguous_files, mark_edited_files
 from exactstream.index.file_table import FileTable, IndexedFile, RowMove
+from exactstream.index.index_log import read_index_log
 from exactstream.index.layout import encode_object
 from exactstream.index.lost_files import apply_confirmation, list_assumed_moves, list_deleted_ids
 from exactstream.index.moved_rows import MoveSearch, SearchTask
 from exactstream.index.previous_build import read_previous_files
 from exactstream.index.publish import publish_index
+from exactstream.index.recovery import restore_tables
 from exactstream.index.row_samples import read_samples, write_samples
 from exactstream.index.scan import (
     SCAN_DIRECTORY,
@@ -32,10 +37,13 @@ from exactstream.index.scan_pool import run_tasks_in_processes
 from exactstream.index.shuffled.groups import plan_copy
 from exactstream.index.shuffled.objects import GroupManifest, write_group_manifests
 from exactstream.index.shuffled.writer import CopyTask, GroupInput
-from exactstream.index.sidecars import delete_unused_sidecars
-from exactstream.index.takedown_check import check_edited_files
+from exactstream.index.sidecars import delete_incomplete_results, delete_unused_sidecars
+from exactstream.index.takedown import erase_copied_rows
+from exactstream.index.tombstone_list import read_tombstones
 from exactstream.storage import Store, open_store
 from exactstream.threads import map_requests
+
+logger = logging.getLogger(__name__)
 
 _MIN_TASK_COUNT_FOR_PROCESSES = 4  # Fewer tasks finish sooner than a process starts.
 
@@ -63,6 +71,25 @@ class RankBuilder:
 
     def run_build(self) -> None:
         """Return once rank 0 has published the index."""
+        store = self.index_store
+        if self.rank:
+            self._run_unless_published()
+            if not distributed.is_root_current(store):
+                self._wait_until(partial(distributed.is_root_current, store), [])
+            return
+        try:
+            self._run_unless_published()
+        except BaseException:
+            # Staged rows would save a restart their scan, but they can include erased ones.
+            with suppress(StorageError, DataError):  # The next command deletes them instead.
+                if read_tombstones(store) or read_index_log(store).state.erased_paths:
+                    self._delete_unused_sidecars()
+            raise
+        restore_tables(store)
+        store.delete_objects(distributed.list_scan_results(store))
+        self._delete_unused_sidecars()
+
+    def _run_unless_published(self) -> None:
         try:
             if self.world_size == 1 or not self._is_published():
                 self._run_phases()
@@ -70,9 +97,18 @@ class RankBuilder:
             # A concurrent build deletes this one's intermediate objects when it has published.
             if not self._is_published() or self.plan.key == self.plan.replaced_key:
                 raise
-        if self.rank == 0:
-            self.index_store.delete_objects(distributed.list_scan_results(self.index_store))
-            delete_unused_sidecars(self.index_store, self.inputs)
+
+    def _delete_unused_sidecars(self) -> None:
+        try:
+            delete_unused_sidecars(self.index_store, self.inputs.storage_options)
+        except DataError as error:
+            message = f"cannot determine which sidecars are unused, so all are kept: {error}"
+            if read_tombstones(self.index_store):
+                raise DataError(
+                    f"the build is published, but it {message}. Then build again, because they can "
+                    "hold erased rows"
+                ) from None
+            logger.warning("%s", message)
 
     def _run_phases(self) -> None:
         plan, store = self.plan, self.index_store
@@ -100,20 +136,38 @@ class RankBuilder:
             self._wait_until(self._is_published, copy_tasks)
 
     def _copy_and_publish(self, previous_files: PreviousFiles) -> None:
-        plan, store, layout = self.plan, self.index_store, None
+        plan, store, options = self.plan, self.index_store, self.inputs.storage_options
+        layout = None
         with distributed.share_data_errors(plan, store, self.world_size):
             files, summaries = collect_files(plan, previous_files, store)
             table = self._create_file_table(previous_files, files, summaries)
-            table.deleted_ids += check_edited_files(
-                plan, previous_files, table, summaries, store, self.inputs
-            )
-        if self._needs_copy(summaries):
-            layout, groups = plan_copy(plan, table.files, summaries)
-            write_group_manifests([GroupManifest(item.group, item.files) for item in groups], store)
-            self._send_work("groups", groups)
-            self._run_own_tasks(tasks := _list_copy_tasks(groups))
-            self._wait_for_tasks(tasks)
-        publish_index(plan, table, summaries, layout, store)
+            check = BuildCheck(plan, previous_files, table, summaries, store, options)
+            check.check_takedowns(has_copy := self._needs_copy(summaries))
+
+        def check_takedowns() -> None:
+            with distributed.share_data_errors(plan, store, self.world_size):
+                check.check_takedowns(has_copy)
+
+        def check_build() -> None:
+            check_takedowns()
+            erase_copied_rows(store, options)
+            check.check_objects(layout)
+
+        try:
+            if has_copy:
+                layout, groups = plan_copy(plan, table.files, summaries)
+                write_group_manifests([GroupManifest(g.group, g.files) for g in groups], store)
+                self._send_work("groups", groups)
+                self._run_own_tasks(tasks := _list_copy_tasks(groups))
+                self._wait_for_tasks(tasks)
+            publish_index(plan, table, summaries, layout, store, check_build)
+        except (CoordinationError, DataError):
+            delete_incomplete_results(store)
+            state = read_index_log(store).state
+            if state != plan.log_state and state.plan_key != plan.key:
+                check_takedowns()  # The copy so far can hold the rows of a concurrent takedown.
+            raise
+        check.inherit_takedowns()  # No record of `previous_index` stops this publication.
 
     def _create_file_table(
         self, previous: PreviousFiles, files: list[IndexedFile], summaries: Sequence[ScannedFile]

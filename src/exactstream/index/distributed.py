@@ -10,6 +10,7 @@ from contextlib import contextmanager, suppress
 
 from exactstream.errors import ConfigurationError, CoordinationError, DataError, format_message
 from exactstream.index.build_plan import BuildPlan
+from exactstream.index.index_log import read_index_log
 from exactstream.index.layout import decode_object, encode_object
 from exactstream.index.reader import read_root
 from exactstream.index.scan import SCAN_DIRECTORY, Task
@@ -43,7 +44,9 @@ def list_finished_tasks(store: Store) -> set[str]:
 
 
 def read_published_key(store: Store) -> str:
-    """Return the `BuildPlan.key` of the index in `store`, or "" if it has no valid root."""
+    """Return the `BuildPlan.key` of the index in `store`, or "" if it has none."""
+    if key := read_index_log(store).state.plan_key:
+        return key
     try:
         return read_root(store).plan_key
     except (ConfigurationError, DataError):
@@ -53,11 +56,24 @@ def read_published_key(store: Store) -> str:
 def check_published_key(plan: BuildPlan, store: Store) -> bool:
     """Return whether `plan` is published. Raise if another plan was since this build began."""
     if (key := read_published_key(store)) not in (plan.key, plan.replaced_key):
-        raise CoordinationError(
-            f"a concurrent build with other files or options published an index at "
-            f"{store.location}; run this build again to replace that index"
-        )
+        raise create_conflict_error(store)
     return key == plan.key
+
+
+def create_conflict_error(store: Store) -> CoordinationError:
+    return CoordinationError(
+        f"a concurrent build with other files or options published an index at {store.location}; "
+        "run this build again to replace that index"
+    )
+
+
+def is_root_current(store: Store) -> bool:
+    """Return whether a job would open the build that the log has published."""
+    generation = read_index_log(store).state.generation
+    try:
+        return read_root(store).generation >= generation
+    except (ConfigurationError, DataError):
+        return False
 
 
 @contextmanager

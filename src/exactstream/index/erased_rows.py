@@ -1,18 +1,28 @@
 """Refuses a source that would read erased rows, which an original or a late upload can hold."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from exactstream.errors import DataError
+from exactstream.index.file_table import IndexedFile
+from exactstream.index.layout import ROOT_NAME
+from exactstream.index.optional_objects import allow_optional_objects
 from exactstream.index.reader import Index
 from exactstream.index.shuffled.reader import create_tombstone_error
-from exactstream.index.shuffled.tombstones import locate_file_rows, read_tombstones
+from exactstream.index.shuffled.tombstones import locate_file_rows
+from exactstream.index.tombstone_list import Tombstones, is_file_erased, read_tombstones
 
 _BATCH_ROW_COUNT = 1 << 20
 
 
+def _read_tombstones(index: Index) -> Tombstones:
+    return read_tombstones(allow_optional_objects(index.index_store, ROOT_NAME))
+
+
 def check_erased_rows(index: Index) -> None:
     """Raise `DataError` if `index.selection` has a row that a takedown has erased."""
-    if not (tombstones := read_tombstones(index.index_store)):
+    if not (tombstones := _read_tombstones(index)):
         return
     rows = locate_file_rows(index.list_files(), tombstones)
     rows = rows.subtract_rows(rows.subtract_rows(index.selection.list_candidates()))
@@ -24,3 +34,16 @@ def check_erased_rows(index: Index) -> None:
                 f"{create_tombstone_error(path)}. On the build {index.fingerprint} at "
                 f"{index.location}, they include {row_ids[:10]}"
             )
+
+
+def select_erased_aliases(index: Index, files: Sequence[IndexedFile], paths: set[str]) -> set[str]:
+    """Return those of `paths` that name an erased file only in other builds than `index`.
+
+    A takedown reports every path that a file had. `check_erased_rows` demands the one in `files`.
+    """
+    paths = {path for path in paths if not path.startswith(f"{index.data_location}/")}
+    paths.difference_update(file.path for file in files)
+    if not (paths and (tombstones := _read_tombstones(index))):
+        return set()
+    other_files = (file for build in index.list_builds() for file in build.list_files())
+    return {f.path for f in other_files if f.path in paths and is_file_erased(f, tombstones)}

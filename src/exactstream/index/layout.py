@@ -22,11 +22,12 @@ BACKUP_NAME = "exactstream-backup"
 COPY_DIRECTORY = "copies"
 SIDECAR_DIRECTORY = "sidecars"
 TOMBSTONES_NAME = "exactstream-tombstones"
-TAKEDOWN_LOCK_NAME = "exactstream-takedown-lock"
+LOG_DIRECTORY = "exactstream-log"
 INDEX_OBJECT_PATH = re.compile(
     rf"(^|/)({ROOT_NAME}|(tables|sidecars|scans)/[0-9a-f]{{32}}(/files|/root|/blocks-\d+)?"
     rf"|{COPY_DIRECTORY}/[0-9a-f]{{32}}/(\d+(\.blocks)?|files)|samples/[0-9a-f]{{16}}"
-    rf"|{BACKUP_NAME}|{TOMBSTONES_NAME}(-backup)?|{TAKEDOWN_LOCK_NAME})\Z"
+    rf"|{LOG_DIRECTORY}/[\w-]+|tables/[0-9a-f]{{32}}/backup-[0-9a-f]{{16}}"
+    rf"|{BACKUP_NAME}|{TOMBSTONES_NAME}(-backup)?|exactstream-takedown-lock)\Z"
 )
 
 _MAGIC = b"XSIX"
@@ -68,7 +69,7 @@ class CopyLayout(msgspec.Struct):
 
 
 class Root(msgspec.Struct):
-    """The one object that `open_index` reads. Writing it publishes the index."""
+    """The one object that `open_index` reads."""
 
     plan_key: str
     data_location: str
@@ -91,6 +92,7 @@ class Root(msgspec.Struct):
     inline_table: bytes = b""  # The compressed pages of a small index, which has no table objects.
     token_row_count: int = 0  # The rows in Megatron files and flat token arrays.
     copy: CopyLayout | None = None  # If set, the pages describe the copy instead of the data files.
+    generation: int = 0  # Counts the location's publications, from version 4 on.
 
 
 class IndexPage(msgspec.Struct, array_like=True, gc=False):
@@ -119,6 +121,10 @@ def get_file_table_name(fingerprint: str) -> str:
 
 def get_replaced_root_name(fingerprint: str) -> str:
     return f"tables/{fingerprint}/root"
+
+
+def get_build_backup_prefix(fingerprint: str) -> str:
+    return f"tables/{fingerprint}/backup-"
 
 
 def get_copy_name(group_key: str, object_number: int) -> str:

@@ -2,22 +2,28 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 
 import numpy as np
 import zstandard
+from msgspec.structs import replace
+from xxhash import xxh3_64_hexdigest
 
-from exactstream.errors import DataError
+from exactstream.errors import ConfigurationError, CoordinationError, DataError
 from exactstream.formats.base import FileRecord, IntArray
 from exactstream.formats.registry import TOKEN_FORMATS
 from exactstream.index import layout
 from exactstream.index.build_plan import BuildPlan, iterate_scanned_files
-from exactstream.index.distributed import check_published_key
+from exactstream.index.distributed import check_published_key, create_conflict_error
 from exactstream.index.file_table import FileTable, encode_file_table
+from exactstream.index.index_log import read_index_log
 from exactstream.index.pages import RECORD_SIZE, ROW_COUNT, pack_columns
-from exactstream.index.recovery import write_file_table
+from exactstream.index.reader import read_root
+from exactstream.index.recovery import encode_backup, restore_tables, write_latest_build
 from exactstream.index.scan import ScannedFile, compute_key
 from exactstream.index.shuffled.objects import iterate_copy_objects
+from exactstream.index.tombstone_list import add_tombstones
 from exactstream.storage import Store
 
 MAX_SEGMENT_COUNT = 1 << 18
@@ -41,8 +47,13 @@ def publish_index(
     summaries: Sequence[ScannedFile],
     copy: layout.CopyLayout | None,
     store: Store,
+    check_build: Callable[[], None],
 ) -> None:
-    """Write the tables and then the root. `summaries` come from `collect_files`."""
+    """Write the pages, the log record and the root. `summaries` come from `collect_files`.
+
+    `check_build` runs after the last record that precedes this build's has been read.
+    """
+    check_published_key(plan, store)
     files = table.files
     root = layout.Root(plan.key, plan.data_location, store.location, files[0].path, copy=copy)
     root.file_count, root.row_count = len(files), sum(file.row_count for file in files)
@@ -69,10 +80,51 @@ def publish_index(
 
     blocks_per_page = root.blocks_per_segment * root.segments_per_page
     _write_pages(_iterate_pages(objects, blocks_per_page), root, store)
-    check_published_key(plan, store)
-    write_file_table(store, root, encode_file_table(table))
-    _keep_replaced_root(store, root.fingerprint)
-    store.write_object(layout.ROOT_NAME, layout.encode_object(root))
+    table_data = encode_file_table(table)
+    _append_publication(plan, root, table_data, store, check_build)
+    write_latest_build(store, root, table_data)
+    restore_tables(store)  # A later build may have been published during those writes.
+
+
+def _append_publication(
+    plan: BuildPlan,
+    root: layout.Root,
+    table_data: bytes,
+    store: Store,
+    check_build: Callable[[], None],
+) -> None:
+    """Set `root.generation` and append the record, unless the latest build equals this one."""
+
+    def create_backup(generation: int) -> tuple[str, bytes]:
+        root.generation = generation
+        data = encode_backup(root, table_data)
+        return layout.get_build_backup_prefix(root.fingerprint) + xxh3_64_hexdigest(data), data
+
+    log, generation = read_index_log(store), plan.log_state.generation
+    with suppress(ConfigurationError, DataError):  # The first build, or a damaged root.
+        generation = max(generation, read_root(store).generation)  # A copy may lack records.
+    while True:
+        state = log.state
+        if state.generation != plan.log_state.generation:
+            raise create_conflict_error(store)
+        has_sidecars = root.sidecar_byte_count and not root.copy
+        if has_sidecars and state.deletion_count != plan.log_state.deletion_count:
+            raise CoordinationError(
+                f"a concurrent build or takedown has deleted sidecars in {store.location}, which "
+                "may include this build's; run this build again"
+            )
+        check_build()
+        if create_backup(generation)[0] == state.backup_name:
+            if log.read_state() == state:
+                return
+            continue
+        name, data = create_backup(generation + 1)
+        store.write_object(name, data)
+        state = add_tombstones(store, state, {})  # Those of an earlier release.
+        if log.append_state(
+            replace(state, generation=root.generation, backup_name=name, plan_key=plan.key)
+        ):
+            return
 
 
 def _choose_segment_length(root: layout.Root) -> int:
@@ -82,17 +134,6 @@ def _choose_segment_length(root: layout.Root) -> int:
         min_count = _MIN_COPY_SEGMENT_COUNT
     min_length = -(-root.block_count // MAX_SEGMENT_COUNT)
     return max(min_length, min(length, root.block_count // min_count))
-
-
-def _keep_replaced_root(store: Store, new_fingerprint: str) -> None:
-    """Copy the published root beside its tables, for the jobs whose checkpoints name it."""
-    try:
-        data = store.read_object(layout.ROOT_NAME)
-        fingerprint = layout.decode_object(data, layout.Root, layout.ROOT_NAME).fingerprint
-    except (FileNotFoundError, DataError):
-        return  # This is the first build, or it repairs a damaged root.
-    if fingerprint != new_fingerprint:
-        store.write_object(layout.get_replaced_root_name(fingerprint), data)
 
 
 def _iterate_pages(

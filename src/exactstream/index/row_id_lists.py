@@ -3,6 +3,7 @@
 import re
 import threading
 from collections import OrderedDict
+from contextlib import suppress
 from itertools import pairwise
 
 import numpy as np
@@ -13,6 +14,7 @@ from xxhash import xxh3_64_digest, xxh3_128
 
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.index.layout import decode_object, encode_object, get_page_seed
+from exactstream.index.optional_objects import allow_optional_objects
 from exactstream.index.record_log import RecordLog
 from exactstream.order.row_ranges import decode_ascending, encode_ascending
 from exactstream.order.shuffle import IntArray, compute_offsets
@@ -34,12 +36,12 @@ _HEADER_NAME_PATTERN = re.compile(rf"{HEADER_NAME}-([0-9a-f]{{32}})")
 
 
 class _LatestLists(Struct, frozen=True):
-    """The fingerprint and the latest list's checksum of each index, in the order of compilation."""
+    """The index fingerprint and the checksum of every list, in the order of compilation."""
 
     checksums: tuple[tuple[str, str], ...] = ()
 
     def add_list(self, fingerprint: str, checksum: str) -> "_LatestLists":
-        others = (pair for pair in self.checksums if pair[0] != fingerprint)
+        others = (pair for pair in self.checksums if pair[1] != checksum)
         return _LatestLists((*others, (fingerprint, checksum)))
 
 
@@ -82,17 +84,17 @@ def write_row_id_list(
         header = replace(header, has_stored_positions=True)
         store.write_object(_get_row_ids_name(checksum), encode_object(encode_ascending(row_ids)))
     store.write_object(_get_pages_name(checksum), b"".join(pages))
-    for name in (_get_header_name(checksum), HEADER_NAME):
-        store.write_object(name, encode_object(header))
+    store.write_object(_get_header_name(checksum), encode_object(header))
     log = RecordLog(store, _LOG_DIRECTORY, _LatestLists())
-    log.update_state(lambda lists: lists.add_list(fingerprint, checksum))
+    log.update_state(lambda lists: _add_unlogged_list(store, lists).add_list(fingerprint, checksum))
+    store.write_object(HEADER_NAME, encode_object(header))
     return replace(header, location=store.location)
 
 
 def read_list_header(store: Store, checksum: str | None = None) -> CompiledRowIds:
     """Describe a list in `store`, by default the latest. Raises `ConfigurationError` if absent."""
     if checksum is None and (checksums := _read_latest_checksums(store)):
-        checksum = checksums.popitem()[1]
+        checksum = checksums[-1][1]
     try:
         data = store.read_object(name := _get_header_name(checksum))
     except FileNotFoundError:
@@ -104,8 +106,18 @@ def read_list_header(store: Store, checksum: str | None = None) -> CompiledRowId
     return replace(header, location=store.location)
 
 
-def _read_latest_checksums(store: Store) -> dict[str, str]:
-    return dict(RecordLog(store, _LOG_DIRECTORY, _LatestLists()).state.checksums)
+def _read_latest_checksums(store: Store) -> tuple[tuple[str, str], ...]:
+    log = RecordLog(allow_optional_objects(store, HEADER_NAME), _LOG_DIRECTORY, _LatestLists())
+    return _add_unlogged_list(store, log.state).checksums
+
+
+def _add_unlogged_list(store: Store, lists: _LatestLists) -> _LatestLists:
+    """A late write has a list that the log knows. A copy or an earlier release has a newer one."""
+    with suppress(FileNotFoundError, DataError):
+        header = decode_object(store.read_object(HEADER_NAME), CompiledRowIds, HEADER_NAME)
+        if (header.fingerprint, header.checksum) not in lists.checksums:
+            return lists.add_list(header.fingerprint, header.checksum)
+    return lists
 
 
 def find_list_header(store: Store, fingerprint: str) -> CompiledRowIds | None:
@@ -114,7 +126,7 @@ def find_list_header(store: Store, fingerprint: str) -> CompiledRowIds | None:
     Raises:
         ConfigurationError: It has several from before version 4, whose order is not recorded.
     """
-    if checksum := _read_latest_checksums(store).get(fingerprint):
+    if checksum := dict(_read_latest_checksums(store)).get(fingerprint):
         return read_list_header(store, checksum)
     matches = (_HEADER_NAME_PATTERN.fullmatch(info.name) for info in store.list_objects())
     headers = [read_list_header(store, match[1]) for match in matches if match]

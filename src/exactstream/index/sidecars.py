@@ -1,20 +1,20 @@
 """Finds and deletes the sidecars in an index location."""
 
-import logging
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
+from contextlib import suppress
 
-from exactstream.errors import DataError
+from msgspec.structs import replace
+
 from exactstream.index.distributed import list_scan_results
 from exactstream.index.file_table import compute_file_offsets
+from exactstream.index.index_log import read_index_log
 from exactstream.index.layout import SIDECAR_DIRECTORY, get_sidecar_prefix
-from exactstream.index.reader import Index, open_index
-from exactstream.index.scan import TaskInputs
-from exactstream.index.shuffled.tombstones import read_tombstones
-from exactstream.storage import Store
+from exactstream.index.reader import Index
+from exactstream.index.recovery import open_builds
+from exactstream.index.tombstone_list import Tombstones, is_file_erased, read_tombstones
+from exactstream.storage import StorageOptions, Store
 from exactstream.threads import map_requests
-
-logger = logging.getLogger(__name__)
 
 _SIDECAR_NAME = re.compile(rf"{SIDECAR_DIRECTORY}/[0-9a-f]{{32}}")
 
@@ -38,33 +38,53 @@ def list_sidecars(store: Store, paths: Collection[str]) -> dict[str, str]:
     return {name: prefixes[name[:length]] for name in names if name[:length] in prefixes}
 
 
-def delete_sidecars(store: Store, names: Collection[str]) -> None:
-    """Delete sidecars after the scan results that name them, which a restart would trust."""
-
-    def delete_dependent_result(result_name: str) -> None:
-        data = store.read_object(result_name)
-        if any(name.encode() in data for name in names):
-            store.delete_objects([result_name])
-
-    result_names = sorted(list_scan_results(store)) if names else []
-    map_requests(delete_dependent_result, result_names, is_concurrent=store.has_high_latency)
-    store.delete_objects(names)
-
-
-def delete_unused_sidecars(store: Store, inputs: TaskInputs) -> None:
-    """Delete the sidecars that no published build reads, and the latest ones of erased files."""
-    infos = store.list_objects(SIDECAR_DIRECTORY)
-    if not (names := {info.name for info in infos if _SIDECAR_NAME.fullmatch(info.name)}):
+def delete_incomplete_results(store: Store, deleted_names: Collection[str] = ()) -> None:
+    """Delete the scan results whose sidecars are missing or in `deleted_names`."""
+    if not (result_names := sorted(list_scan_results(store))):
         return
-    try:
-        erased_counts = {key: rows.row_count for key, rows in read_tombstones(store).items()}
-        with open_index(inputs.index_location, storage_options=inputs.storage_options) as index:
-            files = index.list_files()
-            paths = {f.path for f in files if erased_counts.get(f.file_id, 0) >= f.row_count}
-            erased_names = find_sidecar_names(index, paths).values()
-            for build in index.list_builds():
-                names.difference_update(find_sidecar_names(build).values() if names else ())
-    except DataError as error:
-        logger.warning("cannot determine which sidecars are unused, so all are kept: %s", error)
-    else:
-        store.delete_objects(sorted(names.union(erased_names)))
+    kept_names = list_sidecar_names(store).difference(deleted_names)
+
+    def delete_if_incomplete(result_name: str) -> None:
+        with suppress(FileNotFoundError):  # A concurrent build has deleted it.
+            text = store.read_object(result_name).decode("latin-1")
+            if not kept_names.issuperset(_SIDECAR_NAME.findall(text)):
+                store.delete_objects([result_name])
+
+    map_requests(delete_if_incomplete, result_names, is_concurrent=store.has_high_latency)
+
+
+def list_sidecar_names(store: Store) -> set[str]:
+    infos = store.list_objects(SIDECAR_DIRECTORY)
+    return {info.name for info in infos if _SIDECAR_NAME.fullmatch(info.name)}
+
+
+def delete_unused_sidecars(store: Store, options: StorageOptions | None) -> list[str]:
+    """Delete the sidecars from which no published build reads a row, and return their names.
+
+    A log record precedes that, so that no running build publishes one of them.
+
+    Raises:
+        DataError: A build is too damaged to tell which sidecars it reads.
+    """
+    log = read_index_log(store)
+    while names := list_sidecar_names(store):
+        tombstones = read_tombstones(store, log.state)
+        with open_builds(store, options) as builds:
+            for build in builds:
+                names.difference_update(_iterate_used_names(build, tombstones) if names else ())
+        state = replace(log.state, deletion_count=log.state.deletion_count + 1)
+        if not names or log.append_state(state):
+            break
+    if names:
+        delete_incomplete_results(store, names)
+        store.delete_objects(sorted(names))
+    return sorted(names)
+
+
+def _iterate_used_names(build: Index, tombstones: Tombstones) -> Iterator[str]:
+    paths = {file.path for file in build.list_files() if not is_file_erased(file, tombstones)}
+    for path, name in find_sidecar_names(build, paths).items():
+        yield name
+        # Linked files share a sidecar. Before they were linked, a build with the same fingerprint
+        # had one for each, which a running job still reads.
+        yield (prefix := get_sidecar_prefix(path)) + name[len(prefix) :]

@@ -1,42 +1,33 @@
 """Erases what an index location holds of the content of given files or rows."""
 
-from collections.abc import Iterator, Sequence
-from contextlib import closing, contextmanager
+import secrets
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import closing, suppress
 
-from exactstream.errors import CoordinationError, StorageError
+from exactstream.errors import DataError, StorageError
 from exactstream.index import layout
-from exactstream.index.shuffled.objects import GroupManifest, read_group_manifests
-from exactstream.index.shuffled.tombstones import (
-    GroupObjects,
-    StoredRow,
+from exactstream.index.file_table import FileTable
+from exactstream.index.history_merge import check_common_files
+from exactstream.index.index_log import read_index_log
+from exactstream.index.recovery import recover_build
+from exactstream.index.scan import compute_key
+from exactstream.index.shuffled.objects import GroupManifest
+from exactstream.index.shuffled.repair import load_group_manifests, repair_block_table
+from exactstream.index.shuffled.tombstones import BlockTableError, GroupObjects, StoredRow
+from exactstream.index.sidecars import delete_unused_sidecars, list_sidecar_names
+from exactstream.index.tombstone_list import (
     Tombstones,
+    add_tombstones,
     read_tombstones,
-    record_tombstones,
+    write_mirrors,
 )
-from exactstream.index.sidecars import delete_sidecars
 from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.threads import map_requests
 
 _CONCURRENT_OBJECT_COUNT = 4  # Each one is in a temporary file while it is rewritten.
-
-
-@contextmanager
-def lock_takedowns(store: Store, description: str) -> Iterator[None]:
-    """Exclude other takedowns, whose uploads would restore the rows that this one erases.
-
-    The lock stays after a failure. Only a takedown with the same `description` can then proceed.
-    """
-    if not store.create_object(layout.TAKEDOWN_LOCK_NAME, description.encode()):
-        try:
-            holder = store.read_object(layout.TAKEDOWN_LOCK_NAME).decode()
-        except FileNotFoundError:
-            holder = "another takedown"
-        raise CoordinationError(
-            f"{holder} is running or was interrupted. Wait for it or repeat it, and then retry. To "
-            f"abandon it, delete {store.location}/{layout.TAKEDOWN_LOCK_NAME}"
-        )
-    yield
-    store.delete_objects([layout.TAKEDOWN_LOCK_NAME])
+_MAX_PASS_COUNT = 4  # One pass erases, and the next reads back. A concurrent upload adds both.
+# By object name, a hash of the version and the tombstones with which it was last read back.
+_VERIFIED_NAME = f"{layout.LOG_DIRECTORY}/verified"
 
 
 def _find_objects(
@@ -54,52 +45,118 @@ def _find_objects(
 
 
 def iterate_stored_rows(
-    store: Store, manifests: Sequence[GroupManifest], rows: Tombstones
+    store: Store,
+    options: StorageOptions | None,
+    manifests: Sequence[GroupManifest],
+    rows: Tombstones,
 ) -> Iterator[StoredRow]:
     """Yield those of `rows` that are not erased, from every copy in `store`."""
-    for objects, number in _find_objects(manifests, rows).values():
-        yield from objects.iterate_stored_rows(store, number, rows)
+    for name, (objects, number) in _find_objects(manifests, rows).items():
+        try:
+            yield from objects.iterate_stored_rows(store, number, rows)
+        except BlockTableError:
+            repair_block_table(store, options, name)
+            yield from objects.iterate_stored_rows(store, number, rows)
+
+
+def erase_copied_rows(
+    store: Store,
+    options: StorageOptions | None,
+    known_manifests: Sequence[GroupManifest] = (),
+    unverified_names: Collection[str] = (),
+) -> set[str]:
+    """Erase the rows of all takedowns from every copy, and return the changed objects' names.
+
+    A killed or late writer can have restored some. An object is skipped only if it was read back
+    in its present version, and is not one of `unverified_names`.
+    """
+    if not (tombstones := read_tombstones(store)):
+        return set()
+    targets = _find_objects(load_group_manifests(store, options, known_manifests), tombstones)
+    rows = {name: o.locate_tombstones(tombstones, n).encode() for name, (o, n) in targets.items()}
+    absent_version = secrets.token_hex(8)  # Without an ETag, no result outlasts this call.
+
+    def list_keys() -> dict[str, str]:
+        infos = store.list_object_versions(layout.COPY_DIRECTORY)
+        return {n: compute_key(v or absent_version, rows[n]) for n, _, v in infos if n in rows}
+
+    def erase_object(name: str) -> bool:
+        objects, number = targets[name]
+        try:
+            return objects.erase_stored_rows(store, number)
+        except BlockTableError:
+            repair_block_table(store, options, name)
+            return objects.erase_stored_rows(store, number)
+
+    stored: dict[str, str] = {}
+    with suppress(FileNotFoundError, DataError):  # All objects are read instead.
+        stored = layout.decode_object(store.read_object(_VERIFIED_NAME), dict[str, str], "")
+    verified = {name: key for name, key in stored.items() if name not in unverified_names}
+    changed_names, pass_count = set[str](), 0
+    while (keys := list_keys()).items() - verified.items():
+        names = [name for name, key in keys.items() if verified.get(name) != key]
+        if (pass_count := pass_count + 1) > _MAX_PASS_COUNT:
+            raise _create_read_back_error(store, names)
+        results = map_requests(
+            erase_object, names, is_concurrent=True, max_thread_count=_CONCURRENT_OBJECT_COUNT
+        )
+        for name, is_changed in zip(names, results, strict=True):
+            verified[name] = "" if is_changed else keys[name]
+            changed_names.update([name] * is_changed)
+    if keys != stored:
+        store.write_object(_VERIFIED_NAME, layout.encode_object(keys))
+    return changed_names
+
+
+def _create_read_back_error(store: Store, names: Sequence[str]) -> StorageError:
+    return StorageError(
+        f"{names[:10]} in {store.location} still held erased rows when they were read back; "
+        "repeat the takedown"
+    )
 
 
 def erase_content(
     store: Store,
-    tombstones: Tombstones,
-    sidecar_names: Sequence[str] = (),
-    known_manifests: Sequence[GroupManifest] = (),
-) -> tuple[list[str], list[str]]:
-    """Erase rows from every copy in `store`, delete sidecars, and read the result back.
+    options: StorageOptions | None,
+    rows: Tombstones,
+    known_manifests: Sequence[GroupManifest],
+) -> tuple[set[str], set[str]]:
+    """Apply a takedown of `rows` that the log has recorded, and read the result back.
 
-    The caller holds the lock. Returns the names of the objects that held the content, and those
-    names together with the ones of absent objects that would hold it.
+    Returns the names of the objects that held erased rows, and prefixes that cover all objects
+    whose earlier versions can.
     """
-    record_tombstones(store, tombstones)
-    stored_names = {info.name for info in store.list_objects(layout.COPY_DIRECTORY)}
     # A concurrent build may have added groups before the tombstones were recorded.
-    targets = _find_objects(read_group_manifests(store, known_manifests), tombstones)
-
-    def erase_object(name: str) -> str | None:
-        objects, number = targets[name]
-        objects.erase_stored_rows(store, number)
-        return name if any(objects.iterate_stored_rows(store, number, tombstones)) else None
-
-    names = sorted(stored_names.intersection(targets))
-    results = map_requests(
-        erase_object, names, is_concurrent=True, max_thread_count=_CONCURRENT_OBJECT_COUNT
-    )
-    delete_sidecars(store, sidecar_names)
-    sidecars = dict(store.list_objects(layout.SIDECAR_DIRECTORY)) if sidecar_names else {}
-    if remaining_names := [*filter(None, results), *sorted(sidecars.keys() & sidecar_names)]:
-        raise StorageError(
-            f"{remaining_names[:10]} in {store.location} still held erased rows when they were "
-            "read back; repeat the takedown"
-        )
-    return [*names, *sidecar_names], [*targets, *sidecar_names]
+    manifests = load_group_manifests(store, options, known_manifests)
+    names = set(_find_objects(manifests, rows))
+    stored_names = {info.name for info in store.list_objects(layout.COPY_DIRECTORY)}
+    names |= erase_copied_rows(store, options, manifests, names)
+    # Only a finished build knows which rows a sidecar holds.
+    sidecar_names = delete_unused_sidecars(store, options)
+    if sidecar_names and (remaining := list_sidecar_names(store).intersection(sidecar_names)):
+        raise _create_read_back_error(store, sorted(remaining))
+    return {*(names & stored_names), *sidecar_names}, {*names, f"{layout.SIDECAR_DIRECTORY}/"}
 
 
-def inherit_tombstones(store: Store, location: Location, options: StorageOptions | None) -> None:
-    """Apply the takedowns of the index at `location` to the copies and later builds in `store`."""
+def inherit_tombstones(
+    store: Store, table: FileTable | None, location: Location, options: StorageOptions | None
+) -> None:
+    """Apply the takedowns of the index at `location` to `store`, whose files `table` describes.
+
+    Raises:
+        DataError: A file ID has other rows in the two locations.
+    """
+    log = read_index_log(store)
     with closing(open_store(location, options)) as previous_store:
-        tombstones = read_tombstones(previous_store)
-    if tombstones and previous_store.location != store.location:
-        with lock_takedowns(store, f"indexing with previous_index={previous_store.location!r}"):
-            erase_content(store, tombstones)
+        state = read_index_log(previous_store).state
+        added, own = read_tombstones(previous_store, state), read_tombstones(store, log.state)
+        if set(state.erased_paths).issubset(log.state.erased_paths) and all(
+            file_id in own and rows.is_subset(own[file_id]) for file_id, rows in added.items()
+        ):
+            return
+        if table:
+            other = recover_build(previous_store, allow_damaged_index=True)[1]
+            check_common_files(table.files + table.absent_files, other.files + other.absent_files)
+    log.update_state(lambda own_state: add_tombstones(store, own_state, added, state.erased_paths))
+    write_mirrors(store, log.state)
+    erase_copied_rows(store, options)

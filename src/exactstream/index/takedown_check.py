@@ -9,13 +9,13 @@ from exactstream.formats.registry import remove_extension
 from exactstream.index.build_plan import BuildPlan
 from exactstream.index.file_identity import PreviousFiles
 from exactstream.index.file_table import FileTable, IndexedFile
+from exactstream.index.index_log import read_index_log
 from exactstream.index.lost_files import describe_confirmation
-from exactstream.index.scan import ScannedFile, TaskInputs
-from exactstream.index.shuffled.objects import read_group_manifests
-from exactstream.index.shuffled.tombstones import Tombstones, read_tombstones
-from exactstream.index.sidecars import delete_sidecars, find_sidecar_names
-from exactstream.index.takedown_scope import open_builds
-from exactstream.storage import Store
+from exactstream.index.recovery import iterate_intact_files
+from exactstream.index.scan import ScannedFile
+from exactstream.index.shuffled.repair import delete_unpublished_groups
+from exactstream.index.tombstone_list import Tombstones, read_tombstones
+from exactstream.storage import StorageOptions, Store
 
 _MAX_LISTED_FILES = 20
 
@@ -26,19 +26,25 @@ def check_edited_files(
     table: FileTable,
     summaries: Sequence[ScannedFile],
     store: Store,
-    inputs: TaskInputs,
+    options: StorageOptions | None,
 ) -> list[int]:
     """Raise `DataError` for a file outside `plan.cleaned_paths` that may hold erased rows.
 
-    The sidecars in which the scan stored such rows are deleted first. Returns the IDs of the lost
-    files that `plan.cleaned_paths` accounts for.
+    Unpublished copies of such files are deleted first. Returns the IDs of the lost files that
+    `plan.cleaned_paths` accounts for.
     """
-    if not (tombstones := read_tombstones(store)):
+    state = read_index_log(store).state
+    if not ((tombstones := read_tombstones(store, state)) or state.erased_paths):
         return []
     old_files = list(previous.files)
-    if tombstones.keys() - {file.file_id for file in old_files}:  # Those of failed builds.
-        old_files += [file for manifest in read_group_manifests(store) for file in manifest.files]
+    if tombstones.keys() - {file.file_id for file in old_files}:
+        # Those of failed builds, and of builds from before a file table kept absent files.
+        old_files += iterate_intact_files(store)
     all_origins = _find_erased_origins(previous, old_files, table, summaries, tombstones)
+    erased_paths = {remove_extension(path): path for path in state.erased_paths}
+    for file in filter(previous.count_new_rows, table.files):
+        if erased_path := erased_paths.get(remove_extension(file.path)):
+            all_origins[file.path] = erased_path
     origins = {
         path: origin
         for path, origin in all_origins.items()
@@ -46,15 +52,7 @@ def check_edited_files(
     }
     if not origins:
         return _list_cleaned_ids(table, all_origins.keys(), tombstones)
-    names = {
-        summary.sidecar_name
-        for file, summary in zip(table.files, summaries, strict=True)
-        if summary.sidecar_name and (file.path in origins or file.file_id in tombstones)
-    }
-    with open_builds(store, inputs.index_location, inputs.storage_options) as builds:
-        for build in builds:
-            names.difference_update(find_sidecar_names(build).values())
-    delete_sidecars(store, names)
+    delete_unpublished_groups(store, options, {f.file_id for f in table.files if f.path in origins})
     paths = list(origins)[:_MAX_LISTED_FILES]
     raise DataError(
         f"{len(origins)} edited or new file(s) under {plan.data_location} may hold rows that a "
@@ -64,6 +62,24 @@ def check_edited_files(
         + "\n".join(f"  {path}: rows of the earlier {origins[path]} were erased" for path in paths)
         + f"\n{describe_confirmation(table)}".rstrip()
     )
+
+
+def check_sidecars(
+    files: Sequence[IndexedFile], summaries: Sequence[ScannedFile], tombstones: Tombstones
+) -> None:
+    """Raise `DataError` if a build without a copy needs a sidecar that holds an erased row."""
+    paths = [
+        file.path
+        for file, summary in zip(files, summaries, strict=True)
+        if summary.sidecar_name
+        and file.file_id in tombstones
+        and 0 < tombstones[file.file_id].slice_rows(0, file.row_count).row_count < file.row_count
+    ]
+    if paths:
+        raise DataError(
+            f"a takedown erased rows of {paths[:_MAX_LISTED_FILES]}, which their sidecars would "
+            "hold. Build with always_copy (--always-copy), or omit them with exclude (--exclude)"
+        )
 
 
 def _list_cleaned_ids(

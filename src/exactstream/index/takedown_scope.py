@@ -1,17 +1,18 @@
-"""Resolves a takedown's paths and row IDs against all builds of an index. It only reads."""
+"""Resolves a takedown's paths and row IDs against all builds of an index."""
 
 import os
+import secrets
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from dataclasses import dataclass
+from itertools import permutations
 
 import numpy as np
-from xxhash import xxh3_64_hexdigest, xxh3_128_intdigest
+from xxhash import xxh3_128_intdigest
 
 from exactstream.errors import ConfigurationError, StorageError
 from exactstream.formats.base import IntArray
-from exactstream.index import layout
 from exactstream.index.file_table import (
     IndexedFile,
     RowMove,
@@ -19,11 +20,15 @@ from exactstream.index.file_table import (
     read_file_table,
     reverse_moves,
 )
-from exactstream.index.reader import Index, open_index
-from exactstream.index.shuffled.objects import GroupManifest, read_group_manifests
-from exactstream.index.shuffled.tombstones import Tombstones, locate_file_rows, read_tombstones
+from exactstream.index.index_log import Takedown, read_index_log
+from exactstream.index.reader import Index
+from exactstream.index.scan import compute_key
+from exactstream.index.shuffled.objects import GroupManifest
+from exactstream.index.shuffled.repair import load_group_manifests
+from exactstream.index.shuffled.tombstones import locate_file_rows
 from exactstream.index.sidecars import find_sidecar_names, list_sidecars
 from exactstream.index.takedown import iterate_stored_rows
+from exactstream.index.tombstone_list import Tombstones, read_tombstones
 from exactstream.order.row_ranges import RowRanges
 from exactstream.storage import Location, StorageOptions, Store
 
@@ -46,27 +51,24 @@ class TakedownScope:
     """What one takedown erases.
 
     Attributes:
-        description: Equal for equal requests.
+        takedown: Its entry in the logs.
         paths: Those of the whole files.
         single_rows: The other rows.
         row_indices: `single_rows` by path, for all versions of the file together.
         tombstones: All rows.
-        sidecars: The names of the sidecars to delete.
+        sidecars: The names of the sidecars of `paths`.
+        unidentified_paths: Those of `paths` that have no file ID, and so no tombstones.
     """
 
     builds: Sequence[Index]
     manifests: list[GroupManifest]
-    description: str
+    takedown: Takedown
     paths: set[str]
     single_rows: Tombstones
     row_indices: dict[str, set[int]]
     tombstones: Tombstones
     sidecars: list[str]
-
-    @property
-    def sidecar_prefixes(self) -> list[str]:
-        """These also cover the sidecars that builds have staged and deleted."""
-        return list(map(layout.get_sidecar_prefix, [*self.paths, *self.row_indices]))
+    unidentified_paths: set[str]
 
     def contains_row(self, path: str, row_index: int) -> bool:
         return row_index in self.row_indices.get(path, ()) or path in self.paths
@@ -95,21 +97,24 @@ class TakedownScope:
         return sorted({f.path for f in files if erased_counts.get(f.file_id, 0) < f.row_count})
 
     def find_original_files(self) -> tuple[list[OriginalFile], list[str]]:
-        """Return the data files that have their indexed sizes, and a warning per failed store."""
+        """Return the data files that have their indexed sizes, and warnings for the others."""
         originals, warnings = {}, {}
         for build in self.builds:
             try:
                 for file in (f for f in build.list_files() if f.file_id in self.tombstones):
+                    url = f"{build.data_location}/{file.path}"
                     with suppress(FileNotFoundError):
                         if build.data_store.get_object_size(file.path) == file.size:
-                            originals[f"{build.data_location}/{file.path}"] = file
+                            originals[url] = file
+                        else:
+                            warnings[url] = f"{url} has changed, and may still hold the rows"
             except StorageError as error:
                 warnings[build.data_location] = f"the original files were not checked: {error}"
         results = []
         for location, file in sorted(originals.items()):
             is_whole = (rows := self.tombstones[file.file_id]).row_count >= file.row_count
             results.append(OriginalFile(location, None if is_whole else _list_values(rows)))
-        return results, list(warnings.values())
+        return results, [warning for url, warning in warnings.items() if url not in originals]
 
 
 def _read_move_series(build: Index) -> tuple[list[RowMove], list[RowMove]]:
@@ -123,24 +128,9 @@ def _list_values(ranges: RowRanges) -> list[int]:
     return values
 
 
-@contextmanager
-def open_builds(
-    store: Store, location: Location, options: StorageOptions | None
-) -> Iterator[list[Index]]:
-    """Open the published builds, the latest first."""
-    try:
-        root_data = store.read_object(layout.ROOT_NAME)
-    except FileNotFoundError:
-        root_data = None  # A first build that failed can have left copies.
-    if root_data is None:
-        yield []
-        return
-    with open_index(location, storage_options=options, root_data=root_data) as index:
-        yield sorted(index.list_builds(), key=lambda build: build is not index)
-
-
 def select_scope(
     store: Store,
+    options: StorageOptions | None,
     builds: Sequence[Index],
     paths: Collection[Location],
     row_ids: IntArray,
@@ -149,13 +139,15 @@ def select_scope(
     """Resolve the arguments of `remove_copies`, or raise `ConfigurationError`."""
     prefix = f"{builds[0].data_location}/" if builds else ""
     removed = {os.fspath(path).removeprefix(prefix) for path in paths}
-    manifests = read_group_manifests(store)
+    manifests = load_group_manifests(store, options)
     stored_files = [file for _, members in manifests for file in members]
     files, sidecars = _select_published_files(builds, removed, fingerprint)
     if fingerprint is None:
         files += [file for file in stored_files if file.path in removed]
         sidecars |= list_sidecars(store, removed)
-    if unknown_paths := removed.difference((file.path for file in files), sidecars.values()):
+    unidentified_paths = removed.difference(file.path for file in files)
+    erased_paths = read_index_log(store).state.erased_paths if fingerprint is None else ()
+    if unknown_paths := unidentified_paths.difference(sidecars.values(), erased_paths):
         suffix = f" with fingerprint {fingerprint}" if fingerprint else ""
         raise ConfigurationError(
             f"paths has {min(unknown_paths)!r}, which is in no index at {store.location}{suffix}"
@@ -163,35 +155,60 @@ def select_scope(
     whole_files = _select_all_rows(files)
     description, rows = f"remove-copies of {sorted(removed)}", _FileRows()
     row_indices: defaultdict[str, set[int]] = defaultdict(set)
+    key = compute_key(sorted(removed))
     if len(row_ids):
-        description += (
-            f" and {len(row_ids)} row IDs, starting with "
-            f"{row_ids[:_MAX_DESCRIBED_ROW_COUNT].tolist()} ({xxh3_64_hexdigest(row_ids.data)})"
-        )
         if not (candidates := [b for b in builds if fingerprint in (None, b.fingerprint)]):
             raise ConfigurationError(
                 f"row_ids need a published index, and none has fingerprint={fingerprint!r}"
             )
         remedy = "pass the fingerprint of the job's build. The first one is the latest"
         rows = identify_rows(candidates, row_ids, remedy)
+        key = compute_key(key, sorted((i, sorted(indices)) for i, indices in rows.items()))
+        description += (
+            f" and {len(row_ids)} row IDs of the build {candidates[0].fingerprint}, starting with "
+            f"{row_ids[:_MAX_DESCRIBED_ROW_COUNT].tolist()},"
+        )
         all_files = {*stored_files, *(file for build in builds for file in build.list_files())}
-        for file_id, indices in _find_moved_rows(builds[0], manifests, rows, all_files).items():
+        moved_rows = _find_moved_rows(builds[0], options, manifests, rows, all_files)
+        for file_id, indices in moved_rows.items():
             rows[file_id] = rows.get(file_id, set()) | indices
         for file in (file for file in all_files if file.file_id in rows):
             row_indices[file.path] |= rows[file.file_id]
         _check_no_published_sidecars(builds, row_indices, sidecars)
-        sidecars |= list_sidecars(store, row_indices)
     single_rows = _convert_to_ranges(rows)
+    for file_id, other_id in _iterate_equivalent_ids(builds, rows.keys() | whole_files):
+        for tombstones in (t for t in (single_rows, whole_files) if file_id in t):
+            parts = [tombstones[file_id], tombstones.get(other_id, RowRanges())]
+            tombstones[other_id] = RowRanges.from_union(parts)
     return TakedownScope(
         builds,
         manifests,
-        description,
+        Takedown(secrets.token_hex(16), key, description),
         removed,
         single_rows,
         dict(row_indices),
         single_rows | whole_files,
         sorted(sidecars),
+        unidentified_paths,
     )
+
+
+def _iterate_equivalent_ids(
+    builds: Sequence[Index], file_ids: Collection[int]
+) -> Iterator[tuple[int, int]]:
+    """Pair each of `file_ids` with the IDs of its file in builds with other scan options.
+
+    Before version 3, a file has no digest, and its ID depends on those options.
+    """
+    versions = defaultdict(list)
+    for build in builds:
+        table = read_file_table(build.index_store, build.fingerprint)
+        for file in (file for file in table.files if not file.digest):
+            versions[file.path, file.size, file.row_count].append((file.file_id, table.options))
+    for entries in versions.values():
+        for (file_id, options), (other_id, other_options) in permutations(entries, 2):
+            if file_id in file_ids and options != other_options:
+                yield file_id, other_id
 
 
 def _select_all_rows(files: Collection[IndexedFile]) -> dict[int, RowRanges]:
@@ -221,6 +238,7 @@ def identify_rows(builds: Sequence[Index], row_ids: IntArray, remedy: str) -> _F
 
 def _find_moved_rows(
     latest_build: Index,
+    options: StorageOptions | None,
     manifests: Sequence[GroupManifest],
     rows: _FileRows,
     files: Collection[IndexedFile],
@@ -241,11 +259,12 @@ def _find_moved_rows(
     if not (others := _select_all_rows([file for file in files if file.file_id in origins])):
         return {}
     ids_by_digest = defaultdict(set)
-    for row in iterate_stored_rows(store, manifests, _convert_to_ranges(rows)):
+    for row in iterate_stored_rows(store, options, manifests, _convert_to_ranges(rows)):
         ids_by_digest[xxh3_128_intdigest(row.content)].add(row.file_id)
-    recorded = read_tombstones(store)
-    moved = defaultdict(set, {i: set(_list_values(recorded[i])) for i in others if i in recorded})
-    for row in iterate_stored_rows(store, manifests, others):
+    recorded, moved = read_tombstones(store), defaultdict[int, set[int]](set)
+    if any(i in recorded and not rows[i].isdisjoint(_list_values(recorded[i])) for i in rows):
+        moved.update((i, set(_list_values(recorded[i]))) for i in others if i in recorded)
+    for row in iterate_stored_rows(store, options, manifests, others):
         if origins[row.file_id] & ids_by_digest.get(xxh3_128_intdigest(row.content), set()):
             moved[row.file_id].add(row.row_index)
     return moved
@@ -290,9 +309,12 @@ def _select_published_files(
     for build, files in other_files.items():
         names = find_sidecar_names(build, {f.path for f in files if f.row_count in row_counts})
         sharing_paths.update(path for path, name in names.items() if name in sidecars)
-        sharing_paths.update(f.path for f in files if build.copy_reader and f.file_id in file_ids)
+        sharing_paths.update(f.path for f in files if f.file_id in file_ids)
     if sharing_paths:
-        suffix = ", and omit fingerprint" if fingerprint else ""
+        suffix = (
+            ", or pass the fingerprint of the build in which paths name only the intended files"
+        )
+        suffix = ", and omit fingerprint" if fingerprint else suffix
         raise ConfigurationError(
             f"{sorted(sharing_paths)[:10]} have the same content as one of paths, and need its "
             f"copy; add them to paths and to excluded_paths{suffix}"

@@ -10,7 +10,7 @@ from exactstream.checkpoint.exclusions import get_inactive_key
 from exactstream.checkpoint.names import get_file_table_name
 from exactstream.errors import ConfigurationError
 from exactstream.index import Index, describe_corpus_difference
-from exactstream.index.erased_rows import check_erased_rows
+from exactstream.index.erased_rows import check_erased_rows, select_erased_aliases
 from exactstream.index.exclusion_transfer import ExclusionTransfer
 from exactstream.index.exclusions import ExclusionRequest
 from exactstream.index.file_table import encode_file_table, read_file_table
@@ -98,7 +98,11 @@ class _Corpus:
                 path for path in request.paths if path.removeprefix(prefix) not in earlier_paths
             ]
             request = request._replace(paths=tuple(paths))
-        return request.extend_exclusions(index, exclusions.get(source.name), exclusions.values())
+        recorded = exclusions.get(source.name)
+        if new_paths := set(request.paths).difference(recorded.paths if recorded else ()):
+            ignored_paths = select_erased_aliases(index, self._read_files(index).files, new_paths)
+            request = request._replace(paths=tuple(sorted(set(request.paths) - ignored_paths)))
+        return request.extend_exclusions(index, recorded, exclusions.values())
 
     def inherit_exclusions(
         self,

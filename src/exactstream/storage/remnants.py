@@ -32,7 +32,7 @@ def clean_remnants(store: Store, prefixes: Collection[str]) -> Remnants:
     remnants = Remnants(set(), set())
     if not isinstance(store, RemoteStore):
         for directory in {prefix.rpartition("/")[0] for prefix in prefixes}:
-            for path in Path(store.location, directory).rglob(f"{TEMPORARY_PREFIX}*"):
+            for path in Path(store.location, directory).rglob(f"{TEMPORARY_PREFIX}[0-9a-f]*"):
                 path.unlink(missing_ok=True)
     elif store.s3_settings:
         with closing(store.s3_settings.create_botocore_client()) as client:

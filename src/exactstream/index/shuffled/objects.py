@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
+from exactstream.errors import DataError
 from exactstream.formats.base import FileRecord, IntArray
 from exactstream.index import pages
 from exactstream.index.file_table import IndexedFile
@@ -28,7 +29,6 @@ from exactstream.storage import Store
 from exactstream.threads import map_requests
 
 BLOCK_TABLE_SUFFIX = ".blocks"
-_MANIFEST_SUFFIX = "/files"
 
 
 class GroupManifest(NamedTuple):
@@ -36,26 +36,35 @@ class GroupManifest(NamedTuple):
     files: list[IndexedFile]
 
 
+def get_manifest_name(group_key: str) -> str:
+    return f"{COPY_DIRECTORY}/{group_key}/files"
+
+
 def write_group_manifests(manifests: Sequence[GroupManifest], store: Store) -> None:
     def write_manifest(manifest: GroupManifest) -> None:
-        name = f"{COPY_DIRECTORY}/{manifest.group.key}{_MANIFEST_SUFFIX}"
+        name = get_manifest_name(manifest.group.key)
         store.create_object(name, encode_object(manifest))  # An earlier one has the same rows.
 
     map_requests(write_manifest, manifests, is_concurrent=store.has_high_latency)
 
 
-def read_group_manifests(store: Store, known: Sequence[GroupManifest] = ()) -> list[GroupManifest]:
-    """Return the manifests of all groups. Those in `known`, which cannot change, are not read."""
+def read_group_manifests(
+    store: Store, known: Sequence[GroupManifest] = ()
+) -> tuple[list[GroupManifest], set[str]]:
+    """Return all intact manifests, and the other groups' keys. Those in `known` are not read."""
 
-    def read_manifest(name: str) -> GroupManifest:
-        return decode_object(store.read_object(name), GroupManifest, f"{store.location}/{name}")
+    def read_manifest(key: str) -> GroupManifest | None:
+        try:
+            return decode_object(store.read_object(get_manifest_name(key)), GroupManifest, key)
+        except (FileNotFoundError, DataError):
+            return None
 
     names = (info.name for info in store.list_objects(COPY_DIRECTORY))
-    directories = {name.rpartition("/")[0] for name in names if INDEX_OBJECT_PATH.match(name)}
-    directories -= {f"{COPY_DIRECTORY}/{manifest.group.key}" for manifest in known}
-    manifest_names = [directory + _MANIFEST_SUFFIX for directory in sorted(directories)]
-    manifests = map_requests(read_manifest, manifest_names, is_concurrent=store.has_high_latency)
-    return [*known, *manifests]
+    keys = {name.split("/")[1] for name in names if INDEX_OBJECT_PATH.match(name)}
+    keys -= {manifest.group.key for manifest in known}
+    results = map_requests(read_manifest, sorted(keys), is_concurrent=store.has_high_latency)
+    manifests = [*known, *filter(None, results)]
+    return manifests, keys - {manifest.group.key for manifest in manifests}
 
 
 def unpack_block_table(columns: list[bytes]) -> IntArray:

@@ -109,7 +109,7 @@ class CopyReader:
         self.row_map = row_map = ShuffledRowMap(layout)
         self.files = CopiedFiles(layout, options)
         self._store = store
-        self._groups = layout.groups
+        self.groups = layout.groups
         self._group_positions: list[int] = row_map.group_positions.tolist()
         # The indices of the first group's files, then those of the second, and so on.
         self._grouped_files = row_map.file_groups.argsort(kind="stable")
@@ -131,7 +131,7 @@ class CopyReader:
         """Return the blocks, by ID, of lists of concatenated results of `encode_record`."""
         blocks, matrix = {}, np.fromiter(chain.from_iterable(records), np.int64).reshape(-1, 7)
         for block_id, position, number, start, row_count, decoded_size, size in matrix.tolist():
-            key = self._groups[self._find_group(position)].key
+            key = self.groups[self._find_group(position)].key
             file = describe_copy_object(get_copy_name(key, number))
             extent = Extent(start, start + size, 0, True)
             blocks[block_id] = Block(file, position, 0, row_count, decoded_size, (extent,), b"")

@@ -5,7 +5,7 @@ fingerprint and all checkpoints stay valid, and a job can read either version of
 """
 
 import shutil
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from typing import IO, NamedTuple
 
 import numpy as np
@@ -17,15 +17,12 @@ from exactstream.index.shuffled import blocks
 from exactstream.index.shuffled.buckets import GroupBuckets
 from exactstream.index.shuffled.objects import BLOCK_TABLE_SUFFIX, unpack_block_table
 from exactstream.index.subsets import compute_subset_chunks
+from exactstream.index.tombstone_list import Tombstones, read_tombstones
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray
 from exactstream.storage import Store, open_object
 from exactstream.storage.temporary_file import open_temporary_file
 
-Tombstones = Mapping[int, RowRanges]
-"""By file ID, the indices of the file's erased rows."""
-
-_LIST_NAMES = (layout.TOMBSTONES_NAME, f"{layout.TOMBSTONES_NAME}-backup")
 _DOWNLOAD_CHUNK_BYTES = 8 << 20
 
 
@@ -55,34 +52,8 @@ def locate_file_rows(files: Sequence[IndexedFile], rows: Tombstones) -> RowRange
     return RowRanges(*np.concatenate(parts).reshape(-1, 2).T) if parts else RowRanges()
 
 
-def read_tombstones(store: Store) -> dict[int, RowRanges]:
-    """Return the rows that no copy in `store` may hold."""
-    damage = None
-    for name in _LIST_NAMES:
-        try:
-            encoded_rows = layout.decode_object(store.read_object(name), dict[int, bytes], name)
-        except FileNotFoundError:
-            continue
-        except DataError as error:
-            damage = error
-        else:
-            return {file_id: RowRanges.decode(rows) for file_id, rows in encoded_rows.items()}
-    if damage:
-        raise DataError(
-            f"neither {' nor '.join(_LIST_NAMES)} in {store.location} is intact. They list the "
-            "erased rows; restore one, or delete both and repeat all takedowns before any build"
-        ) from damage
-    return {}
-
-
-def record_tombstones(store: Store, added: Tombstones) -> None:
-    """Extend the list that every writer of an object applies. The caller holds the lock."""
-    tombstones = read_tombstones(store)
-    for file_id, rows in added.items():
-        tombstones[file_id] = RowRanges.from_union([rows, tombstones.get(file_id, rows)])
-    encoded_rows = {file_id: rows.encode() for file_id, rows in tombstones.items()}
-    for name in reversed(_LIST_NAMES):
-        store.write_object(name, layout.encode_object(encoded_rows))
+class BlockTableError(DataError):
+    """An object exists, but its block table is missing or damaged."""
 
 
 class GroupObjects:
@@ -100,14 +71,12 @@ class GroupObjects:
         object_rows = self.buckets.select_rows(self.group.list_buckets(object_number))
         return rows.subtract_rows(rows.subtract_rows(object_rows))
 
-    def erase_stored_rows(self, store: Store, object_number: int) -> None:
-        """Atomically replace an object, unless it has all recorded tombstones already."""
+    def erase_stored_rows(self, store: Store, object_number: int) -> bool:
+        """Atomically replace an object that lacks a recorded tombstone. Return whether it did."""
         with open_temporary_file() as file:
             if (table := self._download_object(store, object_number, file)) is None:
-                # A build was interrupted, and will write the object again.
-                store.delete_objects([layout.get_copy_name(self.group.key, object_number)])
-            else:
-                self.upload_object(store, object_number, file, table, is_stored=True)
+                return False
+            return self.upload_object(store, object_number, file, table, is_stored=True)
 
     def iterate_stored_rows(
         self, store: Store, object_number: int, rows: Tombstones
@@ -124,30 +93,35 @@ class GroupObjects:
     def _download_object(
         self, store: Store, object_number: int, file: IO[bytes]
     ) -> IntArray | None:
-        """Copy an object to `file`. Return its block table, or None if either is absent."""
+        """Copy an object to `file`. Return its block table, or None if the object is absent."""
         name = layout.get_copy_name(self.group.key, object_number)
         try:
-            data = store.read_object(table_name := name + BLOCK_TABLE_SUFFIX)
             size = store.get_object_size(name)
         except FileNotFoundError:
             return None
+        try:
+            data = store.read_object(name + BLOCK_TABLE_SUFFIX)
+            table = unpack_block_table(layout.decode_object(data, list[bytes], name))
+        except (FileNotFoundError, DataError) as error:
+            raise BlockTableError(f"{store.location}/{name} has no intact block table") from error
         with open_object(store, name, size) as stream:
             shutil.copyfileobj(stream, file, _DOWNLOAD_CHUNK_BYTES)
-        return unpack_block_table(
-            layout.decode_object(data, list[bytes], f"{store.location}/{table_name}")
-        )
+        return table
 
     def upload_object(
         self, store: Store, object_number: int, file: IO[bytes], table: IntArray, is_stored: bool
-    ) -> None:
+    ) -> bool:
         """Store `file` with the recorded tombstones. If it `is_stored`, only a change is uploaded.
 
         An upload overwrites the work of a takedown that began during it, so the list is read again.
+        Returns whether anything was uploaded.
         """
+        is_uploaded = False
         while self._erase_local_rows(store, object_number, file, table) or not is_stored:
             file.flush()
             store.upload_file(layout.get_copy_name(self.group.key, object_number), file.name)
-            is_stored = True
+            is_stored = is_uploaded = True
+        return is_uploaded
 
     def _erase_local_rows(
         self, store: Store, object_number: int, file: IO[bytes], table: IntArray

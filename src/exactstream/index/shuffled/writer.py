@@ -13,7 +13,7 @@ from exactstream.formats.registry import Decoders
 from exactstream.index import pages
 from exactstream.index.fetch import ExtentFetcher
 from exactstream.index.file_table import IndexedFile
-from exactstream.index.layout import CopyGroup, IndexPage, get_copy_name
+from exactstream.index.layout import CopyGroup, IndexPage, encode_object, get_copy_name
 from exactstream.index.pages import LoadedPage
 from exactstream.index.scan import ScannedFile, TaskContext, read_task_results
 from exactstream.index.shuffled.blocks import (
@@ -94,6 +94,8 @@ class CopyTask(NamedTuple):
                 context.report_bytes(byte_count - reported_byte_count)
                 reported_byte_count = byte_count
             table = np.array(values, np.int64).reshape(-1, pages.COLUMN_COUNT)
+            # A takedown needs the table. The task counts as finished only with the object too.
+            context.index_store.write_object(self.name, encode_object(pages.pack_columns(table)))
             # Erasing after encoding keeps the block lengths a function of the group's key.
             objects.upload_object(context.index_store, number, file, table, is_stored=False)
         return pages.pack_columns(table)

@@ -1,0 +1,19 @@
+# A rebuild stored erased rows in a sidecar
+
+**Found by.** A model acting as the tester for indexing. The failed rebuild was in the journal.
+
+**How it showed.** A rebuild wrote the deleted sidecar of a replaced build again. A failed rebuild left an erased row
+in its staged rows.
+
+**Cause.** A scan stages every row, and the cleanup knew only the latest build's erased files and ran only after
+success.
+
+**Fix.** The cleanup covers all builds, and also runs after a failure if the location has had a takedown. A build that
+would publish a sidecar with an erased row is refused. The scan cannot omit those rows: it does not know a file's
+identity yet, and the copy's block lengths depend on them. A kill, or a bucket with versioning, therefore still keeps
+them until the next command or takedown.
+
+**Cost.** After a takedown, a failed build scans its compressed files again.
+
+**Test.** `test_rebuild_does_not_restore_the_sidecar_of_a_replaced_build` and
+`test_refused_build_keeps_no_erased_row_in_a_sidecar`.

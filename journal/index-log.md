@@ -1,0 +1,21 @@
+# Concurrent builds lost a published build
+
+**Found by.** A model acting as a reviewer.
+
+**How it showed.** One build's slow write of the root replaced another build, on which a job had started. An unchanged
+rebuild deleted the sidecar of a running build, which was then published without it.
+
+**Cause.** Builds decided from state that they had read earlier, and then overwrote or deleted shared objects.
+
+**Fix.** A build is published by a conditionally created record that names an immutable copy of its root and file
+table (`index/index_log.py`). The root only repeats that, and every command repairs it. A deletion of sidecars has a
+record too, and fails the running builds that need sidecars. A build lists its objects before it publishes. Each
+record holds the whole state, so a reader needs one record and no listing. Start records for builds were left out: a
+late upload comes from a writer that has ended, so the objects' versions decide what to check instead
+([late-upload.md](late-upload.md)). A deletion that stalls for a whole later build can still remove that build's
+sidecar. Waiting for its end would let a killed build block all others.
+
+**Cost.** An index location needs conditional create. Each changed build keeps one more copy of its root and file
+table. Earlier releases cannot open a new root.
+
+**Test.** The first five tests of `tests/index/test_index_log.py`.

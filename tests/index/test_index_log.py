@@ -1,0 +1,233 @@
+"""Builds and takedowns that overlap, are killed, or whose writes arrive late."""
+
+import shutil
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from exactstream import remove_copies
+from exactstream.cli import main
+from exactstream.errors import CoordinationError, DataError, StorageError
+from exactstream.index import open_index
+from tests.support.marker_search import find_markers
+from tests.support.rebuilds import (
+    inject_call,
+    list_keys,
+    read_keys,
+    rebuild_index,
+    run_killed_command,
+    write_keys,
+)
+
+A, B, C = map(list_keys, "abc")
+build_copy = partial(rebuild_index, always_copy=True)
+build_in_place = partial(rebuild_index, prefer_in_place=True)
+
+
+@pytest.fixture(autouse=True)
+def write_corpus(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_keys("a.jsonl", A)
+
+
+def read_files(pattern):
+    return {path: path.read_bytes() for path in Path("index").glob(pattern) if path.is_file()}
+
+
+def write_files(contents):
+    for path, content in contents.items():
+        path.write_bytes(content)
+
+
+def raise_storage_error():
+    raise StorageError("injected")
+
+
+@pytest.mark.parametrize("name", ["exactstream-backup", "tables/.*/files", "exactstream-index"])
+def test_slow_write_of_a_build_does_not_replace_the_next_build(monkeypatch, name):
+    def build_and_start_job():
+        write_keys("c.jsonl", C)
+        rebuild_index()
+        keys.update(read_keys("index", "job", 1))
+
+    keys = set()
+    rebuild_index()
+    write_keys("b.jsonl", B)
+    inject_call(monkeypatch, "write_object", name, build_and_start_job)
+    rebuild_index()
+    assert keys | read_keys("index", "job") == read_keys() == {*A, *B, *C}
+
+
+def test_late_writes_of_a_build_lose_neither_a_job_nor_subset_values():
+    rebuild_index()
+    late_writes = read_files("**/*")
+    write_keys("a.jsonl", A + B)
+    rebuild_index()
+    keys, validation_keys = read_keys("index", "job", 1), read_keys(subset=(0.5, 1))
+    write_files(late_writes)
+    assert keys | read_keys("index", "job") == {*A, *B}
+    write_keys("a.jsonl", A + B + C)
+    rebuild_index()
+    assert read_keys(subset=(0.5, 1)) - set(C) == validation_keys
+
+
+def test_takedown_completes_a_build_that_was_killed_after_its_record():
+    build_copy()
+    write_keys("b.jsonl", B)
+    run_killed_command("create_object", "-log/", "index", "data", "index", "--always-copy")
+    assert read_keys() == set(A)
+    remove_copies("index", row_ids=[205])
+    assert read_keys(excluded_row_ids=[205]) == find_markers("index") == {*A, *B} - {"b5"}
+
+
+@pytest.mark.parametrize("other_command", ["unchanged build", "takedown"])
+@pytest.mark.parametrize("call", [("write_object", "samples/"), ("create_object", "-log/")])
+def test_build_is_refused_if_another_command_deleted_its_sidecar(monkeypatch, call, other_command):
+    build_in_place(pattern="a*")
+    write_keys("b.jsonl.gz", keys := list_keys("b", 3000))
+    action = partial(build_in_place, pattern="a*")
+    if other_command == "takedown":
+        action = partial(remove_copies, "index", row_ids=[0])
+    inject_call(monkeypatch, *call, action)
+    with pytest.raises(CoordinationError, match="run this build again"):
+        build_in_place()
+    assert read_keys(excluded_row_ids=[0]) == set(A[1:])
+    build_in_place()
+    assert read_keys(excluded_row_ids=[0]) == {*A[1:], *keys}
+
+
+def test_build_does_not_publish_a_missing_object(monkeypatch):
+    def delete_object():
+        next(Path("index").glob("copies/*/0")).unlink()
+
+    inject_call(monkeypatch, "upload_file", "copies/", delete_object, is_after=True)
+    with pytest.raises(CoordinationError, match="run this build again"):
+        build_copy()
+    build_copy()
+    assert read_keys() == set(A)
+
+
+def test_takedown_keeps_the_object_that_a_build_has_just_uploaded(monkeypatch):
+    build_copy()
+    write_keys("b.jsonl", B)
+    action = partial(remove_copies, "index", row_ids=[7])
+    action()  # The build then has no reason to upload its object twice.
+    inject_call(monkeypatch, "upload_file", "copies/", action, is_after=True)
+    build_copy()
+    assert read_keys(excluded_row_ids=[7]) == find_markers("index") == {*A, *B} - {"a7"}
+
+
+@pytest.mark.parametrize("name", ["a.jsonl", "merged.jsonl.gz"])
+@pytest.mark.parametrize(
+    "call", [("create_object", "copies/"), ("upload_file", "copies/"), ("create_object", "-log/")]
+)
+def test_build_with_an_edited_file_is_refused_after_a_concurrent_takedown(monkeypatch, call, name):
+    fingerprint = build_copy().fingerprint
+    Path("data/a.jsonl").unlink()
+    write_keys(name, B + A)
+    inject_call(monkeypatch, *call, partial(remove_copies, "index", row_ids=[7]))
+    with pytest.raises(DataError, match="takedown erased"):
+        build_copy()
+    assert open_index("index").fingerprint == fingerprint
+    assert find_markers("index") == set(A) - {"a7"}
+
+
+@pytest.mark.parametrize("pattern", ["samples/", r"\.blocks", "exactstream-index"])
+def test_build_inherits_a_concurrent_takedown_of_previous_index(monkeypatch, pattern):
+    build_copy("old")
+    inject_call(monkeypatch, "write_object", pattern, partial(remove_copies, "old", row_ids=[7]))
+    build_copy(previous_index="old")
+    assert find_markers("index") == set(A) - {"a7"}
+
+
+def test_takedown_covers_a_build_that_is_published_before_its_record(monkeypatch):
+    fingerprint = build_copy().fingerprint
+    write_keys("a.jsonl", A[1:])
+    inject_call(monkeypatch, "create_object", "exactstream-", build_copy)
+    report = remove_copies("index", row_ids=[7], fingerprint=fingerprint)
+    assert sorted(report.excluded_row_ids.values()) == [[6], [7]]
+    assert "a7" not in find_markers("index")
+
+
+def test_equal_row_ids_of_two_builds_are_different_takedowns(monkeypatch):
+    def run_other_takedown():
+        with pytest.raises(CoordinationError, match=f"{old}.*is running"):
+            remove_copies("index", row_ids=[7], fingerprint=new)
+
+    old = build_copy().fingerprint
+    write_keys("0.jsonl", B)
+    new = build_copy().fingerprint
+    inject_call(monkeypatch, "upload_file", "copies/", run_other_takedown)
+    for fingerprint in (old, new):
+        remove_copies("index", row_ids=[7], fingerprint=fingerprint)
+    assert find_markers("index") == {*A, *B} - {"a7", "b7"}
+
+
+@pytest.mark.parametrize("next_command", ["build", "takedown"])
+def test_next_command_undoes_the_late_writes_of_a_takedown(monkeypatch, next_command):
+    build_copy()
+    read_keys("index", "job", 1)
+    late_writes = {}
+
+    def record_writes():
+        late_writes.update(read_files("**/*"))
+
+    inject_call(monkeypatch, "upload_file", "copies/", record_writes, is_after=True)
+    for row_id in (7, 8):
+        remove_copies("index", row_ids=[row_id], checkpoint_locations=["job"])
+    write_files(late_writes)
+    assert "a8" in find_markers("index")
+    with pytest.raises(DataError, match=r"\[8\]"):
+        read_keys("index", "job", excluded_row_ids=[7])
+    build_copy() if next_command == "build" else remove_copies("index", row_ids=[9])
+    assert not {"a7", "a8"} & find_markers("index")
+
+
+def test_killed_takedown_can_be_superseded():
+    write_keys("b.jsonl", B)
+    build_copy()
+    run_killed_command("create_object", "-log/", "remove-copies", "index", "a.jsonl")
+    command = ["remove-copies", "index", "--row-ids=205"]
+    assert main(command) == 2
+    assert main([*command, "--supersede"]) == main(command) == 0
+    assert find_markers("index") == set(B) - {"b5"}
+
+
+def test_failed_takedown_blocks_no_other_and_can_be_repeated(monkeypatch):
+    build_copy()
+    write_keys("b.jsonl.gz", B)
+    run_killed_command("upload_file", "sidecars/", "index", "data", "index", "--always-copy")
+    inject_call(monkeypatch, "delete_objects", "sidecars/", raise_storage_error, is_after=True)
+    with pytest.raises(StorageError, match="injected"):
+        remove_copies("index", paths=["b.jsonl.gz"])
+    remove_copies("index", row_ids=[7])
+    remove_copies("index", paths=["b.jsonl.gz"])
+    for options in ({}, {"index_location": "new", "previous_index": "index"}):
+        with pytest.raises(DataError, match=r"--cleaned-path=b\.jsonl\.gz"):
+            build_copy(**options)
+    assert find_markers("index") | find_markers("new") == set(A) - {"a7"}
+
+
+@pytest.mark.parametrize("options", [{"paths": ["a.jsonl"]}, {"row_ids": [7]}])
+def test_takedown_deletes_what_a_killed_build_staged_under_another_path(options):
+    rebuild_index()
+    write_keys("merged.jsonl.gz", B + A)
+    run_killed_command("upload_file", "sidecars/", "index", "data", "index", "--always-copy")
+    assert "a7" in find_markers("index")
+    remove_copies("index", **options)
+    assert not find_markers("index")
+
+
+@pytest.mark.parametrize(
+    "patterns", [["exactstream-tombstones*"], ["exactstream-log"], ["latest", "000000000002"]]
+)
+def test_partial_copy_of_an_index_keeps_its_takedowns(patterns):
+    build_copy("original")
+    remove_copies("original", row_ids=[7])
+    shutil.copytree("original", "index", ignore=shutil.ignore_patterns(*patterns))
+    with pytest.raises(DataError, match=r"\[7\]"):
+        read_keys()
+    write_keys("b.jsonl", B)
+    build_copy()
+    assert find_markers("index") == {*A, *B} - {"a7"}
