@@ -5,11 +5,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
+from msgspec.structs import replace
 
 from exactstream import Loader, LoaderOptions, TimeoutOptions, roll_back_to_checkpoint
 from exactstream.checkpoint.log import read_records
-from exactstream.errors import CoordinationError, RunSupersededError
-from tests.coordination.commit_log import commit_step, create_run_log, start_run
+from exactstream.checkpoint.run_log import RunLog, RunLogSettings
+from exactstream.errors import ConfigurationError, CoordinationError, RunSupersededError
+from tests.coordination.commit_log import JOB, commit_step, create_run_log, create_state, start_run
 from tests.support.loader_jobs import create_corpus, wait_until
 
 
@@ -87,3 +89,24 @@ def test_delayed_launch_does_not_fence_a_later_one(store):
     with pytest.raises(RunSupersededError):
         delayed.start_run(point)
     assert read_records(store) == records
+
+
+def test_refused_launch_does_not_fence_the_live_run(store):
+    commit_step(live := start_run(store), 1)
+    job = replace(JOB, batch_size_changes=((3, 8),))
+    launch = RunLog(store, RunLogSettings(job, 1, "launch", 1.0))
+    point = launch.read_resume_point()
+    commit_step(live, 2)
+    commit_step(live, 5)
+    with pytest.raises(ConfigurationError, match="rewrites consumed steps"):
+        launch.start_run(point)
+    assert commit_step(live, 6).step == 6
+
+
+def test_failed_hint_does_not_refuse_a_saved_checkpoint(store, monkeypatch):
+    def fail_write(*_):
+        raise MemoryError
+
+    run_log = start_run(store)
+    monkeypatch.setattr(store, "write_object", fail_write)
+    assert run_log.commit_checkpoint(create_state(1), "null", []) == read_records(store)[-1].latest

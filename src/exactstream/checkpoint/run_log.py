@@ -126,6 +126,7 @@ class RunLog:
 
     def start_run(self, point: ResumePoint) -> ResumePoint:
         """Fence all earlier runs. Return `point`, or a newer one if the log has grown since."""
+        is_point_recent = False  # `point` was read before the wait for the other workers.
         while True:
             if self._run.requested_checkpoint_id is not None:
                 check_rollback_holds(self.store, self._last, point.entry)
@@ -147,7 +148,10 @@ class RunLog:
                 break
             other = read_record(self.store, record.number)
             self._check_predecessor(other)
-            last = fence_run(self.store, other, self._run.writer_id)
+            if is_point_recent:
+                last = fence_run(self.store, other, self._run.writer_id)
+            else:  # A launch that the latest checkpoint refuses must not end a live run.
+                last, is_point_recent = read_last_record(self.store) or other, True
             self._advance_to_record(last, is_starting=True)
             point = self._load_resume_point(is_starting=True)
         probed = self._last or record  # GCS allows one write per second to a name.
@@ -202,7 +206,7 @@ class RunLog:
                 f"the checkpoint at step {state.step} may or may not be saved: {error}"
             ) from error
         # The hint reveals the loss of a confirmed record. `maintain_location` retries a failure.
-        with suppress(OSError):
+        with suppress(Exception):
             self._write_hint()
         return entry
 
