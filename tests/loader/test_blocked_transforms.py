@@ -14,8 +14,8 @@ from itertools import islice
 import psutil
 import pytest
 
-from exactstream import Loader, LoaderOptions, TransformFactory, TransformOptions
-from exactstream.errors import TransformError
+from exactstream import Loader, LoaderOptions, TransformFactory, TransformOptions, list_checkpoints
+from exactstream.errors import ExactStreamError, TransformError
 from tests.support.loader_jobs import create_corpus, wait_until
 from tests.support.worker_processes import is_running
 
@@ -83,6 +83,40 @@ def test_a_checkpoint_waits_only_for_the_confirmation_of_its_bad_rows(
     arguments |= {"split_count": 2, "shuffle": False, "prefetch_rows": 30}
     with ThreadPoolExecutor(2) as executor:
         assert list(executor.map(run_rank, range(2))) == [(must_wait, step_count)] * 2
+
+
+def test_a_checkpoint_waits_for_a_later_confirmation_of_the_same_rank(arguments, tmp_path):
+    """Rank 0 fails on four rows. The last two are good, and rank 1 confirms all but the third."""
+
+    def create_transform(rank):
+        def transform_row(row):
+            if rank and row["id"] == 61:
+                block_call(tmp_path)
+            return 1 / (row["id"] not in ((57, 58) if rank else (57, 58, 59, 61)))
+
+        return transform_row
+
+    rank_1_has_steps = threading.Event()
+
+    def run_rank(rank):
+        factory = TransformFactory(create_transform, rank)
+        with Loader(**arguments, transform=factory, rank=rank, world_size=2) as loader:
+            assert rank or rank_1_has_steps.wait(120)
+            list(islice(loader, 58))
+            rank_1_has_steps.set()
+            wait_until((tmp_path / "blocked").exists)
+            future = loader.save_checkpoint()
+            with suppress(TimeoutError):
+                future.result(2)
+            (tmp_path / "released").touch()
+            future.result()
+
+    arguments |= {"index_location": create_corpus(tmp_path, 2000), "global_batch_size": 2}
+    arguments |= {"split_count": 2, "shuffle": False, "prefetch_rows": 30}
+    with ThreadPoolExecutor(2) as executor:
+        futures = [executor.submit(run_rank, rank) for rank in range(2)]
+    assert all(isinstance(future.exception(), ExactStreamError) for future in futures)
+    assert not list_checkpoints(arguments["checkpoint_location"])
 
 
 BLOCKED_TRAINER = """

@@ -34,7 +34,7 @@ _MAX_RATE_WORKER_COUNT = 32
 _SURGING_WORKER_FRACTION = 0.25
 _WORKER_REMEDY = "Give all workers the same transform, environment, files and lists_as_numpy"
 
-RowKey = tuple[str, int, int]  # The source, the epoch and the row ID.
+RankSource = tuple[int, str]  # A rank, and a source in which its transform has failed.
 
 
 class _SampleResult(NamedTuple):
@@ -69,7 +69,7 @@ class TransformAuditor:
         self._send_request = send_request
         self._request_ids = count()
         self._pending: dict[int, tuple[int, Callable[[ProbeReport], None]]] = {}
-        self._unconfirmed_rows: dict[int, RowKey] = {}  # By the ID of a pending request.
+        self._confirmations: dict[int, RankSource] = {}  # By the ID of a pending request.
         self._joined_workers: set[int] = set()
         self._unsent_requests: defaultdict[int, list[ProbeRequest]] = defaultdict(list)
         self._unrequested_samples = list_required_sources(settings, state)
@@ -92,10 +92,14 @@ class TransformAuditor:
     def is_idle(self) -> bool:
         return not self._pending
 
-    def allows_checkpoint(self, get_bad_rows: Callable[[], set[RowKey]]) -> bool:
-        """Return whether only bad rows that a checkpoint does not pass remain to be checked."""
-        if 0 < len(self._unconfirmed_rows) == len(self._pending):
-            return get_bad_rows().isdisjoint(self._unconfirmed_rows.values())
+    def allows_checkpoint(self, get_failing_sources: Callable[[], set[RankSource]]) -> bool:
+        """Return whether no pending request can show that a checkpoint would lose a row.
+
+        A confirmation stands for all of its rank's failures in that source. They are not counted in
+        the order of delivery, so the checkpoint may pass others before the row that is confirmed.
+        """
+        if 0 < len(self._confirmations) == len(self._pending):
+            return get_failing_sources().isdisjoint(self._confirmations.values())
         return self.is_idle
 
     def list_awaited_workers(self) -> list[int]:
@@ -111,7 +115,7 @@ class TransformAuditor:
     def handle_event(self, worker: int, event: AuditEvent) -> None:
         """Process one event. An exception ends the run on every rank."""
         if isinstance(event, ProbeReport):
-            self._unconfirmed_rows.pop(event.request_id, None)
+            self._confirmations.pop(event.request_id, None)
             self._pending.pop(event.request_id)[1](event)
         elif isinstance(event, ProbeFailure):
             error_type = errors.find_error_type(event.error_type) or TransformError
@@ -235,7 +239,7 @@ class TransformAuditor:
         if other != worker:
             request = ProbeRequest(cause.source, cause.epoch, [cause.row_id], cause.content)
             request_id = self._request_probe(other, request, check_confirmation)
-            self._unconfirmed_rows[request_id] = (cause.source, cause.epoch, cause.row_id)
+            self._confirmations[request_id] = (worker % self._world_size, cause.source)
 
     def _start_rate_test(self, source: str, epoch: int) -> None:
         self._surging_workers[source].clear()

@@ -12,7 +12,7 @@ from exactstream.checkpoint.bad_rows import BadRowChunk, decode_bad_rows
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.status import PendingCheckpointStatus
 from exactstream.coordination.audited_planner import AuditedPlanner
-from exactstream.coordination.auditor import RowKey
+from exactstream.coordination.auditor import RankSource
 from exactstream.coordination.messages import (
     CheckpointKey,
     CheckpointOutcome,
@@ -41,7 +41,7 @@ class _PendingCheckpoint:
     dependent_workers: set[int] = field(default_factory=set)  # Their `commit_after` is unfinished.
     reports: dict[int, CursorReport] = field(default_factory=dict)
     are_reports_checked: bool = False
-    bad_rows: set[RowKey] | None = None  # Decoded on demand.
+    failing_sources: set[RankSource] | None = None  # Decoded on demand.
 
 
 class CheckpointCollector:
@@ -221,7 +221,7 @@ class CheckpointCollector:
                 name, epoch = source.settings.name, source.epoch
                 position_count = sum(sum(pending.reports[r].cursors[index].cursors) for r in ranks)
                 auditor.check_checkpoint(name, epoch, position_count, counts[name, epoch])
-        if auditor.allows_checkpoint(partial(self._get_bad_rows, key)):
+        if auditor.allows_checkpoint(partial(self._get_failing_sources, key)):
             return True
         if self._closed_workers and (
             closed := self._closed_workers.intersection(auditor.list_awaited_workers())
@@ -230,12 +230,17 @@ class CheckpointCollector:
             self._refuse_checkpoint(key, f"{names} closed before its transform was checked")
         return False
 
-    def _get_bad_rows(self, key: CheckpointKey) -> set[RowKey]:
-        """Return the bad rows that checkpoint `key` would add. All its reports have arrived."""
-        if (pending := self._pending[key]).bad_rows is None:
-            rows = decode_bad_rows(c for entry in self._chunks if entry[0] <= key for c in entry[2])
-            pending.bad_rows = {(row.source, row.epoch, row.row_id) for row in rows}
-        return pending.bad_rows
+    def _get_failing_sources(self, key: CheckpointKey) -> set[RankSource]:
+        """Describe the transform failures that checkpoint `key` adds. It has all its reports."""
+        if (pending := self._pending[key]).failing_sources is None:
+            pending.failing_sources = {
+                (rank, row.source)
+                for chunk_key, rank, chunks in self._chunks
+                if chunk_key <= key
+                for row in decode_bad_rows(chunks)
+                if row.stage != "decode"
+            }
+        return pending.failing_sources
 
     def _count_bad_rows(self, key: CheckpointKey) -> Counter[tuple[str, int]]:
         """Return the bad rows up to checkpoint `key`, by source name and epoch."""
