@@ -9,7 +9,7 @@ and three others never did.
 the IDs for that build.
 
 **Fix.** A run that still needs its state appends no start record with new exclusions for a replaced build. The run
-that `load_state_dict` starts records them. Dropping them at that restart was rejected, because a kill in between
-would keep them.
+that `load_state_dict` starts records them. Where no state is
+required, the first run cannot know that it will be replaced, so the second ignores the exclusions that it added.
 
 **Test.** `tests/loader/test_state_restarts.py::test_new_row_ids_belong_to_the_build_of_the_loaded_state`

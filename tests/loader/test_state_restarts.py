@@ -151,3 +151,15 @@ def test_erased_rows_of_the_latest_checkpoint_do_not_refuse_another_state(argume
             loader.load_state_dict(state)
         loader.load_state_dict(None)
         assert sorted(row["id"] for batch in loader for row in batch.rows) == list(range(30, 90))
+
+
+def test_restart_on_purpose_applies_new_row_ids_only_to_the_new_build(arguments, tmp_path):
+    arguments["index_location"] = index = create_corpus(tmp_path, 90)
+    with Loader(**arguments) as loader:
+        next(loader), loader.save_checkpoint()
+    (tmp_path / "data/added.jsonl").write_text('{"id": -2}\n{"id": -1}\n')
+    build_index(tmp_path / "data", index)
+    with Loader(**arguments | {"index_location": Source(index, excluded_row_ids=[50])}) as loader:
+        loader.load_state_dict(None)
+        ids = [row["id"] for batch in loader for row in batch.rows]
+    assert set(range(-2, 90)).difference(ids) == {48}

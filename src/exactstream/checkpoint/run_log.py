@@ -308,6 +308,12 @@ class RunLog:
         if self._location_error:
             raise self._location_error
 
+    def _find_exclusion_record(self) -> LogRecord | None:
+        """This loader's unused earlier run may have applied its row IDs to another build."""
+        if isinstance(start := self._predecessor, StartRecord):
+            return read_record(self.store, start.number - 1) if start.number > 1 else None
+        return self._last
+
     def _check_state_is_final(self, entry: CheckpointEntry) -> None:
         """`load_state_dict` may select another build, for which the row IDs are then meant."""
         if is_state_dict_metadata(entry.to_checkpoint().metadata):
@@ -360,7 +366,7 @@ class RunLog:
             else:
                 return self._resume_manifest(entry, manifest)
         self._resumption = None
-        recorded = read_exclusions(self.store, self._last)
+        recorded = read_exclusions(self.store, self._find_exclusion_record())
         settings, self._exclusions = extend_exclusions(
             self.store, self._run.settings, recorded, self._run.corpora
         )
@@ -392,7 +398,9 @@ class RunLog:
         phase = skip_store.add_defined_sources(entry.skips, manifest.state.phase)
         settings = pin_sources(settings, replace(manifest.state, phase=phase), self._run.corpora)
         check_corpora(self.store, settings, saved, manifest.state, self._run.corpora)
-        recorded = read_exclusions(self.store, self._last, manifest.state.exclusions)
+        recorded = read_exclusions(
+            self.store, self._find_exclusion_record(), manifest.state.exclusions
+        )
         settings, self._exclusions = extend_exclusions(
             self.store, settings, recorded, self._run.corpora, manifest
         )
