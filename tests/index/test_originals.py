@@ -1,6 +1,7 @@
 """The check that the originals of copied files still exist."""
 
 from contextlib import closing
+from urllib.parse import parse_qs, urlsplit
 
 import pytest
 
@@ -9,6 +10,7 @@ from exactstream.errors import DataError
 from exactstream.index import open_index
 from exactstream.index.originals import check_original_files
 from exactstream.storage import open_store
+from tests.support.fault_proxy import run_fault_proxy
 from tests.support.jsonl_files import compress_gzip, encode_rows, generate_rows
 
 
@@ -46,6 +48,14 @@ def test_job_fails_unless_it_excludes_the_file(request, tmp_path, is_remote, pro
 
 
 def test_object_store_is_listed_once(bucket):
-    with open_index(create_index(bucket.url)) as index:
+    location = create_index(bucket.url)
+    with (
+        run_fault_proxy(bucket) as proxy,
+        open_index(location, storage_options=proxy.bucket.get_options()) as index,
+    ):
         check_original_files(index)
-        assert index.data_store.statistics.request_count == 1
+        assert index.data_store.statistics.request_count == 2
+        queries = [parse_qs(urlsplit(request.path).query) for request in proxy.get_requests()]
+    # The second request only confirms the end of the listing, and returns its last key.
+    offsets = [query.get("start-after") for query in queries if query.get("prefix") == ["data/"]]
+    assert offsets == [None, ["data/6.jsonl.gz"]]
