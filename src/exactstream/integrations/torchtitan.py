@@ -158,6 +158,7 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
                 row[token_count:] += row[token_count - 1] + 1
         padding = positions[self._length * sum(bool(s.row_ids) for s in sequences) :]
         padding.copy_(torch.arange(len(padding)) % self._max_context_length)
+        padding.clamp_(max=self._length - 1)  # Only the zeros, which start a segment, matter.
 
 
 def _load_model(manager: Any, step: int = -1, load: Any = BaseCheckpointManager.load) -> Any:
