@@ -3,6 +3,7 @@
 import json
 import lzma
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 from pathlib import Path
 
@@ -56,6 +57,29 @@ def test_job_outlives_two_builds_and_a_new_job_gets_the_last(tmp_path, expected_
     assert consume_steps(tmp_path, 9) == expected_steps[10:]  # With a coordinator process.
     new_steps = consume_steps(tmp_path, 1, job_name="new")
     assert sorted(i for ids in new_steps for i in ids) == list(range(400))
+
+
+@pytest.mark.parametrize("job_name", ["job", "new"])
+@pytest.mark.parametrize("first_rank", [0, 1])
+def test_build_between_two_constructors(tmp_path, expected_steps, first_rank, job_name):
+    def create_loader(rank):
+        arguments = {"global_batch_size": 12, "checkpoint_location": tmp_path / job_name}
+        return Loader(tmp_path / "index", rank=rank, world_size=2, **arguments)
+
+    def read_steps(loader):
+        with loader:
+            return [[row["id"] for row in batch.rows] for batch in loader]
+
+    first_loader = create_loader(first_rank)
+    write_files(tmp_path / "data", ADDED_CONTENTS)
+    build_index(tmp_path / "data", tmp_path / "index")
+    with ThreadPoolExecutor() as executor:
+        ranks = list(executor.map(read_steps, [first_loader, create_loader(1 - first_rank)]))
+    steps = [sorted(first + second) for first, second in zip(*ranks, strict=True)]
+    if job_name == "job":
+        assert steps == expected_steps[5:]
+    else:  # A new job reads the build that rank 0 opened.
+        assert steps == (consume_steps(tmp_path, 1, None, "last") if first_rank else expected_steps)
 
 
 @pytest.mark.parametrize("is_moved", [False, True])

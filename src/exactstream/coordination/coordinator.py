@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from exactstream.checkpoint.run_log import ResumePoint, RunLog
 from exactstream.checkpoint.status import RunStatus
 from exactstream.coordination.audited_planner import AuditedPlanner
+from exactstream.coordination.build_alignment import align_builds
 from exactstream.coordination.channel import (
     Connection,
     Envelope,
@@ -324,9 +325,9 @@ class Coordinator:
             )
         elif join.settings.constructor_error:
             self._abort_launch(member.worker, join.settings.constructor_error)
-        elif join.settings != self._settings:
+        elif (settings := align_builds(join.settings, self._settings)) != self._settings:
             name = self._settings.describe_workers([member.worker])
-            difference = describe_difference(self._settings, join.settings, name)
+            difference = describe_difference(self._settings, settings, name)
             self.abort_run(ConfigurationError(difference))
         if not self.error:
             self._start.add_member(member)

@@ -50,6 +50,7 @@ class RunSettings(msgspec.Struct, frozen=True):
     saves_checkpoints: bool = True
     requested_checkpoint_id: str | None = None
     constructor_error: ErrorDescription | None = None  # If set, `job` is `NO_JOB`.
+    index_locations: tuple[str, ...] = ()  # Of `job.sources`, if rank 0 selects their builds.
 
     @property
     def worker_count(self) -> int:

@@ -75,12 +75,14 @@ class Run:
         self._start_state: JobState | None = None
         self._has_earlier_settings = False  # Whether the pipeline replays another order.
         self._close_lock = threading.Lock()
+        indexes = resources.pipeline.indexes.values() if resources.checkpoint_store else ()
         settings = RunSettings(
             resources.pipeline.job,
             topology.world_size,
             topology.replica_count,
             resources.saves_checkpoints,
             checkpoint_id,
+            index_locations=tuple(index.location for index in indexes),
         )
         rendezvous = create_rendezvous(resources, settings)
         run_log = None if topology.worker else create_run_log(resources, settings)
