@@ -19,3 +19,11 @@ sidecar. Waiting for its end would let a killed build block all others.
 table. Earlier releases cannot open a new root.
 
 **Test.** The first five tests of `tests/index/test_index_log.py`.
+
+Seconds for 4c9f779 and for the commit with the log, which also has the other fixes to indexing and file selection.
+Each is one run on a shared machine, with one process, `always_copy` and local files of 10 rows.
+
+| Files | First build | Takedown of a row | Rebuild with 1% more files | Resume | Index size (MB) |
+|---|---|---|---|---|---|
+| 6,000 | 2.5, 3.6 | 0.31, 0.26 | 0.30, 0.79 | 0.11, 0.18 | 7.1, 7.9 |
+| 60,000 | 26, 36 | 1.2, 1.2 | 4.1, 7.7 | 0.16, 0.34 | 67, 74 |

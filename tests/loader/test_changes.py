@@ -298,7 +298,8 @@ def test_a_future_batch_size_changes_no_earlier_step_of_a_mixture(tmp_path):
 
 def test_only_steps_from_the_resume_on_need_a_positive_weight(tmp_path):
     first = {"web": Source(create_corpus(tmp_path / "web", 100))}
-    second = {"code": Source(create_corpus(tmp_path / "code", 24), {0: 0, 5: 2, 7: 5})}
+    code_index = create_corpus(tmp_path / "code", 24, create_row=lambda _: {"is_code": True})
+    second = {"code": Source(code_index, {0: 0, 5: 2, 7: 5})}
     arguments = {"global_batch_size": 8, "checkpoint_location": tmp_path / "job"}
     read_sources_by_step(first, 1, [4], **arguments)
     with pytest.raises(ConfigurationError, match="all are 0 at step 4"):
