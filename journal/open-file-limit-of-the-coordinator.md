@@ -9,6 +9,9 @@ workers, and all waited for `join_seconds`.
 hold descriptors in proportion to a count, and now raise theirs: the worker that polls the address for its machine, and the
 parent of a process pool. The other local leaders serve one follower at a time.
 
+One descriptor per worker was not enough for that poller. With 1,024 workers on four cores, followers timed out and asked again, and it accepted all their
+abandoned connections at once. It now holds at most 128, and leaves the others in the backlog.
+
 **Cost.** One training process per machine has a higher soft limit.
 
 **Tests.** `tests/coordination/test_descriptor_limit.py`.

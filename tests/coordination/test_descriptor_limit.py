@@ -2,6 +2,7 @@
 
 import resource
 from functools import partial
+from pathlib import Path
 
 import psutil
 import pytest
@@ -42,6 +43,32 @@ def test_coordinator_relay_and_local_leader_raise_their_limit(start_worker, rela
     rank_0 = start_worker(setup + LIMIT_PROGRAM + RANKS_PROGRAM, ranks=[0], **arguments)
     assert [worker.wait() for worker in (rank_0, leader, followers)] == [0, 0, 0]
     assert "Too many open files" not in capfd.readouterr().err
+
+
+def test_local_leader_answers_after_a_backlog_of_abandoned_requests(start_worker, capfd):
+    program = """
+import asyncio
+from contextlib import closing
+from exactstream.coordination.transport.lookup import SharedAddressLookup
+from exactstream.coordination.transport.rendezvous import StoreRendezvous
+from exactstream.ipc.local_leader import elect_leader
+from exactstream.storage import open_store
+
+async def serve_backlog():
+    rendezvous = StoreRendezvous(open_store(arguments["checkpoint_location"]), "key")
+    leader, follower = (SharedAddressLookup(rendezvous, 2) for _ in range(2))
+    with closing(leader), closing(follower):
+        await leader.find_address("")
+        for _ in range(1500):
+            elect_leader(leader._election_key).socket.close()
+        await asyncio.gather(leader.find_address(""), follower.find_address(""))
+
+asyncio.run(serve_backlog())
+"""
+    if int(Path("/proc/sys/net/core/somaxconn").read_text()) < 1500:
+        pytest.skip("this test needs a net.core.somaxconn of at least 1,500")
+    assert start_worker(LIMIT_PROGRAM + program).wait() == 0
+    assert capfd.readouterr().err.count("Too many open files") == 0
 
 
 def test_process_pool_raises_its_limit(start_worker):

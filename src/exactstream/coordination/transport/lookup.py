@@ -25,6 +25,9 @@ _NEW_ADDRESS_SECONDS = 3.0
 _REPLY_SECONDS = 10.0
 _FOLLOWER_LISTINGS_PER_SECOND = 50  # Of a whole job, while the leaders find no new address.
 _MIN_FOLLOWER_POLL_SECONDS = 10.0
+# The other connections wait in the backlog. Those that followers abandon can outnumber the workers.
+_MAX_FOLLOWER_CONNECTION_COUNT = 128
+_MAX_TOKEN_BYTES = 1024
 
 
 class Backoff:
@@ -93,26 +96,48 @@ class SharedAddressLookup(AddressLookup):
         self._worker_count = worker_count
         self._poll_time = time.monotonic()
         self._election_key = os.fsencode(identity)
-        self._server: asyncio.Server | None = None
+        self._listener: socket.socket | None = None
+        self._answer_tasks: set[asyncio.Task[None]] = set()
 
     async def find_address(self, known_token: str) -> Address | None:
         seconds = _MIN_FOLLOWER_POLL_SECONDS + self._worker_count / _FOLLOWER_LISTINGS_PER_SECOND
         is_poll_due = time.monotonic() - self._poll_time > seconds
-        if sys.platform == "linux" and not (self._server or is_poll_due):
+        if sys.platform == "linux" and not (self._listener or is_poll_due):
             with suppress(OSError, ValueError, EOFError):
                 if not (election := elect_leader(self._election_key)).is_leader:
                     return await self._ask_leader(election.socket, known_token)
-                reserve_descriptors(self._worker_count)  # All workers may be on this machine.
-                self._server = await asyncio.start_unix_server(
-                    self._answer_worker, sock=election.socket, backlog=socket.SOMAXCONN
-                )
+                reserve_descriptors(_MAX_FOLLOWER_CONNECTION_COUNT)
+                self._listener = election.socket
+                self._listener.setblocking(False)
+                self._update_listener()
         self._poll_time = time.monotonic()
         return await super().find_address(known_token)
 
     def close(self) -> None:
         super().close()
-        if self._server:
-            self._server.close()
+        if listener := self._listener:
+            self._listener = None
+            asyncio.get_running_loop().remove_reader(listener)
+            listener.close()
+
+    def _update_listener(self) -> None:
+        if self._listener and len(self._answer_tasks) < _MAX_FOLLOWER_CONNECTION_COUNT:
+            asyncio.get_running_loop().add_reader(self._listener, self._accept_followers)
+        elif self._listener:
+            asyncio.get_running_loop().remove_reader(self._listener)
+
+    def _accept_followers(self) -> None:
+        with suppress(OSError):  # The backlog is empty. After any other error, followers time out.
+            while self._listener and len(self._answer_tasks) < _MAX_FOLLOWER_CONNECTION_COUNT:
+                follower, _ = self._listener.accept()
+                self._answer_tasks.add(task := asyncio.create_task(self._answer_worker(follower)))
+                task.add_done_callback(partial(self._finish_answer, follower))
+        self._update_listener()
+
+    def _finish_answer(self, follower: socket.socket, task: asyncio.Task[None]) -> None:
+        follower.close()
+        self._answer_tasks.remove(task)
+        self._update_listener()
 
     async def _ask_leader(self, leader: socket.socket, known_token: str) -> Address | None:
         reader, writer = await asyncio.open_unix_connection(sock=leader)
@@ -128,11 +153,12 @@ class SharedAddressLookup(AddressLookup):
             self._address = None  # This worker's own last result may be older.
         return address
 
-    async def _answer_worker(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> None:
+    async def _answer_worker(self, follower: socket.socket) -> None:
+        loop = asyncio.get_running_loop()
         # After any failure the other worker polls itself, and so raises a storage error itself.
-        with closing(writer), suppress(Exception, asyncio.CancelledError):
-            check_peer_user(writer.get_extra_info("socket"))
-            known_token = (await reader.readline()).decode().strip()
-            writer.write(msgspec.json.encode(await super().find_address(known_token)) + b"\n")
+        with suppress(Exception):
+            check_peer_user(follower)
+            follower.setblocking(False)
+            known_token = (await loop.sock_recv(follower, _MAX_TOKEN_BYTES)).decode().strip()
+            address = await super().find_address(known_token)
+            await loop.sock_sendall(follower, msgspec.json.encode(address) + b"\n")
