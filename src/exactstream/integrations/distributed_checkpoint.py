@@ -1,27 +1,25 @@
 """Saves and resumes a model together with its loader, with `torch.distributed.checkpoint`."""
 
 import logging
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any, cast
 
 import torch
 from torch import distributed
-from torch.distributed.checkpoint.api import CheckpointException
-from torch.distributed.checkpoint.state_dict_loader import load
 from torch.distributed.checkpoint.state_dict_saver import async_save
 from torch.distributed.checkpoint.stateful import Stateful
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from exactstream.batch import Batch
 from exactstream.checkpoint.records import Checkpoint
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.model_location import METADATA_KEY, ModelLocation, get_model_name
-from exactstream.integrations.model_state import ModelState, ModelStateLoadPlanner
-from exactstream.integrations.replica_keys import ReplicaSavePlanner
-from exactstream.integrations.scheduler_tracker import SchedulerTracker
+from exactstream.integrations.model_restore import restore_model_state
+from exactstream.integrations.model_state import ModelState
+from exactstream.integrations.replica_keys import Processes, ReplicaSavePlanner
+from exactstream.integrations.scheduler_tracker import create_tracker
 from exactstream.ipc.descriptors import raise_descriptor_limit
 from exactstream.loader import Loader
 from exactstream.storage import Location, Store, open_store
@@ -51,10 +49,14 @@ class DistributedCheckpointer:
             has followed. Turn it off if the loop skips steps on purpose, as `GradScaler` does.
         delete_expired_models: Whether each save also deletes the models whose loader checkpoints
             have expired through `retained_checkpoint_count` or were never committed.
+        allow_state_loss: Checkpoint keys, or prefixes such as `"model.head"` and `"extra/NAME"`,
+            that a resume need not restore exactly. After a resize, a rank gets the value of the
+            saved rank `rank % world_size`. A value that only one side has is ignored.
 
     Raises:
         ConfigurationError: The loader has returned a batch, resumes from a checkpoint that names
             no model, or has no checkpoint although `model_location` holds another job's models.
+            Or a value outside `allow_state_loss` cannot be restored as it was saved.
     """
 
     def __init__(
@@ -69,7 +71,10 @@ class DistributedCheckpointer:
         # It bounds storage. It is off because old models are often kept for evaluation; turn it
         # on if they are needed only to resume. See journal/model-checkpoints.md.
         delete_expired_models: bool = False,
+        allow_state_loss: Collection[str] = (),
     ) -> None:
+        if isinstance(allow_state_loss, str):
+            allow_state_loss = [allow_state_loss]
         if loader.get_metrics().startup_seconds is not None:
             raise ConfigurationError("create the DistributedCheckpointer before the first batch")
         loader.state_dict()  # Raises now, not at the first save, if the loader cannot save.
@@ -79,32 +84,37 @@ class DistributedCheckpointer:
         self._save_count = 0
         self._last_name: str | None = None
         self._upload: Future[Any] | None = None
-        self._is_collecting_state = False
         self._process_group = _create_process_group()
         store = cast(Store, loader._resources.checkpoint_store)
         model_store = open_store(model_location, loader._resources.options.storage)
         self._location = ModelLocation(model_store, store)
-        self._writer_id, self._positions = self._join_processes()
+        self._writer_id, positions = self._join_processes()
+        self._processes = Processes(positions, self._process_group)
 
         extra_state = extra_state or {}
+        can_skip_steps = not check_optimizer_step or any(
+            isinstance(value, torch.amp.GradScaler) for value in extra_state.values()
+        )
         self._trackers = {
-            f"scheduler_tracker/{name}": SchedulerTracker(value)
+            f"scheduler_tracker/{name}": tracker
             for name, value in extra_state.items()
-            if isinstance(value, LRScheduler) and not isinstance(value, ReduceLROnPlateau)
+            if (tracker := create_tracker(value, can_skip_steps=can_skip_steps))
         }
         self._state = ModelState(
-            model if isinstance(model, torch.nn.Module) else torch.nn.ModuleList(model),
+            model,
             [optimizer] if isinstance(optimizer, Optimizer) else list(optimizer),
             {**{f"extra/{name}": value for name, value in extra_state.items()}, **self._trackers},
         )
         if checkpoint := loader.resumed_checkpoint:
-            self._load_model(checkpoint)
+            self._load_model(checkpoint, allow_state_loss)
         self._trained_step_counts = dict.fromkeys(self._state.optimizers, 0)
         # A lower bound of each optimizer's batches: its steps that followed a new batch.
         self._trained_batch_counts = self._trained_step_counts.copy()
         self._first_step = checkpoint.step if checkpoint else 0
-        for observed_optimizer in self._state.optimizers:
+        self._skipped_steps = checkpoint.skipped_steps if checkpoint else ()
+        for observed_optimizer in {tracker.optimizer for tracker in self._trackers.values()}:
             observed_optimizer.register_step_pre_hook(self._update_trackers)
+        for observed_optimizer in self._state.optimizers:
             observed_optimizer.register_step_post_hook(self._record_optimizer_step)
 
     def save_checkpoint(self, batch: Batch) -> Future[Checkpoint]:
@@ -124,14 +134,17 @@ class DistributedCheckpointer:
                 f"optimizer.step() has not run since the loader returned step {batch.step}, so a "
                 "resume would lose that step's rows. Save after the step of every optimizer"
             )
-        batch_count = max(self._trained_batch_counts.values(), default=0)
-        if self._check_optimizer_step and self._first_step + batch_count > batch.step + 1:
+        batch_count = self._count_batches(batch.step + 1)
+        trained_count = max(self._trained_batch_counts.values(), default=0)
+        if self._check_optimizer_step and trained_count > batch_count:
             raise ConfigurationError(
                 f"the model has trained on batches after step {batch.step}, so a resume would "
                 "repeat their rows. Pass the last trained batch to save_checkpoint"
             )
         if self._upload:
             wait([self._upload])  # The process group's timeout ends this wait.
+        for tracker in self._trackers.values():
+            tracker.record_checkpoint(batch_count)
         self._save_count += 1
         run_number = self._loader.run_number
         name = f"{batch.step + 1:08d}-{run_number}-{self._save_count}-{self._writer_id}"
@@ -169,15 +182,11 @@ class DistributedCheckpointer:
         return result, [position for _, position in reports]
 
     def _start_upload(self, name: str) -> Future[Any]:
-        self._is_collecting_state = True  # PyTorch steps an optimizer that has no state.
-        try:
-            values: Any = self._state.collect_values()
-        finally:
-            self._is_collecting_state = False
+        planner = ReplicaSavePlanner(self._state.collect_values(), self._processes)
         upload = async_save(
-            values,
+            cast(Any, planner.items),
             storage_writer=self._location.create_writer(name),
-            planner=ReplicaSavePlanner(values, self._positions, self._process_group),
+            planner=planner,
             process_group=self._process_group,
             no_dist=self._process_group is None,
         )
@@ -191,28 +200,15 @@ class DistributedCheckpointer:
             logger.warning("Deleting expired model checkpoints failed: %s", error)
         upload.result()
 
-    def _load_model(self, checkpoint: Checkpoint) -> None:
+    def _load_model(self, checkpoint: Checkpoint, allow_state_loss: Collection[str]) -> None:
         if (name := get_model_name(checkpoint)) is None:
             raise ConfigurationError(
                 f"the loader resumes at step {checkpoint.step} from a checkpoint that names no "
                 f"model checkpoint: expected metadata with {METADATA_KEY!r}, "
                 f"got {checkpoint.metadata!r}"
             )
-        planner = ModelStateLoadPlanner(self._state, self._positions)
-        try:
-            load(
-                {},
-                storage_reader=self._location.create_reader(name),
-                planner=planner,
-                process_group=self._process_group,
-                no_dist=self._process_group is None,
-            )
-        except CheckpointException as error:
-            for cause, _ in error.failures.values():
-                if isinstance(cause, ConfigurationError):
-                    raise cause from None
-            raise
-        planner.apply_values()
+        storage = self._location.create_reader(name)
+        restore_model_state(self._state, storage, self._processes, allow_state_loss)
         for index, tracker in enumerate(self._trackers.values()):
             marker = _SCHEDULER_MARKER.format(index)
             if tracker.is_undecided and self._location.has_file(name, marker):
@@ -227,17 +223,27 @@ class DistributedCheckpointer:
             gradient is not None and gradient.any() for gradient in gradients
         )
 
+    def _count_batches(self, stop_step: int) -> int:
+        """Return how many batches this run delivers before `stop_step`."""
+        batch_count, next_step = stop_step - self._first_step, self._first_step
+        for steps in sorted(self._skipped_steps, key=lambda steps: steps.start):
+            batch_count -= len(range(max(steps.start, next_step), min(steps.stop, stop_step)))
+            next_step = max(next_step, steps.stop)
+        return batch_count
+
     def _update_trackers(self, optimizer: Optimizer, *_: object) -> None:
+        batch_count = self._count_batches(self._loader.get_metrics().step)
         for index, tracker in enumerate(self._trackers.values()):
-            if tracker.optimizer is not optimizer or self._is_collecting_state:
+            if tracker.optimizer is not optimizer:
                 continue
-            if tracker.record_optimizer_step() and self._last_name and self._is_first_process:
+            is_refuted = tracker.record_optimizer_step(batch_count)
+            if is_refuted and self._last_name and self._is_first_process:
                 self._location.create_marker(self._last_name, _SCHEDULER_MARKER.format(index))
 
     def _record_optimizer_step(self, optimizer: Optimizer, *_: object) -> None:
         step_count = self._loader.get_metrics().step
         previous_count = max(self._first_step, self._trained_step_counts[optimizer])
-        if step_count > previous_count and not self._is_collecting_state:
+        if step_count > previous_count:
             self._trained_step_counts[optimizer] = step_count
             self._trained_batch_counts[optimizer] += 1
 

@@ -1,159 +1,192 @@
-"""Converts a model, its optimizers and extra objects to and from a model checkpoint.
+"""Reads and sets the state of a model, its optimizers and extra objects.
 
 Optimizer state and hyperparameters are keyed by parameter name, because the index of an optimizer
 or of a parameter group means something else in each pipeline stage.
 """
 
-import copy
-import operator
 from collections import Counter
-from collections.abc import Mapping, Sequence
-from functools import reduce
-from typing import Any, NamedTuple
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from typing import Any
 
 import torch
-from torch.distributed.checkpoint.default_planner import DefaultLoadPlanner
 from torch.distributed.checkpoint.state_dict import (
+    _get_fqns,
     get_model_state_dict,
     get_optimizer_state_dict,
     set_model_state_dict,
     set_optimizer_state_dict,
 )
 from torch.distributed.checkpoint.stateful import Stateful
+from torch.distributed.fsdp import FullyShardedDataParallel
+from torch.optim import Optimizer
+from torch.utils._pytree import tree_leaves, tree_map_only
 
-from exactstream.integrations.replica_keys import SavedKeys, StatePath, list_leaves, nest_state
-
-_VERSION_1_GROUPS_PATH = ("optimizer", "param_groups")
-_WRAPPED_KEY = "wrapped_hyperparameters"  # In a parameter group, until `apply_values` unwraps it.
-
-
-class _OptimizerState(NamedTuple):
-    state_dict: dict[str, Any]
-    keys: dict[str, str]  # By parameter name. Unique even if two optimizers share a parameter.
+from exactstream.errors import ConfigurationError
+from exactstream.integrations.attributes import override_attribute
+from exactstream.integrations.replica_keys import StatePath
+from exactstream.integrations.state_structure import SplitValue, split_value
 
 
-class ModelState(NamedTuple):
-    """The objects of one process that a model checkpoint holds."""
+class ModelState:
+    """The objects of one process that a model checkpoint holds.
 
-    model: torch.nn.Module
-    optimizers: Sequence[torch.optim.Optimizer]
-    extra_objects: Mapping[str, Stateful]
+    A name is that of a weight in `model`, without the prefixes of wrappers such as DDP. Only FSDP 1
+    needs PyTorch's state dict functions, which step a new optimizer and omit some of its state.
+    """
 
-    def collect_values(self) -> dict[StatePath, Any]:
+    def __init__(
+        self,
+        model: torch.nn.Module | Iterable[torch.nn.Module],
+        optimizers: Sequence[Optimizer],
+        extra_objects: Mapping[str, Stateful],
+    ) -> None:
+        self.model = model if isinstance(model, torch.nn.Module) else torch.nn.ModuleList(model)
+        self.optimizers = optimizers
+        self.extra_objects = extra_objects
+        self._is_stage_list = self.model is not model
+        self._uses_fsdp_1 = bool(FullyShardedDataParallel.fsdp_modules(self.model))
+
+    def collect_values(self) -> dict[StatePath, SplitValue]:
         """Return what to save. Tensors are not copied."""
-        values: dict[StatePath, Any] = {
-            ("model", name): value for name, value in get_model_state_dict(self.model).items()
+        weights = self.get_weights()
+        weight_keys = self.get_weight_keys(weights)
+        values: dict[StatePath, SplitValue] = {
+            ("model", weight_keys[name]): split_value(value) for name, value in weights.items()
         }
-        optimizer_states = self.collect_optimizer_states()
-        for optimizer, (state_dict, keys) in zip(self.optimizers, optimizer_states, strict=True):
-            states = state_dict["state"] if optimizer.state else {}
-            for group in state_dict["param_groups"]:
-                hyperparameters = {k: group[k] for k in group if k not in ("params", "param_names")}
-                wrapped = _wrap_state(hyperparameters)
+        states = [self.get_optimizer_state(optimizer) for optimizer in self.optimizers]
+        for state, keys in zip(states, get_parameter_keys(states, weight_keys), strict=True):
+            for group in state.pop("param_groups"):
+                hyperparameters = split_value(get_hyperparameters(group))
                 for name in group["params"]:
-                    values["optimizer", "state", keys[name]] = states.get(name, {})
-                    values["optimizer", "hyperparameters", keys[name]] = wrapped
+                    values["optimizer", "hyperparameters", keys[name]] = hyperparameters
+                    values["optimizer", "state", keys[name]] = split_value(
+                        state["state"].get(name, {}), weights.get(name)
+                    )
+            state["state"] = {k: v for k, v in state["state"].items() if k not in keys}
+            if keys and state != {"state": {}}:
+                values["optimizer", "attributes", min(keys.values())] = split_value(state)
         for name, extra_object in self.extra_objects.items():
-            values[name,] = _wrap_state(extra_object.state_dict())
+            values[name,] = split_value(extra_object.state_dict())
         return values
 
-    def collect_optimizer_states(self) -> list[_OptimizerState]:
-        states, use_counts = [], Counter[str]()
-        for optimizer in self.optimizers:
-            had_state = bool(optimizer.state)
-            state_dict: dict[str, Any] = get_optimizer_state_dict(self.model, optimizer)
-            if not had_state:
-                optimizer.state.clear()  # PyTorch created it with a step on zero gradients.
-            names = [name for group in state_dict["param_groups"] for name in group["params"]]
-            keys = {n: f"{n}#{use_counts[n]}" if use_counts[n] else n for n in names}
-            use_counts.update(names)
-            states.append(_OptimizerState(state_dict, keys))
-        return states
+    def get_weight_keys(self, names: Iterable[str]) -> dict[str, str]:
+        """Return the checkpoint key of each name. It has a stage's list index only if needed."""
+        keys = {name: name.partition(".")[2] for name in names}
+        if self._is_stage_list and len(set(keys.values())) == len(keys):
+            return keys
+        return {name: name for name in keys}
 
+    def get_weights(self) -> dict[str, Any]:
+        """Return the model's state dict, by name."""
+        if self._uses_fsdp_1:
+            return get_model_state_dict(self.model)
+        return {self._get_name(key): value for key, value in self.model.state_dict().items()}
 
-class ModelStateLoadPlanner(DefaultLoadPlanner):
-    """Requests the values that the checkpoint's metadata lists for a `ModelState`.
-
-    Pass it to `torch.distributed.checkpoint.load`, and then call `apply_values`.
-    """
-
-    def __init__(self, state: ModelState, positions: list[tuple[int, int]]) -> None:
-        super().__init__()
-        self._state = state
-        self._positions = positions
-        for optimizer in state.optimizers:
-            optimizer.zero_grad()  # With gradients, PyTorch would allocate no state to load into.
-        self._model_state = get_model_state_dict(state.model)
-        self._optimizer_states = state.collect_optimizer_states()
-        self._extra_states: dict[str, Any] = {
-            name: extra_object.state_dict() for name, extra_object in state.extra_objects.items()
-        }
-        # By saved path, the dictionary and the key that receive the value.
-        self._targets: dict[StatePath, tuple[dict[str, Any], str]] = {}
-
-    def set_up_planner(
-        self, state_dict: Any, metadata: Any = None, is_coordinator: bool = False
-    ) -> None:
-        saved = SavedKeys(metadata.state_dict_metadata, self._positions)
-        for name, value in self._model_state.items():
-            self._targets[saved.resolve_path(("model", name), value)] = self._model_state, name
-        for optimizer_state in self._optimizer_states:
-            self._request_parameter_states(optimizer_state, saved)
-            self._request_hyperparameters(optimizer_state, saved)
-        for name, value in self._extra_states.items():
-            path = saved.resolve_path((name,), value)
-            if saved.has_value(path):
-                self._extra_states[name] = None
-            elif not name.startswith("extra/"):
-                continue  # Checkpoints of release 0.1 have only the caller's objects.
-            self._targets[path] = self._extra_states, name
-        requested = {path: target.get(key) for path, (target, key) in self._targets.items()}
-        super().set_up_planner(nest_state(requested), metadata, is_coordinator)
-
-    def apply_values(self) -> None:
-        """Pass the loaded values to the model, the optimizers and the extra objects."""
-        for path, (target, key) in self._targets.items():
-            target[key] = reduce(operator.getitem, path, self.original_state_dict)
-        model, optimizers, extra_objects = self._state
-        for optimizer, (state_dict, _) in zip(optimizers, self._optimizer_states, strict=True):
-            for group in state_dict["param_groups"]:
-                group.update(*group.pop(_WRAPPED_KEY, ()))
-            set_optimizer_state_dict(model, optimizer, state_dict)
-        set_model_state_dict(model, self._model_state)
-        for name, state in self._extra_states.items():
-            extra_objects[name].load_state_dict(state[0] if isinstance(state, tuple) else state)
-
-    def _request_parameter_states(self, optimizer: _OptimizerState, saved: SavedKeys) -> None:
-        states = optimizer.state_dict["state"]
-        for name, state in states.items():
-            path = saved.resolve_path(("optimizer", "state", optimizer.keys[name]), state)
-            if saved.list_children(path):
-                self._targets[path] = states, name
-            else:
-                states[name] = {}  # The parameter has had no gradient yet.
-
-    def _request_hyperparameters(self, optimizer: _OptimizerState, saved: SavedKeys) -> None:
-        if saved.list_children(_VERSION_1_GROUPS_PATH):
-            self._targets[_VERSION_1_GROUPS_PATH] = optimizer.state_dict, "param_groups"
+    def set_weights(self, weights: dict[str, Any]) -> None:
+        if self._uses_fsdp_1:
+            set_model_state_dict(self.model, dict(weights))
             return
-        for group in optimizer.state_dict["param_groups"]:
-            for name in group["params"]:  # Each parameter has a copy of its group's values.
-                path = ("optimizer", "hyperparameters", optimizer.keys[name])
-                if self._request_group(group, saved.resolve_path(path, None), saved):
-                    break
+        state_dict = self.model.state_dict()  # Its `_metadata` has the modules' versions.
+        state_dict.update({key: weights[self._get_name(key)] for key in state_dict})
+        self.model.load_state_dict(state_dict)
 
-    def _request_group(self, group: dict[str, Any], path: StatePath, saved: SavedKeys) -> bool:
-        targets = {(*path, key): (group, key) for key in saved.list_children(path)}
-        if saved.has_value(path):
-            targets = {path: (group, _WRAPPED_KEY)}
-        self._targets |= targets
-        return bool(targets)
+    def get_optimizer_state(self, optimizer: Optimizer) -> dict[str, Any]:
+        """Return the optimizer's state dict, with names in place of parameter indexes."""
+        if self._uses_fsdp_1:
+            with _suppress_step(optimizer):
+                return get_optimizer_state_dict(self.model, optimizer)
+        return _rename_parameters(
+            optimizer.state_dict(), dict(enumerate(self._list_names(optimizer)))
+        )
+
+    def set_optimizer_state(
+        self, optimizer: Optimizer, state: dict[str, Any], weights: Mapping[str, Any]
+    ) -> None:
+        """Load a result of `get_optimizer_state`, which was saved together with `weights`."""
+        if self._uses_fsdp_1:
+            with _unfreeze_parameters(optimizer), _suppress_step(optimizer):
+                set_optimizer_state_dict(self.model, optimizer, state)
+            return
+        indexes = {name: index for index, name in enumerate(self._list_names(optimizer))}
+        states = {k: v for k, v in state["state"].items() if k not in indexes or v}
+        optimizer.load_state_dict(_rename_parameters({**state, "state": states}, indexes))
+        for name, parameter in zip(
+            self._list_names(optimizer), _list_parameters(optimizer), strict=True
+        ):
+            if name in states and getattr(weights.get(name), "dtype", None) == parameter.dtype:
+                _undo_casts(optimizer.state.get(parameter, {}), states[name], parameter.device)
+
+    def _get_name(self, key: str) -> str:
+        try:
+            (name,) = _get_fqns(self.model, key)
+        except AttributeError:  # A module's state dict may have keys that are not attributes.
+            return key
+        return name
+
+    def _list_names(self, optimizer: Optimizer) -> list[str]:
+        keys = {parameter: key for key, parameter in self.model.named_parameters()}
+        parameters = _list_parameters(optimizer)
+        if not all(parameter in keys for parameter in parameters):
+            raise ConfigurationError(
+                "optimizer has a parameter that model lacks. Pass a model that contains all "
+                "optimized modules, such as a ModuleDict of them"
+            )
+        return [self._get_name(keys[parameter]) for parameter in parameters]
 
 
-def _wrap_state(state: dict[str, Any]) -> object:
-    """Return a state without tensors in a tuple, which a checkpoint stores as one value.
+def get_parameter_keys(
+    states: Iterable[Mapping[str, Any]], weight_keys: Mapping[str, str]
+) -> Iterator[dict[str, str]]:
+    """Yield each optimizer's keys by name, which are unique even if two share a parameter."""
+    use_counts = Counter[str]()
+    for state in states:
+        keys = {n: weight_keys.get(n, n) for g in state["param_groups"] for n in g["params"]}
+        yield {n: f"{key}#{use_counts[n]}" if use_counts[n] else key for n, key in keys.items()}
+        use_counts.update(keys.keys())
 
-    Flattening would turn its keys into strings, and load only those that a new object has.
-    """
-    has_tensor = any(isinstance(leaf, torch.Tensor) for leaf in list_leaves(state))
-    return state if has_tensor else (copy.deepcopy(state),)
+
+def get_hyperparameters(group: Mapping[str, Any]) -> dict[str, Any]:
+    return {key: value for key, value in group.items() if key not in ("params", "param_names")}
+
+
+def _list_parameters(optimizer: Optimizer) -> list[torch.nn.Parameter]:
+    return [parameter for group in optimizer.param_groups for parameter in group["params"]]
+
+
+def _rename_parameters(state: Mapping[str, Any], new_keys: Mapping[Any, Any]) -> dict[str, Any]:
+    groups = [
+        {**g, "params": [new_keys[key] for key in g["params"]]} for g in state["param_groups"]
+    ]
+    states = {new_keys.get(key, key): value for key, value in state["state"].items()}
+    return {**state, "state": states, "param_groups": groups}
+
+
+def _undo_casts(loaded: dict[str, Any], saved: Mapping[str, Any], device: torch.device) -> None:
+    """`Optimizer.load_state_dict` casts tensors to their parameter's dtype, and garbles strings."""
+
+    def list_types(value: Any) -> list[object]:
+        leaves = tree_leaves(value)
+        return [leaf if isinstance(leaf, str) else getattr(leaf, "dtype", None) for leaf in leaves]
+
+    for key in loaded.keys() & saved.keys() - {"step"}:
+        if list_types(loaded[key]) != list_types(saved[key]):
+            loaded[key] = tree_map_only(torch.Tensor, lambda value: value.to(device), saved[key])
+
+
+@contextmanager
+def _suppress_step(optimizer: Optimizer) -> Iterator[None]:
+    with override_attribute(optimizer, "step", lambda closure: None):
+        yield
+
+
+@contextmanager
+def _unfreeze_parameters(optimizer: Optimizer) -> Iterator[None]:
+    frozen = [parameter for parameter in _list_parameters(optimizer) if not parameter.requires_grad]
+    try:
+        for parameter in frozen:
+            parameter.requires_grad = parameter.is_floating_point()
+        yield
+    finally:
+        for parameter in frozen:
+            parameter.requires_grad = False

@@ -1,14 +1,13 @@
-"""Gives separate checkpoint keys to replicas that hold different values under one name.
+"""Gives separate checkpoint keys to processes that hold different values under one name.
 
-`torch.distributed.checkpoint` stores one copy of each key. Pipeline stages that name their
-parameters alike, such as `0.weight`, would all resume with the weights of one stage.
+`torch.distributed.checkpoint` stores one copy of each key, from any process. Pipeline stages that
+name their parameters alike, such as `0.weight`, would all resume with the weights of one stage,
+and all ranks with one random number generator.
 """
 
-import pickle
-import re
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
-from typing import Any
+from collections.abc import Callable, Mapping
+from typing import Any, NamedTuple, TypeVar
 
 import torch
 import xxhash
@@ -16,23 +15,140 @@ from torch import distributed
 from torch.distributed.checkpoint.default_planner import DefaultSavePlanner
 from torch.distributed.tensor import DTensor
 
-from exactstream.errors import ConfigurationError
+from exactstream.integrations.state_structure import SplitValue, is_sharded
 
 # The keys that lead to one weight, one parameter's optimizer state or one extra object.
 StatePath = tuple[str, ...]
-_KEY_PATTERN = re.compile(r"(?P<prefix>.*?)@replica-(?P<index>\d+)-of-(?P<count>\d+)")
+Position = tuple[int, int]  # A loader's `rank` and `replica_index`.
+Variation = tuple[bool, bool]  # Whether a value differs between ranks, and between replicas.
+LAYOUT_KEY = "layout"  # The rank and replica counts, and the `Variation` of each path that has one.
+STRUCTURE_KEY = "structure"
+
+_Result = TypeVar("_Result")
 
 
-def list_leaves(value: Any) -> list[Any]:
-    """Return the values in nested mappings, lists and tuples."""
-    if isinstance(value, Mapping):
-        value = list(value.values())
-    if isinstance(value, list | tuple):
-        return [leaf for item in value for leaf in list_leaves(item)]
-    return [value]
+class Processes(NamedTuple):
+    """The processes that save or load one model checkpoint."""
+
+    positions: list[Position]
+    group: distributed.ProcessGroup | None
+
+    @property
+    def own_index(self) -> int:
+        return distributed.get_rank() if self.group else 0
+
+    @property
+    def counts(self) -> tuple[int, int]:
+        """The loader's `world_size` and `replica_count`."""
+        ranks, replica_indexes = zip(*self.positions, strict=True)
+        return max(ranks) + 1, max(replica_indexes) + 1
+
+    def find_owner(self, value: Any) -> Position:
+        """Return the position of the first process that `value` is distributed over."""
+        if isinstance(value, DTensor):
+            return self.positions[int(value.device_mesh.mesh.min())]
+        if is_sharded(value):
+            group = value._process_group or distributed.group.WORLD
+            return self.positions[min(distributed.get_process_group_ranks(group))]
+        return self.positions[self.own_index]
+
+    def reduce_reports(self, report: Any, merge: Callable[[list[Any]], _Result]) -> _Result:
+        """Return the result of `merge` for all processes' reports. This is a collective."""
+        if self.group is None:
+            return merge([report])
+        reports: Any = None if self.own_index else [None] * len(self.positions)
+        distributed.gather_object(report, reports, dst=0, group=self.group)
+        results: list[Any] = [merge(reports) if reports else None]
+        distributed.broadcast_object_list(results, src=0, group=self.group)
+        result: _Result = results[0]
+        return result
 
 
-def nest_state(state: Mapping[StatePath, Any]) -> dict[str, Any]:
+class ReplicaSavePlanner(DefaultSavePlanner):
+    """Saves `items`, and renames those whose values differ between processes.
+
+    `async_save` runs it in the upload thread, on a copy of `items` in host memory.
+    """
+
+    def __init__(self, values: Mapping[StatePath, SplitValue], processes: Processes) -> None:
+        super().__init__()
+        self._processes = processes
+        self.items: dict[StatePath, Any] = {}
+        self._structure_digests: dict[StatePath, int] = {}
+        for path, (structure, digest, tensors) in values.items():
+            self.items[STRUCTURE_KEY, *path] = tuple(structure)
+            self._structure_digests[STRUCTURE_KEY, *path] = digest
+            self.items |= {get_tensor_path(path, name): value for name, value in tensors.items()}
+        self._owners = {
+            path: processes.find_owner(value)
+            for path, value in self.items.items()
+            if _count_holders(value) < len(processes.positions)
+        }
+
+    def set_up_planner(
+        self, state_dict: Any, storage_meta: Any = None, is_coordinator: bool = False
+    ) -> None:
+        state, processes = dict(state_dict), self._processes
+        report = [
+            (path, owner, self._structure_digests.get(path) or _hash_tensor(state[path]))
+            for path, owner in self._owners.items()
+        ]
+        variations, writers = processes.reduce_reports(report, _compare_reports)
+        for path, owner in self._owners.items():
+            if path in variations:
+                state[add_suffix(path, owner, processes.counts, variations[path])] = state.pop(path)
+            elif path[0] == STRUCTURE_KEY and writers[path] != processes.own_index:
+                del state[path]  # Every process reads the structures, so they share one file.
+        if is_coordinator:
+            state[LAYOUT_KEY,] = processes.counts, variations
+        super().set_up_planner(_nest_state(state), storage_meta, is_coordinator)
+
+
+def get_tensor_path(path: StatePath, tensor_name: str) -> StatePath:
+    return (*path, tensor_name) if tensor_name else path
+
+
+def add_suffix(
+    path: StatePath, owner: Position, counts: tuple[int, int], variation: Variation
+) -> StatePath:
+    """Return the path of `owner`'s value. Rank 0 has no suffix, so exported weights just load."""
+    name = path[-1]
+    if variation[1]:
+        name += f"@replica-{owner[1]}-of-{counts[1]}"
+    if variation[0] and owner[0]:
+        name += f"@rank-{owner[0]}-of-{counts[0]}"
+        return ("ranks", *path[:-1], name)
+    return (*path[:-1], name)
+
+
+def _count_holders(value: Any) -> int:
+    return value.device_mesh.size() if isinstance(value, DTensor) else 1
+
+
+def _compare_reports(
+    reports: list[list[tuple[StatePath, Position, int]]],
+) -> tuple[dict[StatePath, Variation], dict[StatePath, int]]:
+    """Return the variation of each path that has one, and the first process that has each path."""
+    digests: dict[StatePath, dict[Position, list[int]]] = defaultdict(lambda: defaultdict(list))
+    writers: dict[StatePath, int] = {}
+    for process_index, report in enumerate(reports):
+        for path, owner, digest in report:
+            digests[path][owner].append(digest)
+            writers.setdefault(path, process_index)
+    variations = {}
+    for path, shards in digests.items():
+        if len(set(map(tuple, shards.values()))) > 1:
+            by_rank, by_replica = (
+                len({(owner[axis], *shards[owner]) for owner in shards})
+                > len({owner[axis] for owner in shards})
+                for axis in (1, 0)
+            )
+            # If neither is set, the owners that differ have neither index in common.
+            variations[path] = by_rank or not by_replica, by_replica or not by_rank
+    return variations, writers
+
+
+def _nest_state(state: Mapping[StatePath, Any]) -> dict[str, Any]:
     """Convert paths to nested dictionaries."""
     root: dict[str, Any] = {}
     for (*parents, name), value in state.items():
@@ -43,114 +159,17 @@ def nest_state(state: Mapping[StatePath, Any]) -> dict[str, Any]:
     return root
 
 
-class ReplicaSavePlanner(DefaultSavePlanner):
-    """Saves a state whose keys are paths, and renames those whose values differ between replicas.
-
-    `async_save` runs it in the upload thread, on the copy of the state in host memory.
-
-    Args:
-        state: The state before that copy.
-        positions: The loader's `(rank, replica_index)` in each process of `process_group`.
-    """
-
-    def __init__(
-        self,
-        state: Mapping[StatePath, Any],
-        positions: list[tuple[int, int]],
-        process_group: distributed.ProcessGroup | None,
-    ) -> None:
-        super().__init__()
-        self._positions = positions
-        self._process_group = process_group
-        self._replica_count = _count_replicas(positions)
-        self._owners = {path: _find_owner(value, positions) for path, value in state.items()}
-
-    def set_up_planner(
-        self, state_dict: Any, storage_meta: Any = None, is_coordinator: bool = False
-    ) -> None:
-        state = dict(state_dict)
-        if self._replica_count > 1:
-            for path in self._gather_conflicts(state) & state.keys():
-                state[_add_suffix(path, self._owners[path], self._replica_count)] = state.pop(path)
-        super().set_up_planner(nest_state(state), storage_meta, is_coordinator)
-
-    def _gather_conflicts(self, state: Mapping[StatePath, Any]) -> set[StatePath]:
-        """Return the paths whose owners hold different values. This is a collective operation."""
-        report = [(path, self._owners[path], _hash_value(value)) for path, value in state.items()]
-        reports: Any = None if distributed.get_rank() else [None] * len(self._positions)
-        distributed.gather_object(report, reports, dst=0, group=self._process_group)
-        shards: dict[StatePath, dict[int, set[Any]]] = defaultdict(lambda: defaultdict(set))
-        for (rank, _), process_report in zip(self._positions, reports or (), strict=False):
-            for path, owner, digest in process_report:
-                shards[path][owner].add((rank, digest))
-        result = [{path for path in shards if len({*map(frozenset, shards[path].values())}) > 1}]
-        distributed.broadcast_object_list(result, src=0, group=self._process_group)
-        return result[0]
-
-
-class SavedKeys:
-    """Finds this process's values among the flattened keys of a model checkpoint."""
-
-    def __init__(self, keys: Iterable[str], positions: list[tuple[int, int]]) -> None:
-        self._keys = set(keys)
-        self._positions = positions
-        self._replica_count = _count_replicas(positions)
-        matches = map(_KEY_PATTERN.match, sorted(self._keys, reverse=True))
-        self._suffixed = {match["prefix"]: match for match in matches if match}
-        self._children: dict[str, set[str]] = defaultdict(set)
-        for key in self._keys:
-            while "." in key:
-                key, _, name = key.rpartition(".")
-                self._children[key].add(name)
-
-    def has_value(self, path: StatePath) -> bool:
-        return ".".join(path) in self._keys
-
-    def list_children(self, path: StatePath) -> list[str]:
-        return sorted(self._children[".".join(path)])
-
-    def resolve_path(self, path: StatePath, value: Any) -> StatePath:
-        """Return the path under which this process's `value` was saved."""
-        if (match := self._suffixed.get(".".join(path))) is None:
-            return path
-        saved_count = int(match["count"])
-        if saved_count == self._replica_count:
-            return _add_suffix(path, _find_owner(value, self._positions), saved_count)
-        if path[0] in ("model", "optimizer"):
-            raise ConfigurationError(
-                f"replica_count mismatch: the model checkpoint has {saved_count}, the loader has "
-                f"{self._replica_count}, and the replicas saved different values as "
-                f"{match['prefix']!r}. Resume with replica_count={saved_count}. The count of "
-                "pipeline stages can change only if parameter names are unique across stages"
-            )
-        # Extra state such as a timer differs in every process, and must not prevent resharding.
-        return _add_suffix(path, int(match["index"]), saved_count)
-
-
-def _count_replicas(positions: list[tuple[int, int]]) -> int:
-    return 1 + max(replica_index for _, replica_index in positions)
-
-
-def _add_suffix(path: StatePath, owner: int, replica_count: int) -> StatePath:
-    return (*path[:-1], f"{path[-1]}@replica-{owner}-of-{replica_count}")
-
-
-def _find_owner(value: Any, positions: list[tuple[int, int]]) -> int:
-    """Return the `replica_index` of the first process that `value` is distributed over."""
-    for leaf in list_leaves(value):
-        if isinstance(leaf, DTensor):
-            return positions[int(leaf.device_mesh.mesh.min())][1]
-    return positions[distributed.get_rank() if len(positions) > 1 else 0][1]
-
-
-def _hash_value(value: Any) -> int:
-    digest = xxhash.xxh3_64()
-    for leaf in list_leaves(value):
-        if not isinstance(leaf, torch.Tensor):
-            digest.update(pickle.dumps(leaf))
-        elif hasattr(leaf, "local_shards"):  # The `ShardedTensor` of FSDP 1.
-            digest.update(_hash_value([shard.tensor for shard in leaf.local_shards()]).to_bytes(8))
-        else:
-            tensor = leaf.to_local() if isinstance(leaf, DTensor) else leaf
-            digest.update(tensor.detach().contiguous().view(-1).view(torch.uint8).numpy().data)
+def _hash_tensor(value: Any) -> int:
+    """Hash this process's part of a tensor in host memory."""
+    if isinstance(value, DTensor):
+        parts = [value.to_local()]
+    else:
+        parts = [shard.tensor for shard in value.local_shards()] if is_sharded(value) else [value]
+    digest = xxhash.xxh3_64(f"{value.size()} {value.dtype}".encode())
+    for part in parts:
+        if hasattr(part, "__tensor_flatten__"):  # A wrapper subclass has no storage of its own.
+            parts += [getattr(part, name) for name in part.__tensor_flatten__()[0]]
+        elif part.numel():
+            flat = part.detach().contiguous().as_strided([part.numel()], [1])
+            digest.update(flat.view(torch.uint8).numpy().data)
     return digest.intdigest()

@@ -1,24 +1,39 @@
 """Completes the `scheduler.step()` that a training loop calls after its checkpoint."""
 
 import copy
+import inspect
+import traceback
+from collections import Counter
 from typing import Any
 
+from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
+
+from exactstream.integrations.model_state import get_hyperparameters
 
 
 class SchedulerTracker:
-    """Observes whether a scheduler steps after every optimizer step.
+    """Observes whether a scheduler steps after every optimizer step, and after skipped ones.
 
-    A checkpoint between the two steps is marked, and `load_state_dict` then steps the scheduler.
-    Load the scheduler and its optimizer first.
+    A checkpoint before the scheduler's step is marked, and `load_state_dict` then steps the
+    scheduler. Load the scheduler and its optimizer first. A `batch_count` is that of this run.
+
+    Args:
+        can_skip_steps: Whether the loop may skip optimizer steps, as `GradScaler` does.
     """
 
-    def __init__(self, scheduler: LRScheduler) -> None:
-        self.optimizer = scheduler.optimizer
+    def __init__(self, scheduler: Any, optimizer: Optimizer, *, can_skip_steps: bool) -> None:
+        self.optimizer = optimizer
         self._scheduler = scheduler
+        self._can_skip_steps = can_skip_steps
         self._follows_optimizer: bool | None = None  # Unknown until the second optimizer step.
-        self._observed_epoch = self._get_epoch()
-        self._has_optimizer_stepped = False
+        # Both are those of the last optimizer step, or of the run's start.
+        self._observed_epoch, self._observed_batch_count = self._get_epoch(), 0
+        self._first_step = 0, 0  # The batches and scheduler steps up to the first optimizer step.
+        # How often each count of batches, and of scheduler steps, lay between two optimizer steps.
+        self._gaps = Counter[tuple[int, int]]()
+        self._steps_optimizer = False  # Its `step` calls the optimizer's, so none is ever pending.
+        self._was_behind = False  # At the previous checkpoint.
         self._state_before_assumed_step: tuple[dict[str, Any], list[dict[str, Any]]] | None = None
 
     @property
@@ -26,33 +41,43 @@ class SchedulerTracker:
         """Whether a resume would have to assume that the scheduler follows every optimizer step."""
         return self._follows_optimizer is None
 
-    def record_optimizer_step(self) -> bool:
+    def record_optimizer_step(self, batch_count: int) -> bool:
         """Call this before each optimizer step. Return whether it refutes that assumption."""
-        has_advanced = self._get_epoch() != self._observed_epoch
-        is_refuted = self.is_undecided and self._has_optimizer_stepped and not has_advanced
-        if is_refuted:
-            self.undo_assumed_step()
-        elif has_advanced != self._has_optimizer_stepped:
-            self._follows_optimizer = False
-        elif has_advanced and self.is_undecided:
-            self._follows_optimizer = True
-        self._observed_epoch, self._has_optimizer_stepped = self._get_epoch(), True
+        step_count, is_refuted = self._count_scheduler_steps(), False
+        if not self._observed_batch_count:
+            self._first_step = batch_count, step_count
+            self._steps_optimizer = _is_executing(self._scheduler.step)
+        elif batch_count > self._observed_batch_count:
+            self._gaps[batch_count - self._observed_batch_count, step_count] += 1
+            if is_refuted := self.is_undecided and not step_count:
+                self.undo_assumed_step()
+            self._follows_optimizer = step_count > 0 and self._follows_optimizer is not False
+        self._observed_epoch, self._observed_batch_count = self._get_epoch(), batch_count
         return is_refuted
 
+    def record_checkpoint(self, batch_count: int) -> None:
+        """Call this before `state_dict`."""
+        self._was_behind = not self._steps_optimizer and self._is_behind(batch_count)
+
     def state_dict(self) -> dict[str, Any]:
-        is_behind = self._has_optimizer_stepped and self._get_epoch() == self._observed_epoch
-        return {"follows_optimizer": self._follows_optimizer, "is_behind": is_behind}
+        return {
+            "follows_optimizer": self._follows_optimizer,
+            "is_behind": self._was_behind,
+            "gaps": dict(self._gaps),
+        }
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         self._follows_optimizer = state_dict["follows_optimizer"]
-        if state_dict["is_behind"] and self._follows_optimizer is not False:
+        self._was_behind = state_dict["is_behind"]
+        self._gaps = Counter(state_dict.get("gaps"))
+        if self._was_behind and self._follows_optimizer is not False:
             if self.is_undecided:
-                groups = [
-                    {k: g[k] for k in g if k != "params"} for g in self.optimizer.param_groups
-                ]
+                groups = list(map(get_hyperparameters, self.optimizer.param_groups))
                 state = self._scheduler.state_dict(), groups
                 self._state_before_assumed_step = copy.deepcopy(state)
             self._scheduler.step()
+        if "gaps" not in state_dict and self._can_skip_steps and not self._follows_optimizer:
+            self._follows_optimizer = None  # Earlier releases took a skipped step as a refutation.
         self._observed_epoch = self._get_epoch()
 
     def undo_assumed_step(self) -> None:
@@ -64,8 +89,73 @@ class SchedulerTracker:
                 group.update(hyperparameters)
         self._follows_optimizer, self._observed_epoch = False, self._get_epoch()
 
+    def _is_behind(self, batch_count: int) -> bool:
+        """Return whether a scheduler that follows the optimizer has yet to step for this batch."""
+        interval, stride = self._estimate_period()
+        first_batch_count, first_step_count = self._first_step
+        if first_step_count and (
+            not self._can_skip_steps or first_step_count // stride * interval >= first_batch_count
+        ):
+            return False  # The scheduler steps before the optimizer.
+        applied_count = min(self._observed_batch_count, 1)
+        step_count = self._count_scheduler_steps()
+        if applied_count and not step_count:
+            return True
+        skipped_count = (batch_count - self._observed_batch_count) // interval
+        if not self._can_skip_steps or skipped_count < 1:
+            return False
+        if step_count != (applied_count + skipped_count - 1) * stride:
+            return False
+        # It is behind only if it also steps after a skipped optimizer step.
+        if skipped_count > 1 or first_step_count:
+            return True
+        observations = [count > stride for gap, count in self._gaps if gap > interval]
+        if observations or first_batch_count > interval:
+            return any(observations)
+        return self._was_behind
+
+    def _estimate_period(self) -> tuple[int, int]:
+        """Return the usual counts of batches and of scheduler steps per optimizer step."""
+        if self._gaps:
+            interval, stride = min(self._gaps, key=lambda gap: (-self._gaps[gap], gap))
+            return interval, max(stride, 1)
+        batch_count, step_count = self._first_step
+        return (1 if step_count + 1 >= batch_count else batch_count), 1
+
+    def _count_scheduler_steps(self) -> int:
+        """Count those since `_observed_epoch`. Without a counter, the result is at most 1."""
+        epoch, observed = self._get_epoch(), self._observed_epoch
+        if isinstance(epoch, int) and isinstance(observed, int) and epoch >= observed:
+            return epoch - observed
+        return int(epoch != observed)
+
     def _get_epoch(self) -> object:
         """Return a value that each `scheduler.step()` changes."""
-        if hasattr(self._scheduler, "last_epoch"):
-            return self._scheduler.last_epoch
-        return repr(self._scheduler.state_dict())  # `ChainedScheduler` has no counter of its own.
+        scheduler = _unwrap_scheduler(self._scheduler)
+        # `ChainedScheduler` has no counter of its own.
+        for candidate in (scheduler, *getattr(scheduler, "_schedulers", ())):
+            if hasattr(candidate, "last_epoch"):
+                return candidate.last_epoch
+        return repr(self._scheduler.state_dict())
+
+
+def create_tracker(value: Any, *, can_skip_steps: bool) -> SchedulerTracker | None:
+    """Return a tracker if `value` is or wraps a scheduler whose `step` needs no argument."""
+    optimizer = getattr(_unwrap_scheduler(value), "optimizer", None)
+    if isinstance(value, Optimizer) or not isinstance(optimizer, Optimizer):
+        return None
+    try:
+        inspect.signature(value.step).bind()
+    except (AttributeError, TypeError):  # `ReduceLROnPlateau` needs a metric.
+        return None
+    return SchedulerTracker(value, optimizer, can_skip_steps=can_skip_steps)
+
+
+def _unwrap_scheduler(value: Any) -> Any:
+    candidates = (value, *getattr(value, "__dict__", {}).values())
+    return next((item for item in candidates if isinstance(item, LRScheduler)), value)
+
+
+def _is_executing(method: Any) -> bool:
+    code = getattr(inspect.unwrap(method), "__code__", None)
+    return any(frame.f_code is code for frame, _ in traceback.walk_stack(inspect.currentframe()))

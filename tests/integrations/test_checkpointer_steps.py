@@ -1,0 +1,110 @@
+"""A `DistributedCheckpointer` counts batches, also if the optimizer or a rollback skips some."""
+
+from functools import partial
+from itertools import islice
+
+import pytest
+import torch
+
+from exactstream import Loader, roll_back_to_checkpoint
+from exactstream.errors import ConfigurationError
+from exactstream.integrations.distributed_checkpoint import DistributedCheckpointer
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+
+@pytest.fixture
+def create_loader(small_corpus, tmp_path):
+    location = tmp_path / "data"
+    return partial(
+        Loader, small_corpus.index_location, global_batch_size=2, checkpoint_location=location
+    )
+
+
+class SchedulerWrapper:
+    def __init__(self, inner):
+        self.inner = inner
+        self.state_dict, self.load_state_dict = inner.state_dict, inner.load_state_dict
+
+    def step(self):
+        self.inner.step()
+
+
+class OptimizingWrapper(SchedulerWrapper):
+    def step(self):
+        self.inner.step()
+        self.inner.optimizer.step()
+
+
+@pytest.mark.parametrize(
+    ("order", "overflow_steps", "wrap"),
+    [
+        ("optimize save schedule", {0, 1}, None),
+        ("optimize save schedule", {0, 1, 2, 3}, None),
+        ("optimize save schedule", {5, 6}, SchedulerWrapper),
+        ("optimize schedule save", {0, 2, 5}, None),
+        ("schedule optimize save", {0, 5}, None),
+        ("optimize schedule_if_applied save", {2, 8}, None),
+        ("optimize save schedule_if_applied", {0, 3, 5}, SchedulerWrapper),
+        ("schedule save", set(), OptimizingWrapper),
+        pytest.param(
+            "optimize save schedule",
+            {2},
+            None,
+            id="first-skip-at-first-save",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="nothing has shown yet that the scheduler steps after a skipped step",
+            ),
+        ),
+    ],
+)
+def test_scheduler_with_skipped_optimizer_steps(
+    create_loader, tmp_path, order, overflow_steps, wrap
+):
+    expected_state = None
+    for _ in range(4):
+        model = torch.nn.Linear(1, 1)
+        optimizer = torch.optim.SGD(model.parameters())
+        scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
+        scheduler = wrap(scheduler) if wrap else scheduler
+        options = {"extra_state": {"scheduler": scheduler}, "check_optimizer_step": False}
+        with create_loader() as loader:
+            checkpointer = DistributedCheckpointer(
+                loader, model, optimizer, tmp_path / "model", **options
+            )
+            assert expected_state in (None, scheduler.state_dict())
+            for batch in islice(loader, 3):
+                is_applied = batch.step not in overflow_steps
+                for action in order.split():
+                    if action == "save" and batch.step % 3 == 2:
+                        checkpointer.save_checkpoint(batch)
+                    elif action == "optimize" and is_applied:
+                        optimizer.step()
+                    elif action == "schedule" or (action == "schedule_if_applied" and is_applied):
+                        scheduler.step()
+        expected_state = scheduler.state_dict()
+
+
+@pytest.mark.parametrize("skip_steps", [range(1, 4), range(2, 9)])
+def test_outdated_batch_after_a_skip_is_refused(create_loader, tmp_path, skip_steps):
+    model = torch.nn.Linear(1, 1)
+
+    def train_steps(loader, step_count):
+        optimizer, batches = torch.optim.SGD(model.parameters()), []
+        checkpointer = DistributedCheckpointer(loader, model, optimizer, tmp_path / "model")
+        for batch in islice(loader, step_count):
+            optimizer.step()
+            batches.append(batch)
+        return checkpointer, batches
+
+    with create_loader() as loader:
+        checkpointer, batches = train_steps(loader, 1)
+        checkpoint = checkpointer.save_checkpoint(batches[0]).result()
+    roll_back_to_checkpoint(tmp_path / "data", checkpoint.checkpoint_id, skip_steps=skip_steps)
+    with create_loader() as loader:
+        checkpointer, batches = train_steps(loader, 3)
+        with pytest.raises(ConfigurationError, match="trained on batches after"):
+            checkpointer.save_checkpoint(batches[1])
+        assert checkpointer.save_checkpoint(batches[2]).result().step == 4 + len(skip_steps)
