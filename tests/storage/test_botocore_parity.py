@@ -136,3 +136,45 @@ def test_ca_bundle_is_trusted(source, tls_url, ca_bundle, tmp_path, monkeypatch)
     assert list_objects(ca_bundle) == [("access", 1)]
     with pytest.raises(ConfigurationError, match=r"ca_bundle.*absent\.pem"):
         list_objects(tmp_path / "absent.pem")
+
+
+@pytest.mark.parametrize(
+    ("variable", "profile"),
+    [
+        ("AWS_ENDPOINT_URL", ""),
+        ("AWS_ENDPOINT_URL_STS", ""),
+        ("AWS_ENDPOINT_URL", "[default]\n" + SOURCES["profile_keys"][1]),
+        (None, "[default]\nendpoint_url = {url}\n"),
+        (None, "[default]\nservices = own\n[services own]\nsts =\n  endpoint_url = {url}\n"),
+    ],
+)
+def test_web_identity_uses_the_configured_endpoint(variable, profile, tmp_path, monkeypatch):
+    (token_path := tmp_path / "token").write_text("identity-token")
+    with run_http_server(respond) as url:
+        (tmp_path / "config").write_text(profile.format(url=url))
+        # The server refuses to tunnel, so a request for AWS's own endpoint cannot leave the host.
+        variables = dict.fromkeys(filter(None, ["HTTPS_PROXY", "https_proxy", variable]), url) | {
+            "NO_PROXY": "",
+            "no_proxy": "",
+            "AWS_CONFIG_FILE": str(tmp_path / "config"),
+            "AWS_DEFAULT_REGION": "us-east-1",
+            "AWS_ENDPOINT_URL_S3": url,
+            "AWS_ROLE_ARN": f"{ROLE_PREFIX}web_identity",
+            "AWS_WEB_IDENTITY_TOKEN_FILE": str(token_path),
+        }
+        set_environment(monkeypatch, variables)
+        assert Session().get_credentials().access_key == "web_identity"
+        store = open_store("s3://bucket", StorageOptions(retry_timeout_seconds=0))
+        assert store.list_objects() == [("web_identity", 1)]
+
+
+@pytest.mark.parametrize(
+    ("name", "section"),
+    [("a b", 'profile "a b"'), ("a b", "profile 'a b'"), ("a", "profile   a"), ("a", "profile a")],
+)
+@pytest.mark.parametrize("settings", ["", "output = json\n"])
+def test_profiles_of_botocore_are_found(bucket, name, section, settings, tmp_path, monkeypatch):
+    (tmp_path / "config").write_text(f"[profile it's]\n[{section}]\n{settings}")
+    set_environment(monkeypatch, {"AWS_CONFIG_FILE": str(tmp_path / "config"), "AWS_PROFILE": name})
+    assert Session().available_profiles == [name]
+    assert open_store(bucket.url).create_object("a", b"x")

@@ -128,3 +128,22 @@ def test_incomplete_credential_source_does_not_enable_the_metadata_service(
     monkeypatch.setenv(f"AWS_{name}", bucket_without_credentials.endpoint)
     with pytest.raises(ConfigurationError, match="no AWS credentials found"):
         open_store(bucket_without_credentials.url)
+
+
+@pytest.mark.parametrize(
+    "assignment",
+    [
+        "AWS_SKIP_SIGNATURE=",
+        "AWS_REQUEST_PAYER=",
+        "AWS_SERVER_SIDE_ENCRYPTION=",
+        "AWS_CONNECT_TIMEOUT=",
+        "AWS_CONNECT_TIMEOUT=30",
+        "AWS_CONNECT_TIMEOUT=7.5",
+        "AWS_CONNECT_TIMEOUT=30s",
+    ],
+)
+def test_empty_variables_and_plain_seconds_are_accepted(bucket, monkeypatch, assignment):
+    name, value = assignment.split("=")
+    monkeypatch.setenv(name, value)
+    assert open_store(bucket.url).create_object("a", b"x")
+    assert subprocess.check_output(["printenv", name], text=True) == f"{value}\n"

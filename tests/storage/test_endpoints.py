@@ -4,6 +4,7 @@ import os
 import pickle
 import subprocess
 import sys
+from hashlib import md5
 
 import pytest
 
@@ -31,7 +32,7 @@ def recording_server():
 
     def record_request(request, body):
         requests.append(request)
-        return 200, {"ETag": '"0"'}, b""
+        return 200, {"ETag": md5(body).hexdigest()}, b""
 
     with run_http_server(record_request) as url:
         yield url, requests

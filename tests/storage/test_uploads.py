@@ -2,13 +2,14 @@
 
 import random
 import time
+from hashlib import md5
 from itertools import pairwise
 
 import pytest
 
 from exactstream.errors import StorageError
 from exactstream.storage import StorageOptions, check_conditional_create, client, open_store
-from tests.storage.test_error_text import OBJECT_HEADERS, create_options
+from tests.storage.test_error_text import create_options
 from tests.support.credential_server import create_error_response, run_http_server
 
 DATA = random.Random(0).randbytes(1 << 20)
@@ -49,7 +50,7 @@ def test_gcs_gets_one_write_per_second_for_each_name():
         (times := write_times[request.path.replace("%2D", "-")]).append(time.monotonic())
         if request.headers["x-goog-if-generation-match"] and len(times) > 1:
             return create_error_response(412, "PreconditionFailed")
-        return 200, OBJECT_HEADERS, b""
+        return 200, {"ETag": md5(body).hexdigest()}, b""
 
     with run_http_server(respond) as endpoint:
         store, other_store = (
@@ -63,3 +64,12 @@ def test_gcs_gets_one_write_per_second_for_each_name():
     intervals = [stop - start for times in write_times.values() for start, stop in pairwise(times)]
     assert len(intervals) == 3
     assert min(intervals) >= 1
+
+
+def test_upload_is_repeated_if_the_response_to_its_completion_is_lost(bucket, fault_proxy):
+    fault_proxy.set_faults(
+        failure="lost_response", failure_count=2, method="POST", path_substring="uploadId"
+    )
+    (store := open_store(bucket.url)).write_object("a", 9 * DATA)
+    assert store.read_object("a") == 9 * DATA
+    assert fault_proxy.get_statistics().failure_count == 2

@@ -5,6 +5,7 @@ botocore resolves nested settings and every other source of credentials.
 """
 
 import os
+import shlex
 import threading
 import time
 from collections.abc import Callable
@@ -51,7 +52,7 @@ class AwsProfile:
     def __init__(self, name: str) -> None:
         self.name = name
         settings: dict[str, Any] = _read_literal_settings(name)
-        self.exists = bool(settings)
+        self.exists = bool(settings) or name != "default"
         needs_botocore = not _BOTOCORE_CREDENTIAL_KEYS.isdisjoint(settings)
         self.has_literal_keys = "aws_access_key_id" in settings and not needs_botocore
         self.has_credentials = needs_botocore or self.has_literal_keys
@@ -65,6 +66,7 @@ class AwsProfile:
         self.region: str = settings.get("region", "")
         self.addressing_style: str = (settings.get("s3") or {}).get("addressing_style", "")
         self.endpoint: str = (settings | (services.get("s3") or {})).get("endpoint_url", "")
+        self.has_sts_endpoint = "endpoint_url" in settings | (services.get("sts") or {})
         self.ignore_configured_endpoint_urls = settings.get("ignore_configured_endpoint_urls")
 
 
@@ -72,10 +74,14 @@ class ProfileCredentialProvider:
     """The callback from which obstore gets a profile's credentials before it signs a request.
 
     If the profile has none, botocore continues with the container's credentials. If a refresh
-    fails, the previous credentials stay in use until the store rejects them.
+    fails, the previous credentials stay in use until the store rejects them. The settings in
+    `web_identity`, if any, take precedence over the profile's credentials.
     """
 
-    def __init__(self, profile: AwsProfile, region: str, timeout_seconds: float) -> None:
+    def __init__(
+        self, profile: AwsProfile, region: str, timeout_seconds: float, web_identity: dict[str, str]
+    ) -> None:
+        self._web_identity = web_identity
         self._profile = profile
         self._region = region
         self._timeout_seconds = timeout_seconds
@@ -104,10 +110,11 @@ class ProfileCredentialProvider:
     def _refresh_credential(self) -> tuple["S3Credential", float]:
         """Return credentials and the number of seconds for which to cache them."""
         name = self._profile.name
-        if self._profile.has_literal_keys:
+        if self._profile.has_literal_keys and not self._web_identity:
             self._fetch_credential = partial(_read_literal_credential, name)
         elif self._fetch_credential is None:
             session = create_botocore_session(name if self._profile.exists else None, self._region)
+            session.full_config["profiles"].setdefault(name, {}).update(self._web_identity)
             self._fetch_credential = partial(_fetch_botocore_credential, session)
         try:
             # botocore sets no timeout for credential_process.
@@ -185,14 +192,23 @@ def _create_credential(access_key_id: str, secret_key: str, token: str | None) -
     }
 
 
+def _split_words(section: str) -> list[str]:
+    """Split a section's name as botocore does, which ignores one with unbalanced quotes."""
+    try:
+        return shlex.split(section)
+    except ValueError:
+        return []
+
+
 def _read_literal_settings(name: str) -> dict[str, str]:
     """Return the settings of one profile in the shared config and credentials files."""
     sources = [
-        (os.environ.get("AWS_CONFIG_FILE", "~/.aws/config"), (name, f"profile {name}")),
-        (os.environ.get("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials"), (name,)),
+        (os.environ.get("AWS_CONFIG_FILE", "~/.aws/config"), True),
+        (os.environ.get("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials"), False),
     ]
     profile: dict[str, str] = {}
-    for path, sections in sources:
+    is_defined = name == "default"
+    for path, is_config_file in sources:
         if not os.path.exists(path := os.path.expanduser(path)):
             continue
         import configparser
@@ -203,8 +219,12 @@ def _read_literal_settings(name: str) -> dict[str, str]:
         except (configparser.Error, UnicodeDecodeError) as error:
             # The parser's message quotes the line, which may be a secret key.
             raise ConfigurationError(f"cannot parse {path}: {type(error).__name__}") from None
-        for section in filter(parser.has_section, sections):
+        sections = [s for s in parser if is_config_file and _split_words(s) == ["profile", name]]
+        for section in filter(
+            parser.has_section, [name, *[f"profile {name}"] * is_config_file, *sections]
+        ):
             profile.update(parser[section])
-    if not profile and name != "default":
+            is_defined = True
+    if not is_defined:
         raise ConfigurationError(f"AWS profile {name!r} is not in the config or credentials file")
     return profile

@@ -4,11 +4,11 @@ import os
 import re
 import threading
 import time
-from collections.abc import Callable, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from datetime import timedelta
 from functools import lru_cache, partial
-from typing import TYPE_CHECKING, TypeAlias
+from typing import TYPE_CHECKING, TypeAlias, cast
 
 from obstore.store import AzureStore, GCSStore, HTTPStore, MemoryStore, S3Store
 
@@ -25,7 +25,7 @@ from exactstream.storage.write_limiter import WriteLimiter
 from exactstream.threads import DaemonThreadPool
 
 if TYPE_CHECKING:
-    from obstore.store import RetryConfig
+    from obstore.store import ClientConfig, RetryConfig
 
 Backend: TypeAlias = S3Store | GCSStore | AzureStore | HTTPStore
 
@@ -39,6 +39,7 @@ _MAX_PART_RETRY_SECONDS = 180
 _MIN_RENEWAL_INTERVAL_SECONDS = 1.0
 
 _client_lock = threading.Lock()
+_environment_lock = threading.Lock()
 _runtime_process_id: int | None = None
 
 
@@ -136,7 +137,8 @@ class Client:
             **self._config,
         }
         parameter = "client_options" if self._url.service == "http" else "config"
-        return self._constructor(**{parameter: config}, retry_config=retry_config)
+        with _hide_empty_variables():
+            return self._constructor(**{parameter: config}, retry_config=retry_config)
 
     def _create_backends(self) -> None:
         self.backend = self.create_backend(is_multi_request=False)
@@ -159,8 +161,13 @@ class Client:
         if url.service == "http":
             token = str(config.pop("bearer_token", ""))
             headers = _build_authorization_header(url.user_info, token)
-            root = f"{url.root}?{url.query}" if url.query else url.root
-            return partial(HTTPStore, root), {**config, "default_headers": headers}
+            if url.query:
+                from exactstream.storage.query_backend import QueryBackend
+
+                HTTPStore(url.root, client_options=cast("ClientConfig", config))  # Validates it.
+                backend = QueryBackend(url, headers, config, self._options.request_timeout_seconds)
+                return lambda **_settings: cast(HTTPStore, backend), {}
+            return partial(HTTPStore, url.root), {**config, "default_headers": headers}
         if url.service == "gcs":
             return partial(GCSStore, url.bucket), config
         container, _, host = url.bucket.partition("@")
@@ -190,6 +197,20 @@ def _get_environment() -> frozenset[tuple[str, str]]:
     return frozenset(
         item for item in os.environ.items() if item[0].startswith(_ENVIRONMENT_PREFIXES)
     )
+
+
+@contextmanager
+def _hide_empty_variables() -> Iterator[None]:
+    """An empty variable means an unset one, but obstore uses it, and no setting removes a value."""
+    with _environment_lock:
+        names = [name for name, value in _get_environment() if not value]
+        try:
+            for name in names:
+                os.unsetenv(name)  # `os.environ` is unchanged.
+            yield
+        finally:
+            for name in filter(os.environ.__contains__, names):
+                os.putenv(name, os.environ[name])
 
 
 def _start_runtime() -> None:

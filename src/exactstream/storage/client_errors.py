@@ -13,6 +13,9 @@ _ABSENT_OBJECT_CODES = ("NoSuchKey", "BlobNotFound", "PathNotFound")
 _TRANSIENT_CODE_PATTERN = (
     r"\w*Throttl\w*|SlowDown|TooManyRequests\w*|(Request|Bandwidth)LimitExceeded"
     r"|RequestTimeout\w*|PriorRequestNotComplete|IncompleteBody|IDPCommunicationError"
+    r"|InternalError|ServiceUnavailable|OperationAborted"
+    # The response to an upload's completion was lost, or a gateway answered for one of its parts.
+    r"|NoSuchUpload|InvalidPart|InvalidBlockList"
 )
 _EXPIRED_CREDENTIAL_CODES = ("ExpiredToken", "TokenRefreshRequired")
 _REJECTED_CREDENTIAL_CODES = (
@@ -46,9 +49,14 @@ def get_http_status(error: Exception) -> int | None:
 
 
 def get_error_code(error: Exception) -> str | None:
-    """Return the code in the XML error body of S3, GCS or Azure."""
-    match = re.search(r"<Code>([\w.]+)</Code>", str(error))
-    return match[1] if match else None
+    """Return the code in the XML error body of S3, GCS or Azure, or of one key of a deletion."""
+    pattern = r"<Code>([\w.]+)</Code>|DeleteObjects request failed for key .*\(code: ([\w.]+)\)"
+    match = re.search(pattern, str(error))
+    return match[1] or match[2] if match else None
+
+
+def is_missing_bucket_error(error: Exception) -> bool:
+    return get_error_code(error) in ("NoSuchBucket", "ContainerNotFound")
 
 
 def is_absent_object_error(error: Exception) -> bool:
@@ -97,15 +105,15 @@ def is_transient_error(error: Exception) -> bool:
     """Return whether to retry `error` even if no request has succeeded yet."""
     if profile_failure := _get_profile_failure(error):
         return not re.search(_PERMANENT_PROFILE_CAUSE_PATTERN, profile_failure)
-    status = get_http_status(error)
-    if status is None:
+    status, code = get_http_status(error), get_error_code(error)
+    if status is None and code is None:
         is_permanent = re.search(_PERMANENT_CAUSE_PATTERN, str(error))
         return isinstance(error, GenericError) and not is_permanent
-    if status >= 500:
+    if status and status >= 500:
         return status not in _PERMANENT_SERVER_STATUSES
     if status in (404, 410) and _is_token_request_error(error):
         return "MicrosoftAzure" in str(error)  # Its metadata service is being updated.
-    is_transient_code = re.fullmatch(_TRANSIENT_CODE_PATTERN, get_error_code(error) or "")
+    is_transient_code = re.fullmatch(_TRANSIENT_CODE_PATTERN, code or "")
     return status in _TRANSIENT_CLIENT_STATUSES or bool(is_transient_code)
 
 

@@ -25,6 +25,7 @@ from exactstream.storage.location_config import select_location_options
 from exactstream.storage.remote_listing import confirm_listing, list_keys
 from exactstream.storage.retry import Result, RetryingStore, TransientError
 from exactstream.storage.urls import parse_url
+from exactstream.storage.write_check import confirm_write
 
 if TYPE_CHECKING:
     from pathlib import Path
@@ -100,9 +101,10 @@ class RemoteStore(RetryingStore):
 
         def request_create(backend: Backend) -> bool:
             try:
-                backend.put(key, data, mode="create")
+                etag = backend.put(key, data, mode="create")["e_tag"]
             except AlreadyExistsError:
                 return False
+            confirm_write(backend, key, data, len(data), etag, self._count_request)
             return True
 
         hedge_bytes = len(data) if len(data) <= _SMALL_OBJECT_BYTES else None
@@ -207,7 +209,13 @@ class RemoteStore(RetryingStore):
         part_size = max(_MIN_UPLOAD_PART_BYTES, size // _MAX_UPLOAD_PART_COUNT + 1)
 
         def request_upload(backend: Backend) -> None:
-            backend.put(key, source, chunk_size=part_size, max_concurrency=_UPLOAD_CONCURRENCY)
+            data = None
+            if size <= part_size:
+                data = source.read_bytes() if isinstance(source, os.PathLike) else source
+            result = backend.put(
+                key, data or source, chunk_size=part_size, max_concurrency=_UPLOAD_CONCURRENCY
+            )
+            confirm_write(backend, key, data, size, result["e_tag"], self._count_request)
 
         # Never hedged: the slower copy could overwrite a later write to the same name.
         self._run_upload(name, request_upload, min(size, part_size), is_multipart=size > part_size)
@@ -262,7 +270,7 @@ class RemoteStore(RetryingStore):
         try:
             self._backend.delete(keys)
         except FileNotFoundError as error:
-            if client_errors.get_error_code(error) in ("NoSuchBucket", "ContainerNotFound"):
+            if client_errors.is_missing_bucket_error(error):
                 raise
             if len(keys) > 1:  # On GCS and Azure, an absent object ends the batch.
                 for key in keys:

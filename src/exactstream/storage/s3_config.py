@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from obstore.store import ClientConfig, S3Credential, S3CredentialProvider
 
 _ENDPOINT_KEYS = ("endpoint_url_s3", "endpoint_url", "endpoint")
+_STS_ENDPOINT_KEYS = ("endpoint_url_sts", "sts_endpoint")
 _REGION_KEYS = ("region", "default_region")
 _VIRTUAL_HOSTED_KEY = "virtual_hosted_style_request"
 # obstore uses a source only if all of its keys are set, and otherwise asks the metadata service.
@@ -65,17 +66,31 @@ class S3Settings:
         if region := _find_value(_REGION_KEYS, config, environment) or profile.region:
             self.config["region"] = region
         self.config |= _resolve_endpoint(bucket, config, environment, profile)
+        if re.fullmatch(r"\d+(\.\d+)?", seconds := str(settings.get("connect_timeout"))):
+            self.config["connect_timeout"] = f"{1000 * float(seconds):.0f}ms"  # It needs a unit.
 
         self.credential_provider: S3CredentialProvider | None = None
         self.has_fixed_keys = "access_key_id" in settings
-        if _is_true(settings.get("skip_signature")):
+        if is_true(settings.get("skip_signature")):
             return
+        # obstore knows only its own setting for the endpoint of STS, and only with HTTPS.
+        sts_endpoint = _find_value(_STS_ENDPOINT_KEYS, config, environment)
+        is_sts_native = (
+            sts_endpoint.startswith("https:")
+            or not config.keys().isdisjoint(_STS_ENDPOINT_KEYS)
+            or not (sts_endpoint or "endpoint_url" in environment or profile.has_sts_endpoint)
+        )
+        web_identity = {}
+        if settings.keys() >= _WEB_IDENTITY_KEYS:
+            keys = settings.keys() & {*_WEB_IDENTITY_KEYS, "role_session_name"}
+            web_identity = {key: str(settings[key]) for key in keys}
+        has_profile_role = profile.assumes_role and "role_arn" not in config
         # botocore's order of the sources. Each has whether it is set, and whether obstore reads it.
         sources = [
             (has_explicit_profile, False),
             (self.has_fixed_keys, True),
-            (profile.assumes_role and "role_arn" not in config, False),
-            (settings.keys() >= _WEB_IDENTITY_KEYS, True),
+            (has_profile_role, False),
+            (bool(web_identity), is_sts_native),
             (profile.has_credentials, False),
             (any(settings.keys() >= keys for keys in _CONTAINER_KEY_SETS), True),
             ("container_credentials_full_uri" in environment, False),
@@ -84,9 +99,13 @@ class S3Settings:
         if "access_key_id" in config:
             self.credential_provider = _exclude_environment_token(config)
         elif is_native is False:
-            self.credential_provider = ProfileCredentialProvider(profile, region, timeout_seconds)
+            if has_explicit_profile or has_profile_role:
+                web_identity = {}
+            self.credential_provider = ProfileCredentialProvider(
+                profile, region, timeout_seconds, web_identity
+            )
             self.has_fixed_keys = False
-        elif is_native is None and _is_true(environment.get("ec2_metadata_disabled")):
+        elif is_native is None and is_true(environment.get("ec2_metadata_disabled")):
             raise ConfigurationError(
                 "no AWS credentials found: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or "
                 "AWS_PROFILE, or AWS_SKIP_SIGNATURE=true for a public bucket"
@@ -119,7 +138,7 @@ class S3Settings:
                 retries={"mode": "standard"},
                 connect_timeout=self._timeout_seconds,
                 read_timeout=self._timeout_seconds,
-                signature_version=UNSIGNED if _is_true(keys.get("skip_signature")) else None,
+                signature_version=UNSIGNED if is_true(keys.get("skip_signature")) else None,
             ),
         )
 
@@ -140,10 +159,10 @@ def _resolve_endpoint(
         "ignore_configured_endpoint_urls", profile.ignore_configured_endpoint_urls
     )
     endpoint = _find_value(_ENDPOINT_KEYS, config)
-    if not endpoint and not _is_true(ignore_setting):
+    if not endpoint and not is_true(ignore_setting):
         endpoint = _find_value(_ENDPOINT_KEYS, environment) or profile.endpoint
     style_setting = _find_value((_VIRTUAL_HOSTED_KEY,), config, environment)
-    is_virtual = _is_true(style_setting) if style_setting else profile.addressing_style == "virtual"
+    is_virtual = is_true(style_setting) if style_setting else profile.addressing_style == "virtual"
     scheme, _, address = endpoint.partition("://")
     # A wildcard certificate covers one label only.
     is_host_label = bool(
@@ -186,5 +205,5 @@ def _find_value(keys: tuple[str, ...], *sources: Mapping[str, str | bool]) -> st
     return next((str(source[key]) for source in sources for key in keys if key in source), "")
 
 
-def _is_true(value: object) -> bool:
+def is_true(value: object) -> bool:
     return str(value).lower() in ("true", "1", "yes", "y", "on")

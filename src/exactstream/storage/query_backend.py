@@ -1,0 +1,141 @@
+"""Reads an HTTP location whose query is a credential.
+
+After a redirect, obstore sends the previous URL with its query in `Referer`, and no setting
+prevents that. urllib sends no such header. Results and exceptions here have obstore's form, so that
+`RemoteStore` and `client_errors` treat both alike.
+"""
+
+import re
+import ssl
+import string
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from email.utils import parsedate_to_datetime
+from http.client import HTTPException, HTTPResponse
+from typing import Any
+from urllib import request
+from urllib.error import HTTPError, URLError
+from urllib.parse import quote, unquote, urlsplit
+from xml.etree import ElementTree
+
+from obstore import Bytes
+from obstore.exceptions import GenericError, NotSupportedError
+
+from exactstream.storage.base import Config
+from exactstream.storage.s3_config import is_true
+from exactstream.storage.urls import StoreUrl
+
+
+class _RedirectHandler(request.HTTPRedirectHandler):
+    def redirect_request(self, previous: request.Request, *response: Any) -> request.Request:
+        """Keep the method, and send `Authorization` only to the same origin."""
+        url, headers = response[-1], dict(previous.headers)
+        if urlsplit(url)[:2] != urlsplit(previous.full_url)[:2]:
+            headers = {k: v for k, v in headers.items() if not k.lower().endswith("authorization")}
+        return request.Request(url, headers=headers, method=previous.get_method())
+
+
+class _Response:
+    """The used part of obstore's `GetResult`."""
+
+    def __init__(self, response: HTTPResponse, byte_range: tuple[int, int] | None) -> None:
+        self._response, headers = response, response.headers
+        if byte_range:
+            match = re.fullmatch(r"bytes (\d+)-\d+/(\d+)", headers.get("Content-Range", ""))
+            if response.status != 206 or not match or int(match[1]) != byte_range[0]:
+                raise NotSupportedError("the server ignored a range request (NotPartial)")
+            size = match[2]
+        elif not (size := headers.get("Content-Length", "")).isdecimal():
+            raise NotSupportedError("the response has no Content-Length")
+        self.range = byte_range or (0, int(size))
+        self.meta = {"size": int(size), "e_tag": headers["ETag"]}
+
+    def __del__(self) -> None:
+        self._response.close()
+
+    def bytes(self) -> Bytes:
+        with _convert_errors():
+            return Bytes(self._response.read())
+
+
+class QueryBackend:
+    """The methods of obstore's `HTTPStore` that a read-only store calls."""
+
+    def __init__(
+        self, url: StoreUrl, headers: Mapping[str, str], config: Config, timeout_seconds: float
+    ) -> None:
+        self._url, self._timeout_seconds = url, timeout_seconds
+        self._headers = {"User-Agent": str(config.get("user_agent", "exactstream")), **headers}
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.load_default_certs()
+        for name in config.keys() & {"root_certificate", "proxy_ca_certificate"}:
+            context.load_verify_locations(cadata=str(config[name]))
+        if is_true(config.get("allow_invalid_certificates")):
+            context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        proxy_url = str(config.get("proxy_url", ""))
+        self._opener = request.build_opener(
+            request.ProxyHandler({"http": proxy_url, "https": proxy_url} if proxy_url else None),
+            request.HTTPSHandler(context=context),
+            _RedirectHandler,
+        )
+
+    def get(self, key: str, *, options: Mapping[str, tuple[int, int]] | None = None) -> _Response:
+        byte_range = options["range"] if options else None
+        headers = {"Range": f"bytes={byte_range[0]}-{byte_range[1] - 1}"} if byte_range else {}
+        return _Response(self._send_request("GET", key, headers), byte_range)
+
+    def head(self, key: str) -> Mapping[str, Any]:
+        return _Response(self._send_request("HEAD", key, {}), None).meta
+
+    def list(self, prefix: str | None, **_paging: object) -> Iterator[Iterator[dict[str, Any]]]:
+        """Yield a WebDAV listing as one page."""
+        try:
+            response = self._send_request("PROPFIND", prefix or "", {"Depth": "infinity"})
+        except FileNotFoundError:
+            return
+        with _convert_errors(), response:
+            body = response.read()
+        yield _parse_listing(body)
+
+    def _send_request(self, method: str, key: str, headers: dict[str, str]) -> HTTPResponse:
+        url = f"{self._url.root}/{quote(key)}?{quote(self._url.query, string.punctuation)}"
+        message = request.Request(url, headers=self._headers | headers, method=method)
+        with _convert_errors(method):
+            response: HTTPResponse = self._opener.open(message, timeout=self._timeout_seconds)
+        return response
+
+
+def _parse_listing(body: bytes) -> Iterator[dict[str, Any]]:
+    try:
+        root = ElementTree.fromstring(body)
+        if root.tag != "{DAV:}multistatus":
+            raise ValueError(root.tag)
+        for entry in root.iterfind("{DAV:}response"):
+            if entry.find(".//{DAV:}collection") is None:
+                modification_time = entry.findtext(".//{DAV:}getlastmodified", "")
+                yield {
+                    "path": unquote(urlsplit(entry.findtext("{DAV:}href", "")).path).strip("/"),
+                    "size": int(entry.findtext(".//{DAV:}getcontentlength", "")),
+                    "e_tag": entry.findtext(".//{DAV:}getetag"),
+                    "last_modified": parsedate_to_datetime(modification_time),
+                }
+    except (ElementTree.ParseError, ValueError):
+        raise NotSupportedError("the response to PROPFIND is no listing") from None
+
+
+@contextmanager
+def _convert_errors(method: str = "GET") -> Iterator[None]:
+    try:
+        yield
+    except HTTPError as error:
+        error.close()
+        error_type = FileNotFoundError if error.code == 404 else GenericError
+        raise error_type(f"{method} got non-2xx status code: {error.code} {error.reason}") from None
+    except (OSError, HTTPException) as error:
+        cause = error.args[0] if isinstance(error, URLError) else error
+        if isinstance(cause, ssl.SSLCertVerificationError):
+            raise GenericError(f"InvalidCertificate: {cause.verify_message}") from None
+        # The message of an HTTPException can quote the URL.
+        raise GenericError(
+            str(cause) if isinstance(cause, OSError) else type(cause).__name__
+        ) from None
