@@ -1,0 +1,111 @@
+"""Open bugs of the README's known issues. Each test passes with a fix or with a refusal."""
+
+import gc
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+from exactstream import (
+    Loader,
+    PackedCollator,
+    PackedSequence,
+    TokenFileOptions,
+    build_index,
+    fork_checkpoint,
+    iterate_bad_rows,
+    remove_copies,
+)
+from exactstream.errors import CheckpointError, ConfigurationError, DataError, TransformError
+from exactstream.order.planner import PhaseTables
+from tests.support.loader_jobs import create_corpus
+
+
+def mark_known_issue(reason, raises=AssertionError):
+    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
+
+
+@mark_known_issue("the loader cannot see which returned batches were trained on")
+def test_checkpoint_omits_a_batch_that_the_loop_has_only_read_ahead(arguments):
+    with suppress(ConfigurationError), Loader(**arguments) as loader:
+        trained, _prefetched = next(loader), next(loader)
+        assert loader.save_checkpoint().result().step == trained.step + 1
+
+
+@mark_known_issue("only previous_index links two index locations")
+def test_new_index_location_keeps_a_takedown(tmp_path):
+    remove_copies(create_corpus(tmp_path, 30, always_copy=True), row_ids=[7])
+    with suppress(DataError):
+        build_index(tmp_path / "data", tmp_path / "other")
+        with Loader(tmp_path / "other", global_batch_size=30) as loader:
+            assert 7 not in next(loader).row_ids
+
+
+@mark_known_issue("only the sample rows reveal an undeclared change of the transform")
+def test_resume_refuses_a_transform_that_rejects_one_more_row(tmp_path):
+    def create_transform(rejected_id):
+        return lambda row: 1 // (row["id"] != rejected_id)
+
+    index, location = create_corpus(tmp_path, 5000), tmp_path / "job"
+    with suppress(TransformError):
+        for epoch_count, rejected_id in ((1, None), (2, 4321)):
+            with Loader(
+                index,
+                global_batch_size=500,
+                checkpoint_location=location,
+                epoch_count=epoch_count,
+                transform=create_transform(rejected_id),
+            ) as loader:
+                list(loader)
+                loader.save_checkpoint()
+    assert list(iterate_bad_rows(location)) == []
+
+
+@mark_known_issue("any bytes are valid tokens")
+def test_unknown_header_is_not_delivered_as_tokens(tmp_path):
+    (tmp_path / "data").mkdir()
+    tokens = np.arange(64, dtype=np.uint16)
+    (tmp_path / "data/tokens.bin").write_bytes(b"MY-TOKENS-V1\0\0\0\0" + tokens.tobytes())
+    with suppress(DataError):
+        options = TokenFileOptions(dtype="uint16", row_length=8)
+        summary = build_index(tmp_path / "data", tmp_path / "index", token_files=options)
+        assert summary.row_count == 8
+
+
+@mark_known_issue("PackedCollator never sees the model")
+def test_packed_documents_are_independent_in_a_loop_without_a_trainer():
+    transformers = pytest.importorskip("transformers")
+    config = transformers.BloomConfig(vocab_size=16, hidden_size=16, n_layer=1, n_head=2)
+    model = transformers.BloomForCausalLM(config).eval()
+
+    def compute_second_document(first_token_id):
+        tokens = np.array([first_token_id, 3, 4, 5], np.int32)
+        sequence = PackedSequence(tokens, [0, 2, 4], [0, 1], [0, 0], 0)
+        return model(**PackedCollator(shift_labels=False)([sequence])).logits[0, 2:]
+
+    assert compute_second_document(1).allclose(compute_second_document(2))
+
+
+@mark_known_issue("the coordinator keeps every phase since the last checkpoint")
+def test_job_that_never_saves_releases_earlier_phases(arguments):
+    def count_phases():
+        return sum(type(value) is PhaseTables for value in gc.get_objects())
+
+    gc.collect()
+    initial_count = count_phases()
+    with Loader(**arguments | {"global_batch_size": 588}, epoch_count=100) as loader:
+        for _ in loader:
+            pass
+        assert count_phases() - initial_count < 50
+
+
+@mark_known_issue("a fork must be the first record of its location", ConfigurationError)
+def test_fork_into_the_location_of_a_refused_launch(arguments, tmp_path):
+    with Loader(**arguments) as loader:
+        state = next(loader) and loader.state_dict()
+    with (
+        pytest.raises(CheckpointError, match="has no saved checkpoint"),
+        Loader(**arguments | {"checkpoint_location": tmp_path / "fork"}) as loader,
+    ):
+        loader.load_state_dict(state)
+    fork_checkpoint(arguments["checkpoint_location"], state["checkpoint_id"], tmp_path / "fork")
