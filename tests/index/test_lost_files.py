@@ -9,7 +9,13 @@ import pytest
 from exactstream import Loader, Source, remove_copies
 from exactstream.cli import main
 from exactstream.errors import ConfigurationError, DataError
-from tests.support.rebuilds import list_keys, read_keys, rebuild_index, write_keys
+from tests.support.rebuilds import (
+    build_and_confirm,
+    list_keys,
+    read_keys,
+    rebuild_index,
+    write_keys,
+)
 
 A, B, NEW = list_keys("a", 1500), list_keys("b"), list_keys("new")
 VALIDATION = (0.5, 1)
@@ -87,6 +93,29 @@ def test_confirmation_clears_only_the_assumed_moves_of_its_own_files(caplog):
     assert main(command) == 0
     with pytest.raises(ConfigurationError, match=r"\['later.jsonl', 'moved.jsonl'\]"):
         read_keys(subset=VALIDATION)
+
+
+def test_exclusion_reaches_a_returning_file_that_its_rows_came_from():
+    rebuild_index()
+    Path("data/a.jsonl").unlink()
+    HIDDEN_MOVES["single row"]()
+    rebuild_index()
+    read_keys("index", "job", 1, excluded_paths=["x.jsonl"])
+    Path("data/x.jsonl").unlink()
+    write_keys("a.jsonl", A)
+    rebuild_index()
+    with pytest.raises(ConfigurationError, match=r"\['a.jsonl'\]"):
+        read_keys({"new": Source("index", allow_repeated_rows=True)}, "job")
+
+
+def test_exclusion_follows_a_move_that_is_repeated_after_a_revert():
+    write_keys("x.jsonl", A[100:])
+    for name in "axa":
+        rebuild_index(pattern=f"[{name}b]*")
+    read_keys("index", "job", 1, excluded_paths=["a.jsonl"])
+    build_and_confirm("data", "index", pattern="[xb]*")
+    with pytest.raises(ConfigurationError, match=r"\['x.jsonl'\]"):
+        read_keys({"new": Source("index", allow_repeated_rows=True)}, "job")
 
 
 def test_key_of_a_refused_build_admits_new_files_after_a_takedown():

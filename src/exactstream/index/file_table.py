@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import Protocol
 
@@ -80,6 +81,16 @@ class RowMove(msgspec.Struct, array_like=True, frozen=True, gc=False):
 def reverse_moves(moves: Sequence[RowMove]) -> list[RowMove]:
     """Return the series that undoes `moves`."""
     return [replace(m, origin_ids=m.target_ids, target_ids=m.origin_ids) for m in moves[::-1]]
+
+
+def subtract_moves(moves: Iterable[RowMove], others: Iterable[RowMove]) -> list[RowMove]:
+    """Return `moves` without one occurrence of each of `others`. A reverted move can recur."""
+    counts, remaining = Counter(others), []
+    for move in moves:
+        counts[move] -= 1
+        if counts[move] < 0:
+            remaining.append(move)
+    return remaining
 
 
 def follow_moves(file_ids: Iterable[int], moves: Iterable[RowMove]) -> set[int]:

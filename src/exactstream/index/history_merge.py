@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from exactstream.errors import DataError
 from exactstream.index.file_identity import PreviousFiles
-from exactstream.index.file_table import IndexedFile
+from exactstream.index.file_table import IndexedFile, subtract_moves
 from exactstream.index.subsets import have_equal_subset_values
 
 
@@ -54,7 +54,7 @@ def merge_histories(first: PreviousFiles, second: PreviousFiles) -> PreviousFile
             for file_id, row_count in first.latest_row_counts.items()
             if file_id in second.latest_row_counts
         },
-        list(dict.fromkeys([*first.moves, *second.moves])),
+        [*first.moves, *subtract_moves(second.moves, first.moves)],
         first.deleted_ids | second.deleted_ids,
         max(first.confirmation_count, second.confirmation_count),
         (first, second),

@@ -33,9 +33,10 @@ def list_assumed_moves(
     lost_ids = {file.file_id for file in table.absent_files}.difference(table.deleted_ids)
     found_ids = {i for m in found_moves if lost_ids.issubset(m.origin_ids) for i in m.target_ids}
     files = [f for f in table.files if previous.count_new_rows(f) and f.file_id not in found_ids]
-    target_ids = tuple(file.file_id for file in previous.select_new_files(files, lost_ids))
+    # A file that returns keeps its subset values, but a lost file may have had some of its rows.
+    target_ids = tuple(file.file_id for file in files)
     move = RowMove(tuple(sorted(lost_ids)), target_ids, has_evidence=False, is_assumed=True)
-    return [move] if target_ids else []
+    return [move] if lost_ids and target_ids else []
 
 
 def list_unconfirmed_files(table: FileTable) -> list[IndexedFile]:

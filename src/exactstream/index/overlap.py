@@ -19,6 +19,7 @@ from exactstream.index.file_table import (
     decode_file_table,
     follow_moves,
     reverse_moves,
+    subtract_moves,
 )
 from exactstream.index.reader import Index
 from exactstream.index.row_samples import iterate_samples
@@ -106,9 +107,8 @@ class FileMatcher:
 
     def __init__(self, old: BuildFiles, new: BuildFiles, *, is_same_corpus: bool = False) -> None:
         self.old, self.new, self._is_same_corpus = old, new, is_same_corpus
-        shared_moves = set(old.moves).intersection(new.moves)
-        self.move_steps = reverse_moves([move for move in old.moves if move not in shared_moves])
-        self.move_steps += [move for move in new.moves if move not in shared_moves]
+        self.move_steps = reverse_moves(subtract_moves(old.moves, new.moves))
+        self.move_steps += subtract_moves(new.moves, old.moves)
         self.matches: dict[int, int] = {}
         self._unmatched = {index: file for index, file in enumerate(new.files) if file.row_count}
         self._compared_indices: set[int] = set()
