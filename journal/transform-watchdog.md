@@ -8,6 +8,9 @@
 the child prints the row's ID and kills it. Time for which either is stopped does not count. `faulthandler` was rejected,
 because a process has only one such timer and it cannot name the row.
 
+The first version also killed a trainer whose training thread held the GIL during a harmless call, as a reviewing model
+pointed out. The transform's thread must now use the CPU in those 10 s. A call that sleeps with the GIL is therefore not ended.
+
 **Cost.** One more process while a transform runs in the trainer, on Linux. The worker ends with SIGKILL and no exception.
 
-**Test.** `test_only_a_call_that_holds_the_trainers_gil_kills_it` in `tests/loader/test_blocked_transforms.py`.
+**Tests.** `test_only_a_call_that_holds_the_trainers_gil_kills_it` and the next one in `tests/loader/test_blocked_transforms.py`.

@@ -55,12 +55,29 @@ def test_every_queued_step_can_be_saved_during_a_blocked_call(arguments, tmp_pat
             (tmp_path / "released").touch()
 
 
-@pytest.mark.parametrize(("step_count", "must_wait"), [(61, False), (62, True)])
+WAITS_FOR_ANY_CONFIRMATION = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an earlier failure can have the same cause"
+)
+
+
+@pytest.mark.parametrize(
+    ("bad_ids", "step_count", "must_wait"),
+    [
+        ([61], 61, False),
+        ([61], 62, True),
+        pytest.param([0, 61], 60, False, marks=WAITS_FOR_ANY_CONFIRMATION),
+    ],
+)
 def test_a_checkpoint_waits_only_for_the_confirmation_of_its_bad_rows(
-    arguments, tmp_path, step_count, must_wait
+    arguments, tmp_path, bad_ids, step_count, must_wait
 ):
     def create_transform(rank):  # Row 61 belongs to rank 0, and rank 1 confirms it.
-        return lambda row: row["id"] == 61 and ((rank and block_call(tmp_path)) or row["missing"])
+        def transform_row(row):
+            if rank and row["id"] == 61:
+                block_call(tmp_path)
+            return 1 / (row["id"] not in bad_ids)
+
+        return transform_row
 
     rank_1_has_steps = threading.Event()
     barrier = threading.Barrier(2, (tmp_path / "released").touch, 120)
@@ -151,6 +168,38 @@ def test_only_a_call_that_holds_the_trainers_gil_kills_it(index_location):
             trainer.kill()
     assert [trainer.returncode for trainer in trainers] == [-signal.SIGKILL, -signal.SIGKILL, 0]
     assert all(b"timeout_seconds=2, at row ID 413" in output for output in outputs[:2])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=subprocess.TimeoutExpired, reason="the GIL's holder is known by its CPU use"
+)
+def test_a_call_that_sleeps_with_the_trainers_gil_kills_it(index_location):
+    call = "__import__('ctypes').PyDLL(None).sleep(999)"
+    subprocess.call([sys.executable, "-c", BLOCKED_TRAINER, index_location, "0", call], timeout=25)
+
+
+PAUSED_TRAINER = """
+import ctypes, sys, threading
+from exactstream import Loader, LoaderOptions, TransformOptions
+
+sleep_with_gil = ctypes.PyDLL(None).sleep
+has_started, has_paused = threading.Event(), threading.Event()
+with Loader(
+    sys.argv[1],
+    global_batch_size=8,
+    transform=lambda _: has_started.set() or has_paused.wait(),
+    options=LoaderOptions(transform=TransformOptions(process_count=0, timeout_seconds=5)),
+) as loader:
+    has_started.wait()
+    has_paused.set()
+    sleep_with_gil(19)
+    print(sum(len(batch.rows) for batch in loader))
+"""
+
+
+def test_a_training_thread_that_holds_the_gil_only_delays_a_call(index_location):
+    command = [sys.executable, "-c", PAUSED_TRAINER, index_location]
+    assert subprocess.check_output(command, timeout=100) == b"588\n"
 
 
 def start_descendants():

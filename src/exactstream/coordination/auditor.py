@@ -34,8 +34,6 @@ _MAX_RATE_WORKER_COUNT = 32
 _SURGING_WORKER_FRACTION = 0.25
 _WORKER_REMEDY = "Give all workers the same transform, environment, files and lists_as_numpy"
 
-RankSource = tuple[int, str]  # A rank, and a source in which its transform has failed.
-
 
 class _SampleResult(NamedTuple):
     origin: str  # For example, "on rank 3".
@@ -46,7 +44,8 @@ class TransformAuditor:
     """Has workers evaluate chosen rows, and raises if the outcomes show that rows would be lost.
 
     `AuditedPlanner` passes it the workers' events. It performs no I/O and reclassifies no row.
-    The ends of epochs wait until it `is_idle`, and checkpoints until `allows_checkpoint`.
+    Checkpoints and the ends of epochs wait until it `is_idle`. A checkpoint that adds no transform
+    failure needs no confirmation.
 
     Attributes:
         samples: By source name, the outcomes that checkpoints store and later runs must reproduce.
@@ -69,7 +68,7 @@ class TransformAuditor:
         self._send_request = send_request
         self._request_ids = count()
         self._pending: dict[int, tuple[int, Callable[[ProbeReport], None]]] = {}
-        self._confirmations: dict[int, RankSource] = {}  # By the ID of a pending request.
+        self._confirmation_count = 0  # Among the pending requests.
         self._joined_workers: set[int] = set()
         self._unsent_requests: defaultdict[int, list[ProbeRequest]] = defaultdict(list)
         self._unrequested_samples = list_required_sources(settings, state)
@@ -92,15 +91,10 @@ class TransformAuditor:
     def is_idle(self) -> bool:
         return not self._pending
 
-    def allows_checkpoint(self, get_failing_sources: Callable[[], set[RankSource]]) -> bool:
-        """Return whether no pending request can show that a checkpoint would lose a row.
-
-        A confirmation stands for all of its rank's failures in that source. They are not counted in
-        the order of delivery, so the checkpoint may pass others before the row that is confirmed.
-        """
-        if 0 < len(self._confirmations) == len(self._pending):
-            return get_failing_sources().isdisjoint(self._confirmations.values())
-        return self.is_idle
+    @property
+    def awaits_only_confirmations(self) -> bool:
+        """Whether all pending requests are for rows that failed in a worker's transform."""
+        return 0 < self._confirmation_count == len(self._pending)
 
     def list_awaited_workers(self) -> list[int]:
         return sorted({worker for worker, _ in self._pending.values()})
@@ -115,7 +109,6 @@ class TransformAuditor:
     def handle_event(self, worker: int, event: AuditEvent) -> None:
         """Process one event. An exception ends the run on every rank."""
         if isinstance(event, ProbeReport):
-            self._confirmations.pop(event.request_id, None)
             self._pending.pop(event.request_id)[1](event)
         elif isinstance(event, ProbeFailure):
             error_type = errors.find_error_type(event.error_type) or TransformError
@@ -149,15 +142,13 @@ class TransformAuditor:
 
     def _request_probe(
         self, worker: int, request: ProbeRequest, handle_report: Callable[[ProbeReport], None]
-    ) -> int:
-        """Return the ID of the request."""
+    ) -> None:
         request = replace(request, request_id=next(self._request_ids))
         self._pending[request.request_id] = (worker, handle_report)
         if worker in self._joined_workers:
             self._send_request(worker, request)
         else:
             self._unsent_requests[worker].append(request)
-        return request.request_id
 
     def _describe_worker(self, worker: int) -> str:
         replica_index, rank = divmod(worker, self._world_size)
@@ -229,6 +220,7 @@ class TransformAuditor:
         other = (worker + candidate_count // 2) % candidate_count
 
         def check_confirmation(report: ProbeReport) -> None:
+            self._confirmation_count -= 1
             if any(outcome.error_type is None for outcome in report.outcomes):
                 raise TransformError(
                     f"the transform fails on {self._describe_worker(worker)} for a row that it "
@@ -238,8 +230,8 @@ class TransformAuditor:
 
         if other != worker:
             request = ProbeRequest(cause.source, cause.epoch, [cause.row_id], cause.content)
-            request_id = self._request_probe(other, request, check_confirmation)
-            self._confirmations[request_id] = (worker % self._world_size, cause.source)
+            self._confirmation_count += 1
+            self._request_probe(other, request, check_confirmation)
 
     def _start_rate_test(self, source: str, epoch: int) -> None:
         self._surging_workers[source].clear()

@@ -12,7 +12,6 @@ from exactstream.checkpoint.bad_rows import BadRowChunk, decode_bad_rows
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.status import PendingCheckpointStatus
 from exactstream.coordination.audited_planner import AuditedPlanner
-from exactstream.coordination.auditor import RankSource
 from exactstream.coordination.messages import (
     CheckpointKey,
     CheckpointOutcome,
@@ -41,7 +40,7 @@ class _PendingCheckpoint:
     dependent_workers: set[int] = field(default_factory=set)  # Their `commit_after` is unfinished.
     reports: dict[int, CursorReport] = field(default_factory=dict)
     are_reports_checked: bool = False
-    failing_sources: set[RankSource] | None = None  # Decoded on demand.
+    has_transform_failures: bool | None = None  # Decoded on demand.
 
 
 class CheckpointCollector:
@@ -221,7 +220,9 @@ class CheckpointCollector:
                 name, epoch = source.settings.name, source.epoch
                 position_count = sum(sum(pending.reports[r].cursors[index].cursors) for r in ranks)
                 auditor.check_checkpoint(name, epoch, position_count, counts[name, epoch])
-        if auditor.allows_checkpoint(partial(self._get_failing_sources, key)):
+        if auditor.is_idle or (
+            auditor.awaits_only_confirmations and not self._has_transform_failures(key)
+        ):
             return True
         if self._closed_workers and (
             closed := self._closed_workers.intersection(auditor.list_awaited_workers())
@@ -230,17 +231,12 @@ class CheckpointCollector:
             self._refuse_checkpoint(key, f"{names} closed before its transform was checked")
         return False
 
-    def _get_failing_sources(self, key: CheckpointKey) -> set[RankSource]:
-        """Describe the transform failures that checkpoint `key` adds. It has all its reports."""
-        if (pending := self._pending[key]).failing_sources is None:
-            pending.failing_sources = {
-                (rank, row.source)
-                for chunk_key, rank, chunks in self._chunks
-                if chunk_key <= key
-                for row in decode_bad_rows(chunks)
-                if row.stage != "decode"
-            }
-        return pending.failing_sources
+    def _has_transform_failures(self, key: CheckpointKey) -> bool:
+        """Return whether checkpoint `key` adds a bad row that a faulty host could have caused."""
+        if (pending := self._pending[key]).has_transform_failures is None:
+            rows = decode_bad_rows(c for entry in self._chunks if entry[0] <= key for c in entry[2])
+            pending.has_transform_failures = any(row.stage != "decode" for row in rows)
+        return pending.has_transform_failures
 
     def _count_bad_rows(self, key: CheckpointKey) -> Counter[tuple[str, int]]:
         """Return the bad rows up to checkpoint `key`, by source name and epoch."""

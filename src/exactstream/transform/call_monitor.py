@@ -6,6 +6,7 @@ it has crashed or never releases its GIL.
 
 import logging
 import pickle
+import threading
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -20,8 +21,8 @@ from exactstream.threads import DaemonThreadPool
 from exactstream.transform.caller import LOADING_INDEX, RowKeys
 
 _RECORD_BYTES = 1 << 20  # For 16 bytes per row of a task. Only written pages take memory.
-_HEADER_BYTES = 32
-_ROW_INDEX, _TASK_NUMBER, _KEY_BYTES, _TOTAL_NANOSECONDS = range(4)
+_HEADER_BYTES = 40
+_ROW_INDEX, _TASK_NUMBER, _KEY_BYTES, _TOTAL_NANOSECONDS, _THREAD_ID = range(5)
 _SLOW_CALL_SECONDS = 1.0
 _MIN_LOAD_TIMEOUT_SECONDS = 300.0
 
@@ -57,6 +58,7 @@ class CallRecord:
         data = pickle.dumps(keys, protocol=5)[: len(self._keys)]
         self._keys[: len(data)] = data
         self._task_count += 1
+        self.progress[_THREAD_ID] = threading.get_native_id()
         self.progress[_ROW_INDEX], self.progress[_KEY_BYTES] = LOADING_INDEX, len(data)
         self.progress[_TASK_NUMBER] = self._task_count
         self._start_time = time.monotonic_ns()
@@ -91,6 +93,10 @@ class CallTable:
         self.memory = memory or SharedMemory.create(max(1, options.pool_size) * _RECORD_BYTES)
         offsets = range(0, self.memory.byte_count, _RECORD_BYTES)
         self.records = [CallRecord(self.memory, offset) for offset in offsets]
+
+    def list_calling_threads(self) -> list[int]:
+        """Return the native IDs of the threads that are in a task."""
+        return [record.progress[_THREAD_ID] for record in self.records if record.get_call()]
 
     def sum_call_seconds(self) -> float:
         """Return the duration of all finished tasks."""

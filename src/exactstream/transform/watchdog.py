@@ -20,6 +20,7 @@ from exactstream.transform.call_monitor import CallMonitor, CallTable
 
 _POLL_SECONDS = 0.5
 _REPLY_SECONDS = 10.0
+_MIN_CPU_SECONDS = 0.5  # In that time. A thread that waits for the GIL only wakes briefly.
 
 
 def start_watchdog(calls: CallTable, options: TransformOptions) -> ChildProcess:
@@ -49,25 +50,44 @@ class _Watchdog:
             self._advance_clock()
             monitor.check_calls(self._running_seconds)
             if errors:
-                self._handle_timeout(errors.pop())
+                self._handle_timeout(errors.pop(), table)
+
+    def _read_thread_status(self, thread_id: int) -> list[bytes]:
+        """Return the fields of a thread's `stat` file, from its state on."""
+        path = Path(f"/proc/{self._process_id}/task/{thread_id}/stat")
+        return path.read_bytes().rpartition(b")")[2].split()
+
+    def _sum_cpu_seconds(self, thread_ids: list[int]) -> float:
+        ticks = (field for i in thread_ids for field in self._read_thread_status(i)[11:13])
+        return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
 
     def _advance_clock(self) -> None:
         time.sleep(_POLL_SECONDS)
-        fields = Path(f"/proc/{self._process_id}/stat").read_bytes().rpartition(b")")[2].split()
-        self._running_seconds += _POLL_SECONDS * (fields[0] not in b"Tt")
+        if self._read_thread_status(self._process_id)[0] not in b"Tt":
+            self._running_seconds += _POLL_SECONDS
 
-    def _handle_timeout(self, error: Exception) -> None:
-        """A trainer that can still run Python code raises the error itself."""
-        self._link.start_call("answer_ping")
-        deadline = self._running_seconds + _REPLY_SECONDS
-        poller = select.poll()
+    def _wait_for_reply(self) -> bool:
+        """Return whether a message arrives within `_REPLY_SECONDS`."""
+        deadline, poller = self._running_seconds + _REPLY_SECONDS, select.poll()
         poller.register(self._link.socket, select.POLLIN)
-        while not poller.poll(0):
-            if self._running_seconds > deadline:
+        while not poller.poll(0) and self._running_seconds < deadline:
+            self._advance_clock()
+        return bool(poller.poll(0))
+
+    def _handle_timeout(self, error: Exception, table: CallTable) -> None:
+        """A trainer that can still run Python code raises the error itself.
+
+        If the transform uses no CPU, it may be waiting for a GIL that the training thread holds.
+        """
+        self._link.start_call("answer_ping")
+        while True:
+            start_seconds = self._sum_cpu_seconds(thread_ids := table.list_calling_threads())
+            if self._wait_for_reply():
+                break
+            if self._sum_cpu_seconds(thread_ids) > start_seconds + _MIN_CPU_SECONDS:
                 message = f"exactstream: {error}. It holds the GIL, so its process is killed"
                 with suppress(OSError):
                     print(message, file=sys.stderr)
                 os.kill(self._process_id, signal.SIGKILL)
                 break
-            self._advance_clock()
         self._link.handle_message(None)
