@@ -19,10 +19,16 @@ from exactstream.order.buffers import (
 from exactstream.order.packing import Fragments, PackedSequences, build_sequences
 from exactstream.order.queues import TOKEN_CHECKSUM, TOKEN_OFFSET, QueueTable
 from exactstream.order.ragged import expand_ranges
+from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.order.state import PackingSettings
 from exactstream.order.token_ranges import RowPart
-from exactstream.order.token_rows import TOKEN_COUNT, TokenRows, compute_token_checksum
+from exactstream.order.token_rows import (
+    TOKEN_COUNT,
+    TokenRows,
+    compute_token_checksum,
+    has_token_checksum,
+)
 from exactstream.order.whole_rows import compute_padding
 from exactstream.order.withheld import WithheldRowTable
 
@@ -176,17 +182,21 @@ class TokenBuffer(ResultBuffer):
         for offset, (starts, stops, checksums, row_lengths) in entries:
             if not (record := records[offset])[LENGTH]:
                 continue
-            checksum = compute_token_checksum(record.item(ROW_ID), *tokens.iterate_rows([offset]))
-            record[_CHECKSUM] = checksum
-            part, counts = parts.get(offset), stops - starts
-            if part and (is_own := checksums == part.resolve_checksum(checksum)).any():
-                length = int(row_lengths[is_own][0] - counts[is_own].sum())
+            row_id, (row,) = record.item(ROW_ID), tokens.iterate_rows([offset])
+            record[_CHECKSUM] = checksum = compute_token_checksum(row_id, row)
+            is_current = np.array([has_token_checksum(row_id, row, c) for c in checksums.tolist()])
+            part = parts.get(offset)
+            own = part.resolve_checksum(checksum) if part else checksum
+            is_own = is_current if has_token_checksum(row_id, row, own) else checksums == own
+            if part and is_own.any():
+                withheld_count = RowRanges(starts[is_own], stops[is_own]).row_count
+                length = int(row_lengths[is_own][0]) - withheld_count
                 if length <= part.start + part.token_offset:
                     record[LENGTH], record[STATUS] = 0, EXCLUDED
                     continue
                 parts[offset] = part._replace(row_length=min(part.row_length, length))
-            has_changed = (checksums != checksum).any()
-            record[_WITHHELD_COUNT] = record[LENGTH] if has_changed else counts.sum()
+            has_changed, withheld_count = not is_current.all(), RowRanges(starts, stops).row_count
+            record[_WITHHELD_COUNT] = record[LENGTH] if has_changed else withheld_count
             record[LENGTH] -= record[_WITHHELD_COUNT]
             if has_changed and (create_row := results.skipped.create_dropped_row):
                 record[STATUS] = self._store_bad_row(create_row(offset))
@@ -196,10 +206,13 @@ class TokenBuffer(ResultBuffer):
     ) -> None:
         """Limit divided rows to their ranges, and drop the rest of a row that has changed."""
         tokens, sources = cast(TokenRows, results.values), self._list_sources(results)
-        checksums: dict[tuple[int, int], int] = {}  # A long row can have many parts.
+        checksums: dict[tuple[int, int, int], int] = {}  # A long row can have many parts.
         for offset, part in parts.items():
-            if (key := (sources.item(offset), results.row_ids.item(offset))) not in checksums:
-                checksums[key] = compute_token_checksum(key[1], *tokens.iterate_rows([offset]))
+            row_id, stored = results.row_ids.item(offset), abs(part.checksum)
+            if (key := (sources.item(offset), row_id, stored)) not in checksums:
+                (row,) = tokens.iterate_rows([offset])
+                is_valid = has_token_checksum(row_id, row, stored)  # A tail compares the two.
+                checksums[key] = stored if is_valid else compute_token_checksum(row_id, row)
             records[offset, _CHECKSUM] = checksums[key]
             self._apply_part(results, offset, records[offset], part)
 

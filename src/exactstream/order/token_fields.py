@@ -1,7 +1,7 @@
 """Rows with several values per token, such as labels.
 
-Such a row is one structured array with a record per token, so it is sliced, counted and hashed
-like a plain array of token IDs.
+Such a row is one structured array with a record per token, so it is sliced and counted like a
+plain array of token IDs.
 """
 
 from collections.abc import Mapping, Sequence

@@ -3,7 +3,7 @@
 from array import array
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
-from itertools import pairwise
+from itertools import combinations, islice, pairwise
 from operator import attrgetter, getitem
 from typing import Any, NamedTuple
 
@@ -19,6 +19,7 @@ TokenArray = NDArray[np.int32]
 NO_TOKENS: TokenArray = np.empty(0, np.int32)
 _TOKEN_DTYPE = np.dtype(np.int32)
 _JOINED_TOKEN_COUNT = 1 << 15  # These stay in the CPU cache between the join and the cast.
+_MAX_FIELD_SUBSET_COUNT = 255  # All subsets of eight fields.
 
 BUFFER_INDEX, TYPE_CODE, BYTE_OFFSET, TOKEN_COUNT = range(4)  # The columns of `TokenRows.spans`.
 ARRAY_TYPE, RECORDS_TYPE = 0, -1  # Any other type code is `ord(dtype.char)`.
@@ -62,9 +63,27 @@ def convert_token_ids(value: Any) -> TokenArray:
     return converted
 
 
-def compute_token_checksum(row_id: int, tokens: TokenArray) -> int:
-    """Return a nonzero 32-bit value that ties a token offset to one row and its tokens."""
-    return xxhash.xxh3_64_intdigest(tokens.data, row_id) & 0xFFFFFFFF or 1
+def compute_token_checksum(row_id: int, tokens: NDArray[Any]) -> int:
+    """Return a nonzero 32-bit value that ties a token offset to one row and its token IDs."""
+    return _hash_row(row_id, tokens[TOKEN_FIELD].copy() if tokens.dtype.names else tokens)
+
+
+def has_token_checksum(row_id: int, tokens: NDArray[Any], checksum: int) -> bool:
+    """Return whether a stored `checksum` belongs to a row with the token IDs of `tokens`.
+
+    Before format 4, it also covered the other fields that the row had then.
+    """
+    names = (tokens.dtype.names or ())[1:]
+    subsets = (s for count in range(len(names), 0, -1) for s in combinations(names, count))
+    return checksum == compute_token_checksum(row_id, tokens) or any(
+        checksum
+        == _hash_row(row_id, create_records(tokens[TOKEN_FIELD], {n: tokens[n] for n in s}))
+        for s in islice(subsets, _MAX_FIELD_SUBSET_COUNT)
+    )
+
+
+def _hash_row(row_id: int, values: NDArray[Any]) -> int:
+    return xxhash.xxh3_64_intdigest(values.data, row_id) & 0xFFFFFFFF or 1
 
 
 class TokenRows(NamedTuple):
