@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from exactstream.errors import ConfigurationError
 from exactstream.order.packing import PackedSequence
-from exactstream.order.token_fields import IGNORED_LABEL, LABELS_FIELD
+from exactstream.order.token_fields import IGNORED_LABEL, LABELS_FIELD, choose_dtype
 from exactstream.validation import check_type
 
 # Hugging Face models ignore the document boundaries in `position_ids` if they get a mask.
@@ -145,5 +145,6 @@ def _stack_fields(sequences: Sequence[PackedSequence]) -> dict[str, NDArray[Any]
                 "have. Return that field from the transform of every source"
             )
         padding = np.zeros_like(examples[name])
-        arrays[name] = np.stack([sequence.fields.get(name, padding) for sequence in sequences])
+        columns = [sequence.fields.get(name, padding) for sequence in sequences]
+        arrays[name] = np.stack(columns, dtype=choose_dtype(name, columns), casting="unsafe")
     return arrays

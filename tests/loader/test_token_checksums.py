@@ -1,14 +1,18 @@
 """A partly delivered or partly skipped row continues while its token IDs are the same."""
 
+import shutil
 from collections import Counter
 from itertools import islice
+from pathlib import Path
 
 import pytest
 import xxhash
 
-from exactstream import Loader, PackingOptions, iterate_bad_rows
+from exactstream import Loader, PackingOptions, iterate_bad_rows, list_checkpoints
+from exactstream.errors import ConfigurationError
+from tests.compatibility import jobs
 from tests.support.loader_jobs import create_corpus
-from tests.support.skip_jobs import skip_steps
+from tests.support.skip_jobs import run_steps, skip_steps
 
 ROW_COUNT, ROW_LENGTH = 40, 50
 
@@ -65,3 +69,28 @@ def test_other_fields_lose_no_token(
     counts = Counter(i for token_ids in steps.values() for i in token_ids)
     assert counts == Counter(range(ROW_COUNT * ROW_LENGTH))
     assert list(iterate_bad_rows(packed_arguments["checkpoint_location"])) == []
+
+
+def test_a_partly_skipped_row_that_loses_all_tokens_is_listed(packed_arguments):
+    def tokenize_row(row):
+        return [] if row["id"] in skipped_ids else [1] * ROW_LENGTH
+
+    _, checkpoint = read_tokens(packed_arguments, "", 0)
+    skipped_ids = {i // ROW_LENGTH for i in read_tokens(packed_arguments, "", 1)[0][0]}
+    skip_steps(packed_arguments, checkpoint, range(1))
+    read_tokens(packed_arguments, "", 0)
+    run_steps(packed_arguments, transform=tokenize_row, transform_version="empty")
+    bad_rows = iterate_bad_rows(packed_arguments["checkpoint_location"])
+    assert {row.row_id: row.stage for row in bad_rows} == dict.fromkeys(skipped_ids, "dropped")
+
+
+def test_a_checkpoint_without_checksums_refuses_another_version_until_it_has_them(tmp_path):
+    directory = shutil.copytree(Path(jobs.__file__).parent / "version_1", tmp_path / "copy")
+    arguments = jobs.get_arguments(directory, "packed_mixture_tail")
+    skip_steps(arguments, list_checkpoints(location := arguments["checkpoint_location"])[0], None)
+    changed = arguments | {"transform_version": "2", "accepted_transform_versions": ["1"]}
+    with pytest.raises(ConfigurationError, match="stored no token checksums"):
+        jobs.run_job(changed, 1)
+    jobs.run_job(arguments, 1, 20)
+    jobs.run_job(changed, 1)
+    assert "dropped" not in {row.stage for row in iterate_bad_rows(location)}

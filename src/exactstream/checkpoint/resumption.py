@@ -10,7 +10,7 @@ from exactstream.checkpoint.records import CheckpointEntry, Skip
 from exactstream.checkpoint.skip_replay import ReplayResult, ReplayTask, SkipResolver
 from exactstream.checkpoint.skip_selection import select_skips
 from exactstream.checkpoint.skips import RunOrder, SkipStore, list_withheld_skips
-from exactstream.order.resume_checks import check_resumable
+from exactstream.order.resume_checks import check_new_run
 from exactstream.order.state import JobSettings, JobState
 
 
@@ -37,12 +37,12 @@ class Resumption:
         self._state, self._saved_settings = manifest.state, manifest.settings
         self._settings = settings
         self._exclusions = exclusions
-        check_resumable(settings, self._saved_settings, self._state)  # Before any start record.
+        check_new_run(settings, self._saved_settings, self._state)  # Before any start record.
         pending = {s.key: s for s in entry.list_pending_skips() if not s.is_omitted(self._state)}
         self._resolvers = [
             SkipResolver(skip_store, skip)
             for skip in pending.values()
-            if skip_store.find_resolution(skip) is None
+            if skip_store.needs_replay(skip)
         ]
 
     def create_point(self) -> ResumePoint:

@@ -12,7 +12,11 @@ from msgspec.structs import replace
 
 from exactstream.checkpoint.records import CheckpointEntry, Skip
 from exactstream.checkpoint.skips import SkipStore, list_withheld_skips
-from exactstream.order.comparison import find_differing_step, find_step_after_round
+from exactstream.order.comparison import (
+    can_apply_weights_early,
+    find_differing_step,
+    find_step_after_round,
+)
 from exactstream.order.state import JobSettings, OmittedSteps
 
 
@@ -47,7 +51,7 @@ def _find_withheld_step(
     The result is None if that run has the skip's rows in its steps, and so can consume them.
     """
     definition = skip_store.read_definition(skip)
-    stop_step = _find_stop_step(skip_store, skip, withheld_skips)
+    stop_step = _find_stop_step(skip_store, skip, withheld_skips, settings)
     # A run from the rollback's checkpoint chooses its own lane counts for the added sources.
     phase = definition.state.phase
     sources = tuple(s for s in phase.sources if s.settings.name not in definition.added_names)
@@ -72,10 +76,16 @@ def _find_withheld_step(
     return min(skip.start, *differing_steps) if phase.order_version >= 3 else 0
 
 
-def _find_stop_step(skip_store: SkipStore, skip: Skip, withheld_skips: Iterable[Skip]) -> int:
+def _find_stop_step(
+    skip_store: SkipStore, skip: Skip, withheld_skips: Iterable[Skip], settings: JobSettings
+) -> int:
     """Return the first step whose scheduled values cannot affect the rows of `skip`."""
     definition, resolution = skip_store.read_definition(skip), skip_store.find_resolution(skip)
     first_run, state = definition.runs[0], definition.state
+    schedules = (settings, *(run.settings for run in definition.runs))
+    has_early_weights = any(can_apply_weights_early(s, definition.stop) for s in schedules)
+    if state.phase.order_version >= 3 and not has_early_weights:
+        return definition.stop
     if resolution is None or resolution.is_exhausted:
         return sys.maxsize
     stop_step = definition.stop

@@ -77,7 +77,10 @@ class SkippedSource(Struct, frozen=True):
     def is_passed(self, state: JobState, source_index: int) -> bool:
         """Return whether the cursors of `state` are known to have passed all of these rows."""
         source, own = state.phase.sources[source_index], self.phase
-        if len({(s.pass_key, s.stripes, s.lane_count) for s in (source, own)}) > 1:
+        if (
+            len({(s.pass_key, s.stripes, s.lane_count, s.settings.subset) for s in (source, own)})
+            > 1
+        ):
             return source.epoch > own.epoch
         remaining = step_rows.list_positions(state, source_index, are_started=False)
         return remaining.is_disjoint(RowRanges.decode(self.started_positions))
@@ -132,6 +135,12 @@ class SkipStore:
                 self._resolutions[key] = encoding.read_object(self.store, name, SkipResolution)
         return self._resolutions.get(key)
 
+    def needs_replay(self, skip: Skip) -> bool:
+        """Return whether `skip` lacks its resolution. Raise if no replay can produce it again."""
+        if self.read_definition(skip).row_key:
+            self.read_resolution(skip)
+        return self.find_resolution(skip) is None
+
     def has_resolutions(self, entry: CheckpointEntry) -> bool:
         return all(map(self.find_resolution, entry.list_pending_skips()))
 
@@ -147,10 +156,14 @@ class SkipStore:
                 self.read_resolution(other)
                 yield f"{SKIPPED_ROW_DIRECTORY}/{other.key}"
 
+    def list_defined_sources(self, skips: Iterable[Skip]) -> list[SourceSettings]:
+        """Return the sources of all runs that define one of `skips` with rows still to withhold."""
+        runs = (run for s in skips if not s.is_passed for run in self.read_definition(s).runs)
+        return [source for run in runs for source in run.settings.sources]
+
     def add_defined_sources(self, skips: Iterable[Skip], phase: Phase) -> Phase:
         """Add the sources that the job gained between `phase` and the steps of `skips`."""
-        runs = (run for s in skips if not s.is_passed for run in self.read_definition(s).runs)
-        sources = {s.name: SourcePhase(s) for run in runs for s in run.settings.sources}
+        sources = {source.name: SourcePhase(source) for source in self.list_defined_sources(skips)}
         sources.update((source.settings.name, source) for source in phase.sources)
         return replace(phase, sources=tuple(sources.values()))
 

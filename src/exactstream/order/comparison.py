@@ -1,5 +1,6 @@
 """Finds the first step in which two `JobSettings` can have different rows."""
 
+import sys
 from bisect import bisect_left
 from functools import partial
 
@@ -28,6 +29,30 @@ def find_differing_step(
     if not has_difference(steps[-1]):
         return None
     return steps[bisect_left(steps, True, key=has_difference)]
+
+
+def have_same_rows(first: JobSettings, second: JobSettings, state: JobState, steps: range) -> bool:
+    """Return whether two runs from `steps.start` are certain to have the same rows in `steps`."""
+    batch_stop_step = steps.stop
+    if first.is_mixture and state.phase.order_version < 3:
+        steps, batch_stop_step = range(steps.start, sys.maxsize), sys.maxsize
+    elif any(can_apply_weights_early(settings, steps.stop) for settings in (first, second)):
+        steps = range(steps.start, sys.maxsize)
+    return find_differing_step(first, second, state, steps, batch_stop_step) is None
+
+
+def can_apply_weights_early(settings: JobSettings, stop_step: int) -> bool:
+    """Return whether weights from `stop_step` on can add rows to earlier steps.
+
+    `find_weight_step` reaches them only once all sources of the preceding step are finished.
+    """
+    active = {
+        source.name: source for source in settings.sources if source.get_weight(stop_step - 1)
+    }
+    if any(source.ends_job or source.epoch_count is None for source in active.values()):
+        return False
+    changes = (c for s in settings.sources if s.name not in active for c in s.weight_changes)
+    return any(weight for step, weight in changes if step >= stop_step)
 
 
 def _have_other_lane_counts(first: JobSettings, second: JobSettings, state: JobState) -> bool:

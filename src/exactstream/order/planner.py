@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable
 from msgspec.structs import replace
 
 from exactstream.errors import ConfigurationError, TooManyBadRowsError, TransformError
+from exactstream.order.epoch_steps import EpochSteps
 from exactstream.order.events import (
     Confirmation,
     PhaseChange,
@@ -73,6 +74,9 @@ class Planner:
         self._phases = {0: PhaseTables(state.phase, state.split_tables, state.token_ranges)}
         self._schedule = create_schedule(state.phase, state.split_count)
         self._rules = _create_rules(settings, state)
+        self._epoch_steps = EpochSteps(settings, state)
+        epochs = (*(s.epoch for s in state.phase.sources), *(r.epoch for r in state.withheld_rows))
+        self._last_skip_epoch = max(epochs)  # Later epochs have no withheld rows.
         self._progress: dict[int, Progress] = {}
         # How many workers are at each (ready round, is exhausted), to find the minimum quickly.
         self._progress_counts: Counter[tuple[int, bool]] = Counter()
@@ -217,19 +221,25 @@ class Planner:
         source, settings = self._schedule.phase.sources[source_index], self._settings
         if source.position_count < source.settings.row_count:
             return  # A partial epoch may be shorter than a step.
-        if self.start.omitted_steps:
+        is_endless = source.settings.epoch_count is None
+        if self.start.omitted_steps and not (is_endless and source.epoch > self._last_skip_epoch):
             return  # So may an epoch whose rows are withheld.
+        if not is_endless and len(self._schedule.phase.sources) > 1:
+            return  # The other sources fill in.
         item_count = tail_count
         if any(s.cursor or s.token_offset for s in self._source_summaries[source_index].values()):
             item_count += (self.confirmed_round - source.epoch_first_round) * self.start.split_count
         elif source.is_in_tail:
             return  # It was checked before its tail reset the token offsets.
-        needs_full_step = settings.drop_last and not settings.is_mixture
-        if item_count < (settings.global_batch_size if needs_full_step else 1):
+        # A job with an end may drop its last epochs after a scheduled change of the batch size.
+        step = self._epoch_steps.first_step if is_endless else self.start.step
+        batch_size = settings.get_batch_size(step)
+        if item_count < (batch_size if settings.drop_last and not settings.is_mixture else 1):
             raise ConfigurationError(
                 f"epoch {source.epoch} of source {source.settings.name!r} yields no step: it has "
                 f"{item_count} {'sequences' if settings.packing else 'good rows'}, with "
-                f"global_batch_size={settings.global_batch_size} and drop_last={settings.drop_last}"
+                f"global_batch_size={batch_size} and drop_last={settings.drop_last}. Change "
+                "those, or the source's filter or exclusions"
             )
 
     def _change_phase(self, transition: Transition) -> None:
@@ -240,6 +250,7 @@ class Planner:
         token_ranges = {i: r for i, r in old.token_ranges.items() if i not in new_tables}
         self.phase_index += 1
         self._phases[self.phase_index] = PhaseTables(phase, tables, token_ranges | new_token_ranges)
+        self._epoch_steps.end_phase(self._schedule, phase)
         self._schedule = create_schedule(phase, split_count)
         self._request = None
         self._summaries.clear()

@@ -10,7 +10,7 @@ from exactstream.order.changes import (
     list_change_steps,
 )
 from exactstream.order.defaults import choose_lane_counts
-from exactstream.order.resume_checks import check_resumable
+from exactstream.order.resume_checks import check_resumable, list_shortened_sources
 from exactstream.order.row_changes import apply_row_changes, start_withholding
 from exactstream.order.schedule import create_next_phase, create_schedule
 from exactstream.order.schedule_base import compute_shares
@@ -40,8 +40,21 @@ def create_resumed_state(settings: JobSettings, saved: JobSettings, state: JobSt
     If `settings` equals `saved`, the run continues exactly as the one that saved `state` did.
     """
     check_resumable(settings, saved, state)
+    # Checkpoint formats 1 and 2 do not record `has_ended`.
+    state = replace(state, has_ended=state.has_ended or not compute_shares(state.phase.sources))
     state = apply_row_changes(settings, saved, state)
-    return _apply_settings(settings, state, settings.packing != saved.packing)
+    if indices := list_shortened_sources(settings, state):
+        state = _cancel_passes(state, indices)
+    return _apply_settings(settings, state, settings.packing != saved.packing or bool(indices))
+
+
+def _cancel_passes(state: JobState, indices: list[int]) -> JobState:
+    """Return the sources `indices`, which have consumed no row of their passes, to their starts."""
+    phase, tables = create_next_phase(state), list(state.split_tables)
+    for index in indices:
+        source = replace(phase.sources[index], stripes=(), tail_item_count=None, is_in_tail=False)
+        phase, tables[index] = phase.replace_sources({index: source}), [()] * state.split_count
+    return replace(state.start_phase(phase), split_tables=tables)
 
 
 def _apply_settings(settings: JobSettings, state: JobState, has_other_items: bool) -> JobState:

@@ -3,8 +3,10 @@
 from msgspec.structs import replace
 
 from exactstream.errors import ConfigurationError
-from exactstream.order.changes import apply_weights
+from exactstream.order.changes import apply_weights, compute_period
+from exactstream.order.row_changes import has_same_tokenization
 from exactstream.order.state import JobSettings, JobState, Phase
+from exactstream.order.token_ranges import SAME_TOKENS_CHECKSUM
 
 
 def check_resumable(settings: JobSettings, saved: JobSettings, state: JobState) -> None:
@@ -14,7 +16,21 @@ def check_resumable(settings: JobSettings, saved: JobSettings, state: JobState) 
     if state.phase.order_version == 1:
         _check_version_1(settings, state.step)
     else:
-        _check_epoch_counts(apply_weights(settings, state.phase, state.step))
+        _check_epoch_counts(settings, state)
+
+
+def check_new_run(settings: JobSettings, saved: JobSettings, state: JobState) -> None:
+    """Like `check_resumable`, with checks that earlier releases lacked and so no replay applies."""
+    check_resumable(settings, saved, state)
+    _check_token_checksums(settings, saved, state)
+    if state.phase.order_version == 2 and settings.is_mixture and saved.is_mixture:
+        _check_future_batch_sizes(settings, saved, state)
+
+
+def list_shortened_sources(settings: JobSettings, state: JobState) -> list[int]:
+    """Return the indices of the sources whose `epoch_count` now ends inside their current pass."""
+    sources = enumerate(apply_weights(settings, state.phase, state.step).sources)
+    return [i for i, s in sources if s.first_position < s.position_limit < s.stop_position]
 
 
 def _check_equal(name: str, saved_value: object, value: object, remedy: str = "") -> None:
@@ -68,12 +84,44 @@ def _check_version_1(settings: JobSettings, step: int) -> None:
         )
 
 
-def _check_epoch_counts(phase: Phase) -> None:
-    for source in phase.sources:
-        if source.first_position < source.position_limit < source.stop_position:
-            settings = source.settings
+def _check_epoch_counts(settings: JobSettings, state: JobState) -> None:
+    for index in list_shortened_sources(settings, state):
+        source = apply_weights(settings, state.phase, state.step).sources[index]
+        cursors, own = state.cursors[index], source.settings
+        if any(cursors.cursors) or any(cursors.token_offsets) or state.token_ranges.get(index):
             raise ConfigurationError(
-                f"source {settings.name!r}: epoch_count={settings.epoch_count} would shorten epoch "
+                f"source {own.name!r}: epoch_count={own.epoch_count} would shorten epoch "
                 f"{source.epoch}, whose rows were selected when it started; use at least "
-                f"{source.epoch + source.stop_position / settings.row_count}"
+                f"{source.epoch + source.stop_position / own.row_count}"
             )
+
+
+def _check_token_checksums(settings: JobSettings, saved: JobSettings, state: JobState) -> None:
+    """Without its checksum, nothing shows whether a partly delivered row has the same tokens."""
+    requested = {source.name: source for source in settings.sources if source.is_used}
+    for source, cursors in zip(state.phase.sources, state.cursors, strict=True):
+        old, new = source.settings, requested.get(source.settings.name)
+        if new is None or has_same_tokenization(settings, saved, new, old):
+            continue
+        pairs = zip(cursors.token_offsets, cursors.list_token_checksums(), strict=True)
+        if count := sum(offset > 0 and abs(c) in (0, SAME_TOKENS_CHECKSUM) for offset, c in pairs):
+            raise ConfigurationError(
+                f"source {old.name!r}: transform_version and columns cannot change yet, because "
+                f"exactstream 0.1 stored no token checksums for {count} partly delivered rows. "
+                "Keep both until each split has delivered another sequence of that source, save a "
+                "checkpoint, and change them at its resume"
+            )
+
+
+def _check_future_batch_sizes(settings: JobSettings, saved: JobSettings, state: JobState) -> None:
+    """In order version 2, every scheduled batch size determines the period of all steps."""
+    past = (change for change in settings.batch_size_changes if change[0] <= state.step)
+    future = (change for change in settings.batch_size_changes if change[0] > state.step)
+    kept = (change for change in future if change[1] in saved.batch_sizes)
+    period = compute_period(replace(settings, batch_size_changes=(*past, *kept)), state.split_count)
+    if compute_period(settings, state.split_count) not in (period, state.phase.period):
+        raise ConfigurationError(
+            f"this mixture keeps order version 2, in which a new global_batch_size entry after "
+            f"step {state.step} changes the steps before it, unless it is a multiple of {period}. "
+            "Schedule such a multiple, or add the entry when the job resumes at its step"
+        )

@@ -11,6 +11,7 @@ from exactstream.order.state import (
     Phase,
     SourceCursors,
     SourcePhase,
+    SourceSettings,
     TokenRanges,
 )
 from exactstream.order.token_ranges import CHANGED_TOKENS_CHECKSUM, SAME_TOKENS_CHECKSUM
@@ -26,10 +27,7 @@ def apply_row_changes(settings: JobSettings, saved: JobSettings, state: JobState
     for index, source in enumerate(state.phase.sources):
         old = source.settings
         new = requested.get(old.name, old)
-        keeps_tokens = (settings.transform_version, new.columns) == (
-            saved.transform_version,
-            old.columns,
-        )
+        keeps_tokens = has_same_tokenization(settings, saved, new, old)
         if is_redefined := not keeps_tokens or new.has_filter != old.has_filter:
             state = _accept_other_results(state, index, keeps_tokens)
         if is_redefined or new.exclusion_key != old.exclusion_key:
@@ -37,6 +35,13 @@ def apply_row_changes(settings: JobSettings, saved: JobSettings, state: JobState
     if not changed_indices:
         return state
     return state.start_phase(_cancel_tails(create_next_phase(state), changed_indices))
+
+
+def has_same_tokenization(
+    settings: JobSettings, saved: JobSettings, source: SourceSettings, saved_source: SourceSettings
+) -> bool:
+    has_same_version = settings.transform_version == saved.transform_version
+    return has_same_version and source.columns == saved_source.columns
 
 
 def withhold_deferred_rows(phase: Phase, step: int) -> Phase:

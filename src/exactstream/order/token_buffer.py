@@ -180,7 +180,7 @@ class TokenBuffer(ResultBuffer):
         tokens = cast(TokenRows, results.values)
         entries = self.withheld_rows.iterate_ranges(self._list_sources(results), results.row_ids)
         for offset, (starts, stops, checksums, row_lengths) in entries:
-            if not (record := records[offset])[LENGTH]:
+            if (record := records[offset])[STATUS]:
                 continue
             row_id, (row,) = record.item(ROW_ID), tokens.iterate_rows([offset])
             record[_CHECKSUM] = checksum = compute_token_checksum(row_id, row)

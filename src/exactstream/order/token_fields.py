@@ -5,6 +5,7 @@ plain array of token IDs.
 """
 
 from collections.abc import Mapping, Sequence
+from numbers import Integral
 from typing import Any
 
 import numpy as np
@@ -30,9 +31,44 @@ def find_token_key(result: Mapping[str, Any]) -> str:
     return keys[0]
 
 
+def _convert_field(values: Any) -> NDArray[Any]:
+    """NumPy infers `float64` for an empty list, and for integers on both sides of 2**63."""
+    array = np.asarray(values)
+    is_inferred_float = array.dtype.kind == "f" and isinstance(values, list | tuple)
+    if is_inferred_float and all(isinstance(value, Integral) for value in values):
+        return _create_integer_array(list(map(int, values)))
+    return array
+
+
+def _create_integer_array(values: list[int]) -> NDArray[Any]:
+    """Raise `OverflowError` unless one 64-bit type holds all `values`."""
+    is_unsigned = min(values, default=0) >= 0 and max(values, default=0) >= 1 << 63
+    return np.array(values, np.uint64 if is_unsigned else np.int64)
+
+
+def choose_dtype(name: str, columns: list[NDArray[Any]]) -> np.dtype[Any]:
+    """Return a type for all `columns` of the field `name`. Integers never become floats."""
+    filled = [column for column in columns if len(column)]
+    dtypes = {column.dtype for column in filled or columns}
+    dtype = np.result_type(*dtypes, np.int32 if name == LABELS_FIELD else np.bool_)
+    if dtype.kind != "f" or any(own.kind == "f" for own in dtypes):
+        return dtype
+    bounds = [int(bound) for column in filled for bound in (column.min(), column.max())]
+    bounds.append(IGNORED_LABEL if name == LABELS_FIELD else 0)
+    try:
+        return _create_integer_array(bounds).dtype
+    except OverflowError:
+        raise TransformError(
+            f"packing needs one integer type for the field {name!r}, but it has values "
+            f"from {min(bounds)} to {max(bounds)}. Return it as an array of int64, or of uint64"
+        ) from None
+
+
 def create_records(token_ids: NDArray[Any], fields: Mapping[str, Any]) -> NDArray[Any]:
     """Copy a row into a structured array, or raise unless each field has a number per token."""
-    columns = {TOKEN_FIELD: token_ids} | {name: np.asarray(fields[name]) for name in sorted(fields)}
+    columns = {TOKEN_FIELD: token_ids} | {
+        name: _convert_field(fields[name]) for name in sorted(fields)
+    }
     for name, values in columns.items():
         if values.shape != token_ids.shape or values.dtype.kind not in "biuf":
             raise TypeError(
@@ -71,8 +107,7 @@ def build_fields(
     fields = {}
     for name in names[0]:
         columns, is_label = [row[name] for row in rows], name == LABELS_FIELD
-        dtypes = {column.dtype for column in columns if len(column)}
-        dtype = np.result_type(*dtypes, np.int32 if is_label else np.bool_)
+        dtype = choose_dtype(name, columns)
         fields[name] = output = np.full(len(token_ids), IGNORED_LABEL * is_label, dtype)
         start = 0
         for column, (_, offset, stop) in zip(columns, fragments, strict=True):
