@@ -19,7 +19,13 @@ from exactstream import (
 )
 from exactstream.errors import ConfigurationError, DataError, TransformError
 from tests.support.loader_jobs import create_corpus
-from tests.support.skip_jobs import list_row_ids, roll_back_finished_job, run_steps, skip_steps
+from tests.support.skip_jobs import (
+    expire_checkpoints,
+    list_row_ids,
+    roll_back_finished_job,
+    run_steps,
+    skip_steps,
+)
 
 
 def test_an_unchanged_run_transforms_each_row_once(arguments):
@@ -145,8 +151,7 @@ def test_the_replay_needs_no_transform_of_a_run_without_rows(
     expired = [run_steps(arguments, 0, transform_version=v)[1] for v in empty_run_versions]
     arguments |= {"transform_version": "v3", "epoch_count": 2}
     original, _ = run_steps(arguments)
-    for entry in expired:
-        (arguments["checkpoint_location"] / "manifests" / entry.checkpoint_id).unlink()
+    expire_checkpoints(arguments, [entry.checkpoint_id for entry in expired])
     step = checkpoint.step + 1
     skip_steps(arguments, checkpoint, range(step, step + 1))
     assert list_row_ids(run_steps(arguments)[0]) == list_row_ids(original, [step])

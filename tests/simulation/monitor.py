@@ -66,6 +66,7 @@ class RunHistory:
         self.resumed = self.job = self.expected = None
         self.skipped_tokens = set()
         self.members = {}
+        self.receivers = defaultdict(set)  # By step, the workers that have received it.
         self.step_counts = defaultdict(dict)  # By key and worker, for reports without a refusal.
         self.committed_entries = {}
         self.refused_keys = set()
@@ -105,6 +106,27 @@ class Monitor:
     def list_descendant_runs(self, saved):
         runs = (run for target, run in self._takeovers if target.state.step >= saved.state.step)
         return [run for run in runs if run and _has_checkpoint(run, saved)]
+
+    def select_run_number(self, checkpoint_id):
+        """After an ambiguous skip, select the most recent run that has replayed its own skips."""
+        saved = self.checkpoints[checkpoint_id]
+        origin, runs = saved.run, self.list_descendant_runs(saved)
+        is_changed = any(
+            (run.job, run.resumed.skipped_rows) != (origin.job, origin.resumed.skipped_rows)
+            for run in runs
+        )
+        check_condition(is_changed, "a skip was ambiguous although all runs had equal settings")
+        for target, run in self._takeovers:
+            if not _has_checkpoint(target.run, saved) or target.state.step < saved.state.step:
+                continue
+            if run is None:
+                origin = origin if _has_checkpoint(origin, target) else target.run
+            elif all(
+                f"skipped-rows/{s.key}" in self.objects
+                for s in run.record.latest.list_pending_skips()
+            ):
+                origin = run
+        return origin.run_number
 
     def list_resolution_names(self, steps):
         """Return the objects that hold, or will hold, the rows of the skips within `steps`."""
@@ -158,6 +180,8 @@ class Monitor:
         check_equal(step is None, expected is None, "promise 7: whether the job has ended")
         if step is None:
             return
+        if expected.items:
+            run.receivers[step.step].add(worker)
         rank, shares = worker % world_size, [[] for _ in range(world_size)]
         for item in expected.items:
             shares[item.split_id % world_size].append(item)
@@ -227,19 +251,45 @@ class Monitor:
                 if step not in withheld_steps:
                     check_equal(run.expected.list_rows(step), rows, f"the skipped step {step}")
 
-    def _list_skipped_rows(self, saved, step, object_names):
-        """Return the rows of `step` on the most recent branch that has the checkpoint `saved`."""
-        origin = saved.run
-        for target, run in self._takeovers:
-            if not _has_checkpoint(target.run, saved) or target.state.step < saved.state.step:
+    def _find_last_delivery(self, saved, step, object_names):
+        """Return the last run from the checkpoint `saved` that gave `step` to all of its workers.
+
+        The result is None if a later run skipped that step, or gave it to only some workers.
+        """
+        selected = saved
+        for target, run in reversed(self._takeovers):
+            if _has_checkpoint(target.run, selected) and target.state.step >= selected.state.step:
+                if target.state.step > step:
+                    return target.run
+                selected = target
+            elif run is not selected.run:
                 continue
-            if run is None:
-                origin = origin if _has_checkpoint(origin, target) else target.run
-            elif all(
-                f"skipped-rows/{s.key}" in object_names
-                for s in run.record.latest.list_pending_skips()
-            ):
-                origin = run
+            if run and (run.receivers[step] or step in run.resumed.skipped_rows):
+                names = {f"skipped-rows/{s.key}" for s in getattr(run.record.latest, "skips", ())}
+                is_complete = len(run.receivers[step]) == run.launch.settings.worker_count
+                is_delivered = step not in run.resumed.skipped_rows and names <= object_names
+                return run if is_complete and is_delivered else None
+        return None
+
+    def _list_skipped_rows(self, saved, step, run_number, object_names):
+        """Return the rows of `step` in the run that a rollback selected.
+
+        Unless `object_names` is None, they must be those of the step's last delivery.
+        """
+        runs = (saved.run, *self.list_descendant_runs(saved))
+        origin = next(run for run in runs if run.run_number == run_number)
+        rows = self._list_run_rows(saved, step, origin)
+        if object_names is not None and (
+            run := self._find_last_delivery(saved, step, object_names)
+        ):
+            while run.resumed.state.step > step:
+                run = run.resumed.run
+            if step not in run.resumed.skipped_rows:
+                check_equal(rows, run.expected.list_rows(step), f"the rows to skip for step {step}")
+                self._simulation.statistics["skipped steps: compared with their delivery"] += 1
+        return rows
+
+    def _list_run_rows(self, saved, step, origin):
         while origin.resumed.state.step > step:
             origin = origin.resumed.run
         if step in origin.resumed.skipped_rows:
@@ -262,7 +312,7 @@ class Monitor:
         if isinstance(record, StartRecord):
             self._apply_start(record, creator.host.run)
         elif isinstance(record, RollbackRecord):
-            self._apply_rollback(creator)
+            self._apply_rollback(creator, record.skip_run_number)
         elif isinstance(record, FenceRecord):
             has_started = hasattr(creator, "host") and creator.host.run.run_number
             check_condition(not has_started, "promise 9: a started run appended a fence record")
@@ -305,7 +355,7 @@ class Monitor:
         self._transfer_ownership(run, checkpoint_id)
         self._resume_run(run, checkpoint_id, self._exclusion_levels[-1])
 
-    def _apply_rollback(self, rollback):
+    def _apply_rollback(self, rollback, selected_number):
         rollback.record_count += 1
         self.discarded_ids = {key or "" for key in self.checkpoints} - {rollback.checkpoint_id}
         for launch in self._simulation.launches:
@@ -314,7 +364,10 @@ class Monitor:
             saved = self.checkpoints[rollback.checkpoint_id]
             # A live run can store a resolution between the rollback's read and its record.
             names = self.objects.keys() - rollback.store.missing_names
-            rows = {step: self._list_skipped_rows(saved, step, names) for step in steps}
+            selection = (
+                (rollback.run_number, None) if rollback.run_number else (selected_number, names)
+            )
+            rows = {step: self._list_skipped_rows(saved, step, *selection) for step in steps}
             for step, saved_rows in saved.skipped_rows.items():
                 if steps or step < saved.state.step or step in saved.state.model.omitted_steps:
                     added_rows = [row for row in rows.get(step, ()) if row not in saved_rows]

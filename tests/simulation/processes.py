@@ -231,10 +231,13 @@ class RollbackProcess(Process):
         self.checkpoint_id = checkpoint_id
         self.skip_steps = skip_steps
         self.record_count = 0
-        store = self.store = SimulatedStore(launch.simulation, self)
-        self.submit_task(
-            partial(append_rollback, store, checkpoint_id, skip_steps), self._check_result
-        )
+        self.store = SimulatedStore(launch.simulation, self)
+        self._submit_rollback(None)
+
+    def _submit_rollback(self, run_number):
+        self.run_number = run_number
+        task = partial(append_rollback, self.store, self.checkpoint_id, self.skip_steps, run_number)
+        self.submit_task(task, self._check_result)
 
     def crash(self):
         self.terminate()
@@ -242,6 +245,9 @@ class RollbackProcess(Process):
     def _check_result(self, future):
         if error := future.exception():
             monitor = self.launch.simulation.monitor
+            if "is ambiguous" in str(error) and self.run_number is None:
+                self._submit_rollback(monitor.select_run_number(self.checkpoint_id))
+                return
             is_expired = self.checkpoint_id in monitor.expired_ids
             is_refusal = is_expired and type(error) is CheckpointError and not self.record_count
             check_condition(is_refusal or "injected" in str(error), f"rollback raised {error!r}")

@@ -3,6 +3,10 @@
 from itertools import islice
 
 from exactstream import Loader, roll_back_to_checkpoint
+from exactstream.checkpoint.history import read_retained
+from exactstream.checkpoint.log import append_record, read_last_record
+from exactstream.checkpoint.records import ExpiryRecord
+from exactstream.storage import open_store
 
 
 def run_steps(arguments, step_count=None, **changes):
@@ -27,3 +31,13 @@ def roll_back_finished_job(arguments, skipped_steps):
     steps, _ = run_steps(arguments)
     skip_steps(arguments, checkpoint, skipped_steps)
     return steps
+
+
+def expire_checkpoints(arguments, checkpoint_ids):
+    """Delete checkpoints as retention does."""
+    last = read_last_record(store := open_store(arguments["checkpoint_location"]))
+    record_numbers, number = read_retained(store, last).record_numbers, last.number + 1
+    numbers = [n for key, n in record_numbers.items() if key not in checkpoint_ids]
+    fields = (last.writer_id, last.time, last.latest, number, last.exclusions)
+    assert append_record(store, ExpiryRecord(number, *fields, checkpoint_ids, numbers))
+    store.delete_objects([f"manifests/{key}" for key in checkpoint_ids])

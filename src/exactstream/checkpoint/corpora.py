@@ -96,10 +96,12 @@ def check_corpora(
     saved_settings: JobSettings,
     state: JobState,
     corpora: Mapping[str, CorpusFiles],
+    skipped_sources: Collection[SourceSettings] = (),
 ) -> None:
     """Raise if a source's files have changed, or if a source would start on consumed rows.
 
-    It reads file tables only for a source that is changed, new or active for the first time.
+    It reads file tables only for a source that is changed, new or active for the first time. Skips
+    withhold rows by source name, so such a source must not have those of `skipped_sources` either.
     """
     find_table = partial(find_file_table, store)
     saved = {source.settings.name: source.settings for source in state.phase.sources}
@@ -122,6 +124,7 @@ def check_corpora(
             continue
         if source.is_used and source.name not in accepted_names and not source.allow_repeated_rows:
             _check_repeated_rows(source, list(consumed.values()), files, find_table)
+            _check_skipped_rows(source, skipped_sources, files, find_table)
 
 
 def find_file_table(store: Store | None, fingerprint: str) -> bytes | None:
@@ -135,6 +138,34 @@ def _do_subsets_overlap(first: SourceSettings, second: SourceSettings) -> bool:
     return max(first.subset[0], second.subset[0]) < min(first.subset[1], second.subset[1])
 
 
+def _describe_overlap(
+    source: SourceSettings, other: SourceSettings, files: CorpusFiles | None, find_table: FindTable
+) -> str | None:
+    """Return how `source` relates to the corpus of `other`, or None if they share no row."""
+    if other.fingerprint == source.fingerprint:
+        return "is" if _do_subsets_overlap(source, other) else None
+    path = files.find_shared_file(source, other, find_table) if files else None
+    return f"has files such as {path!r} that match" if path else None
+
+
+def _check_skipped_rows(
+    source: SourceSettings,
+    skipped_sources: Collection[SourceSettings],
+    files: CorpusFiles | None,
+    find_table: FindTable,
+) -> None:
+    others = {(s.name, s.fingerprint, s.subset): s for s in skipped_sources if s.is_used}
+    if (source.name, source.fingerprint, source.subset) in others:
+        return
+    for other in (other for other in others.values() if other.name != source.name):
+        if relation := _describe_overlap(source, other, files, find_table):
+            raise ConfigurationError(
+                f"source {source.name!r} {relation} the corpus that skip_steps name "
+                f"{other.name!r}, so skipped rows would be delivered; keep that name and index. "
+                "To deliver them, pass Source(allow_repeated_rows=True)"
+            )
+
+
 def _check_repeated_rows(
     source: SourceSettings,
     consumed: list[SourceSettings],
@@ -142,13 +173,7 @@ def _check_repeated_rows(
     find_table: FindTable,
 ) -> None:
     for other in consumed:
-        if other.fingerprint == source.fingerprint:
-            if not _do_subsets_overlap(source, other):
-                continue
-            relation = "is"
-        elif files and (path := files.find_shared_file(source, other, find_table)):
-            relation = f"has files such as {path!r} that match"
-        else:
+        if not (relation := _describe_overlap(source, other, files, find_table)):
             continue
         raise ConfigurationError(
             f"source {source.name!r} {relation} the corpus that the checkpoint names "

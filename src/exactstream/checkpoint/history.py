@@ -23,35 +23,12 @@ from exactstream.checkpoint.records import (
     LogRecord,
     RollbackRecord,
 )
+from exactstream.checkpoint.retained import RetainedCheckpoints as RetainedCheckpoints
+from exactstream.checkpoint.retained import read_retained as read_retained
 from exactstream.checkpoint.skip_definition import add_skipped_steps
 from exactstream.errors import CheckpointError, ConfigurationError, DamagedCheckpointError
 from exactstream.order.state import BadRow
 from exactstream.storage import Location, StorageOptions, Store, open_store
-
-
-class RetainedCheckpoints:
-    """The checkpoints that have not expired after a sequence of records, in commit order."""
-
-    def __init__(self, records: Iterable[LogRecord]) -> None:
-        self.last_record: LogRecord | None = None
-        self.retained: dict[str, CheckpointEntry] = {}
-        # By ID, the last record with that checkpoint. A rollback may have changed its skips.
-        self.record_numbers: dict[str, int] = {}
-        for record in records:
-            self.apply_record(record)
-
-    def apply_record(self, record: LogRecord) -> None:
-        self.last_record = record
-        if record.latest:
-            self.retained[record.latest.checkpoint_id] = record.latest
-            self.record_numbers[record.latest.checkpoint_id] = record.number
-        if isinstance(record, ExpiryRecord):
-            for checkpoint_id in record.expired_ids:
-                self.retained.pop(checkpoint_id, None)
-                self.record_numbers.pop(checkpoint_id, None)
-
-    def list_retained(self) -> list[CheckpointEntry]:
-        return list(self.retained.values())
 
 
 class CheckpointHistory(RetainedCheckpoints):
@@ -77,30 +54,6 @@ class CheckpointHistory(RetainedCheckpoints):
             lineage.append(entry)
             entry = self.entries[entry.parent_id] if entry.parent_id else None
         return lineage[::-1]
-
-
-def read_retained(
-    store: Store, last: LogRecord | None, first_number: int = 1
-) -> RetainedCheckpoints:
-    """Read the checkpoints that are retained at `last`, from the last snapshot on.
-
-    The number of requests does not depend on how many checkpoints have expired. Checkpoints that
-    were committed before record `first_number` may be omitted.
-    """
-    if last is None:
-        return RetainedCheckpoints([])
-    numbers: list[int] = []
-    if last.snapshot_number >= first_number:
-        is_snapshot = last.snapshot_number == last.number
-        snapshot = last if is_snapshot else read_record(store, last.snapshot_number)
-        if not isinstance(snapshot, ExpiryRecord):
-            raise DamagedCheckpointError(
-                f"record {snapshot.number} of {store.location} is not the expiry record that "
-                f"record {last.number} names"
-            )
-        numbers, first_number = snapshot.retained_numbers, snapshot.number + 1
-    records = read_records(store, [*numbers, *range(first_number, last.number)])
-    return RetainedCheckpoints([*records, last])
 
 
 def read_entry(store: Store, last: LogRecord | None, checkpoint_id: str) -> CheckpointEntry:
@@ -145,14 +98,21 @@ def read_checkpoint(
         raise
 
 
-def append_rollback(store: Store, checkpoint_id: str, skip_steps: range | None) -> CheckpointEntry:
+def append_rollback(
+    store: Store, checkpoint_id: str, skip_steps: range | None, run_number: int | None = None
+) -> CheckpointEntry:
+    if run_number is not None and not skip_steps:
+        raise ConfigurationError(f"run_number={run_number!r} needs skip_steps with a step")
     if (last := read_last_record(store)) is None:
         raise CheckpointError(f"{store.location} has no saved checkpoint {checkpoint_id!r}")
     writer_id = secrets.token_hex(16)
     while True:
         entry, manifest = read_checkpoint(store, last, checkpoint_id)
+        skip_run_number = None
         if skip_steps is not None:
-            entry = add_skipped_steps(store, last, entry, manifest, skip_steps)
+            entry, skip_run_number = add_skipped_steps(
+                store, last, entry, manifest, skip_steps, run_number
+            )
         record = RollbackRecord(
             last.number + 1,
             writer_id,
@@ -161,6 +121,8 @@ def append_rollback(store: Store, checkpoint_id: str, skip_steps: range | None) 
             last.snapshot_number,
             last.exclusions,
             last.writer_id,
+            skip_run_number=skip_run_number,
+            selected_run_number=run_number,
         )
         if append_record(store, record):
             write_hint(store, record)
@@ -190,6 +152,7 @@ def roll_back_to_checkpoint(
     checkpoint_id: str,
     *,
     skip_steps: range | None = None,
+    run_number: int | None = None,
     storage_options: StorageOptions | None = None,
 ) -> Checkpoint:
     """Make a saved checkpoint the latest. A live run is superseded.
@@ -202,18 +165,21 @@ def roll_back_to_checkpoint(
             The next run finds the rows by reading up to these steps before its first batch. The
             skips belong to this checkpoint and its descendants. An empty range cancels those ahead
             of it, unless it was saved after a change that moved their rows. A warning names those.
+        run_number: The `Loader.run_number` of the run whose rows `skip_steps` means. The default
+            is the last run that reached those steps.
         storage_options: Retry and connection settings.
 
     Raises:
         CheckpointError: The checkpoint is unknown, expired or damaged.
-        ConfigurationError: `skip_steps` starts before the checkpoint.
+        ConfigurationError: `skip_steps` starts before the checkpoint, or `run_number` is needed
+            because runs with different rows may each have been the last to reach those steps.
 
     Example:
         checkpoint = next(c for c in list_checkpoints("run") if c.step == 500)
         roll_back_to_checkpoint("run", checkpoint.checkpoint_id, skip_steps=range(510, 520))
     """
     with closing(open_store(checkpoint_location, storage_options)) as store:
-        return append_rollback(store, checkpoint_id, skip_steps).to_checkpoint()
+        return append_rollback(store, checkpoint_id, skip_steps, run_number).to_checkpoint()
 
 
 def iterate_bad_rows(

@@ -152,6 +152,8 @@ class RollbackRecord(_Record, frozen=True, tag="rollback"):
     """An earlier checkpoint became the latest."""
 
     previous_writer_id: str | None = None
+    skip_run_number: int | None = None  # The run whose rows its `skip_steps` mean.
+    selected_run_number: int | None = None  # That run again, if the caller named it.
 
 
 class FenceRecord(_Record, frozen=True, tag="fence"):

@@ -397,7 +397,8 @@ class RunLog:
         skip_store = SkipStore(self.store)
         phase = skip_store.add_defined_sources(entry.skips, manifest.state.phase)
         settings = pin_sources(settings, replace(manifest.state, phase=phase), self._run.corpora)
-        check_corpora(self.store, settings, saved, manifest.state, self._run.corpora)
+        skipped = skip_store.list_defined_sources(entry.skips)
+        check_corpora(self.store, settings, saved, manifest.state, self._run.corpora, skipped)
         recorded = read_exclusions(
             self.store, self._find_exclusion_record(), manifest.state.exclusions
         )
@@ -415,7 +416,7 @@ class RunLog:
                 history = {c.step: c.settings for c in read_settings_changes(self.store, manifest)}
                 check_consumed_steps(settings, history, manifest.state.step, entry.skipped_steps)
             self._changes = [*self._changes, SettingsChange(manifest.state.step, settings)]
-        entry = upgrade_skips(skip_store, entry, manifest, recorded, settings)
+        entry = upgrade_skips(skip_store, entry, manifest, self._last, settings)
         self._resumption = Resumption(skip_store, entry, manifest, settings, self._exclusions)
         return self._resumption.create_point()
 

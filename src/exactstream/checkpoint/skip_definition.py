@@ -2,17 +2,16 @@
 
 import logging
 from collections.abc import Iterable
-from itertools import pairwise
+from itertools import pairwise, starmap
 
 import numpy as np
 from msgspec.structs import replace
 
 from exactstream.checkpoint.branch import Branch
-from exactstream.checkpoint.corpora import JobExclusions
+from exactstream.checkpoint.branch_selection import BranchSelector
 from exactstream.checkpoint.manifest import Manifest
 from exactstream.checkpoint.records import CheckpointEntry, LogRecord, Skip
-from exactstream.checkpoint.skips import RunOrder, SkipDefinition, SkipStore
-from exactstream.checkpoint.step_settings import find_settings
+from exactstream.checkpoint.skips import SkipStore
 from exactstream.errors import ConfigurationError
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.state import JobSettings, JobState
@@ -25,29 +24,36 @@ def upgrade_skips(
     skip_store: SkipStore,
     entry: CheckpointEntry,
     manifest: Manifest,
-    exclusions: JobExclusions,
-    *other_settings: JobSettings,
+    last: LogRecord | None,
+    loader_settings: JobSettings | None = None,
+    run_number: int | None = None,
 ) -> CheckpointEntry:
     """Give a definition to each pending skip of format 1 or 2, which stored only step numbers.
 
-    Those select their rows with `exclusions`, and with the settings of `manifest` or one of
-    `other_settings`.
+    `run_number` applies to each skip whose steps that run may have been the last to deliver.
     """
-    saved, skips = manifest.settings, list(entry.skips)
-    for steps in _list_undefined_steps(entry.step, skips, entry.skipped_steps):
-        settings = find_settings(entry.skip_settings, [saved, *other_settings], exclusions)
-        runs = [RunOrder(entry.step, settings, exclusions, ())]
-        definition = SkipDefinition(*steps, entry.checkpoint_id, runs, 0, manifest.state, saved)
-        skips.append(skip_store.add_definition(definition))
+    skips = list(entry.skips)
+    if last and (bounds := _list_undefined_steps(entry.step, skips, entry.skipped_steps)):
+        selector = BranchSelector(skip_store, last, entry, manifest, loader_settings)
+        for steps in starmap(range, bounds):
+            numbers = [run.record.number for run in selector.list_candidates(steps)]
+            branch = selector.select_branch(steps, run_number if run_number in numbers else None)
+            skips.append(skip_store.add_definition(branch.define_skip(steps.start, steps.stop)))
     return replace(entry, skips=tuple(skips), skip_settings=None)
 
 
 def add_skipped_steps(
-    store: Store, last: LogRecord, entry: CheckpointEntry, manifest: Manifest, steps: range
-) -> CheckpointEntry:
+    store: Store,
+    last: LogRecord,
+    entry: CheckpointEntry,
+    manifest: Manifest,
+    steps: range,
+    run_number: int | None = None,
+) -> tuple[CheckpointEntry, int | None]:
     """Return `entry` with `steps` skipped, and store their definition as of the record `last`.
 
     An empty range cancels the skips ahead of `entry`, except those whose rows it already withholds.
+    Otherwise, also return the number of the run whose rows are skipped.
     """
     if (
         not isinstance(steps, range)
@@ -60,11 +66,10 @@ def add_skipped_steps(
             f"{entry.step} on, got {steps!r}"
         )
     if not steps:
-        return _cancel_pending_skips(entry, manifest.state)
+        return _cancel_pending_skips(entry, manifest.state), None
     skip_store = SkipStore(store)
-    branch = Branch(skip_store, last, entry, manifest, steps.stop)
-    exclusions = manifest.state.exclusions
-    entry = upgrade_skips(skip_store, entry, manifest, exclusions, branch.runs[0].settings)
+    branch = BranchSelector(skip_store, last, entry, manifest).select_branch(steps, run_number)
+    entry = upgrade_skips(skip_store, entry, manifest, last, run_number=run_number)
     for skip in branch.runs[-1].withheld_skips:
         entry = _repeat_skip(skip_store, branch, entry, skip, steps)
     skips = list(entry.skips)
@@ -77,7 +82,8 @@ def add_skipped_steps(
         skips.append(skip_store.add_definition(branch.define_skip(*bounds)))
     skip_store.write_objects()
     skipped_steps = sorted({*entry.skipped_steps, (steps.start, steps.stop)})
-    return replace(entry, skipped_steps=tuple(skipped_steps), skips=_align_bounds(skips))
+    entry = replace(entry, skipped_steps=tuple(skipped_steps), skips=_align_bounds(skips))
+    return entry, branch.run_number
 
 
 def _cancel_pending_skips(entry: CheckpointEntry, state: JobState) -> CheckpointEntry:

@@ -5,7 +5,7 @@ from contextlib import closing
 from msgspec import Struct
 
 from exactstream.checkpoint.encoding import encode_object, read_object
-from exactstream.checkpoint.names import STATUS_DIRECTORY
+from exactstream.checkpoint.names import STATUS_DIRECTORY, is_own_name
 from exactstream.metrics import Stall
 from exactstream.storage import Location, StorageOptions, Store, open_store
 
@@ -33,6 +33,8 @@ class RunStatus(Struct, frozen=True):
     error: str | None
     hosts: dict[int, str] = {}  # The host of rank 0, and of each rank that delays the job.
     stall: Stall | None = None
+    consumed_step: int | None = None  # `max_step` without replayed steps. None before format 4.
+    stop_step: int | None = None  # Once a worker has ended: the first step that was not trained.
 
     def list_delaying_ranks(self) -> list[int]:
         missing = [rank for pending in self.pending_checkpoints for rank in pending.missing_ranks]
@@ -40,8 +42,12 @@ class RunStatus(Struct, frozen=True):
         return sorted({*self.slowest_ranks, *waiting, *self.disconnected_ranks, *missing})
 
 
+def get_status_name(run_number: int) -> str:
+    return f"{STATUS_DIRECTORY}/{run_number:012d}"
+
+
 def write_run_status(store: Store, status: RunStatus) -> None:
-    store.write_object(f"{STATUS_DIRECTORY}/{status.run_number:012d}", encode_object(status))
+    store.write_object(get_status_name(status.run_number), encode_object(status))
 
 
 def read_run_status(
@@ -49,5 +55,5 @@ def read_run_status(
 ) -> RunStatus | None:
     """Return the last snapshot of the newest run that published one."""
     with closing(open_store(checkpoint_location, storage_options)) as store:
-        objects = store.list_objects(STATUS_DIRECTORY)
-        return read_object(store, objects[-1].name, RunStatus) if objects else None
+        names = [name for name, _ in store.list_objects(STATUS_DIRECTORY) if is_own_name(name)]
+        return read_object(store, names[-1], RunStatus) if names else None

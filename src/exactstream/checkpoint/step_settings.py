@@ -1,7 +1,5 @@
 """Identifies a run's settings from the description that records of format 2 store instead."""
 
-from collections.abc import Sequence
-
 import msgspec
 from msgspec.structs import replace
 
@@ -9,32 +7,22 @@ from exactstream.checkpoint.corpora import JobExclusions
 from exactstream.checkpoint.encoding import compute_checksum
 from exactstream.checkpoint.exclusions import compute_exclusion_key
 from exactstream.checkpoint.records import StepSettings
-from exactstream.errors import ConfigurationError
 from exactstream.order.state import JobSettings
 
 _MAX_DESCRIPTION_LENGTH = 400
 _STEP_SEPARATOR = " from step "
 
 
-def find_settings(
-    description: StepSettings | None, candidates: Sequence[JobSettings], exclusions: JobExclusions
-) -> JobSettings:
-    """Return the first of `candidates` that has `description`, with the keys of `exclusions`.
+def has_description(settings: JobSettings, description: StepSettings | None) -> bool:
+    return description in (None, _describe_step_settings(settings))
 
-    Raises:
-        ConfigurationError: None has. The run then saved no checkpoint with its settings.
-    """
-    for settings in candidates:
-        if description in (None, _describe_step_settings(settings)):
-            sources = (
-                replace(source, exclusion_key=compute_exclusion_key(exclusions.get(source.name)))
-                for source in settings.sources
-            )
-            return replace(settings, sources=tuple(sources))
-    raise ConfigurationError(
-        "the rows of skip_steps are unknown: those steps belong to a run of an earlier release "
-        f"that saved no checkpoint. Start the job once with that run's settings, {description}"
+
+def set_exclusion_keys(settings: JobSettings, exclusions: JobExclusions) -> JobSettings:
+    sources = (
+        replace(source, exclusion_key=compute_exclusion_key(exclusions.get(source.name)))
+        for source in settings.sources
     )
+    return replace(settings, sources=tuple(sources))
 
 
 def _describe_step_settings(settings: JobSettings) -> StepSettings:

@@ -28,10 +28,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         const=range(0),
         help="cancel the skips that lie ahead of the checkpoint",
     )
+    parser.add_argument(
+        "--run-number",
+        type=int,
+        metavar="NUMBER",
+        help="the run whose rows --skip-steps means (default: the last that reached those steps)",
+    )
 
 
 def run_command(arguments: argparse.Namespace) -> int:
     with open_location(arguments) as (store, _):
-        entry = append_rollback(store, arguments.checkpoint_id, arguments.skip_steps)
+        entry = append_rollback(
+            store, arguments.checkpoint_id, arguments.skip_steps, arguments.run_number
+        )
     print_resume_point(entry.to_checkpoint(), "The next run", as_json=arguments.json)
     return 0

@@ -109,6 +109,8 @@ class Heartbeat(Message, frozen=True):
     is_waiting_for_peers: bool = False
     is_failing: bool = False  # The worker is closing during an exception.
     stall: Stall | None = None  # What this worker observes. It has no rank or host.
+    consumed_step: int = 0  # `step` once steps go to the consumer, and 0 during a replay.
+    is_final: bool = False  # The worker is closing or has failed.
 
 
 class Reconnection(Message, frozen=True):

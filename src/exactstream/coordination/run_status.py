@@ -2,7 +2,7 @@
 
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
@@ -59,6 +59,8 @@ def create_run_status(
         pending_checkpoints=pending_checkpoints,
         error=error.message if error else None,
         stall=stall,
+        consumed_step=max(member.heartbeat.consumed_step for member in members),
+        stop_step=_find_stop_step(members),
     )
     ranks = {0, *status.list_delaying_ranks()}
     hosts: defaultdict[int, set[str]] = defaultdict(set)  # A rank's replicas can be on several.
@@ -66,3 +68,11 @@ def create_run_status(
         if (rank := member.worker % settings.world_size) in ranks:
             hosts[rank].add(member.host_name)
     return replace(status, hosts={rank: ", ".join(sorted(hosts[rank])) for rank in sorted(hosts)})
+
+
+def _find_stop_step(members: Collection[Member]) -> int | None:
+    """A step needs every worker. One that fails can still return the step that it waited for."""
+    steps = [member.heartbeat.consumed_step for member in members if member.heartbeat.is_final]
+    if len(steps) == len(members) and all(member.leave for member in members):
+        return max(steps)
+    return min(steps) + 1 if steps else None

@@ -139,6 +139,7 @@ class WorkerSession:
         self._replay_report_time: float | None = None  # Until the next `Reassignment`.
         self._state: JobState | None = None
         self._replay: ReplayTask | None = None
+        self._is_delivering = False
         self._generation = 0
         self._held_events: list[SequencerEvent] = []
         self._reports = PendingReports(self.channel, timeouts, listener.finish_checkpoint)
@@ -214,7 +215,15 @@ class WorkerSession:
             self.channel.send_message(proposal)
 
     def send_heartbeat(self) -> None:
-        self.channel.send_unnumbered(replace(self._get_heartbeat(), is_failing=self.is_failing))
+        heartbeat = self._get_heartbeat()
+        self.channel.send_unnumbered(
+            replace(
+                heartbeat,
+                is_failing=self.is_failing,
+                consumed_step=heartbeat.step if self._is_delivering else 0,
+                is_final=self.is_finished or self._leave_time is not None,
+            )
+        )
 
     def leave_run(self, leave: Leave, now: float) -> None:
         self._leave_time, self.is_closing = now, True
@@ -251,6 +260,7 @@ class WorkerSession:
         if self.is_finished:
             return
         self.is_finished, self.error = True, error
+        self.send_heartbeat()
         self._close_channel()
         cause = str(error or "the loader is closed")
         if isinstance(error, RunSupersededError):
@@ -355,6 +365,7 @@ class WorkerSession:
         if assignment.replay:
             self._listener.start_replay(assignment.replay)
         else:
+            self._is_delivering = True
             self._listener.start_run(assignment.checkpoint, assignment.run_number or 0)
 
     def describe_awaited(self) -> str:

@@ -125,6 +125,7 @@ class CoordinatorServer:
         coordinator.publish_status(self._clock.get_time())
         if coordinator.error:
             await self._wait_until(lambda: not membership.connection_count, _ANSWER_SECONDS)
+            coordinator.publish_status(self._clock.get_time())  # With the workers' final steps.
         if self._last_tasks:
             await asyncio.wait(self._last_tasks.values(), timeout=_LINGER_SECONDS)
         return self.has_unfinished_workers()

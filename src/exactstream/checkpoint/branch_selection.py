@@ -1,0 +1,113 @@
+"""Selects the run whose order gives skipped steps their rows: the last one that reached them."""
+
+from datetime import UTC, datetime
+from functools import cache, partial
+
+from exactstream.checkpoint.branch import Branch
+from exactstream.checkpoint.manifest import Manifest
+from exactstream.checkpoint.past_runs import (
+    PastRun,
+    find_delivered_step,
+    find_unskipped_step,
+    list_past_runs,
+    read_progress,
+)
+from exactstream.checkpoint.records import CheckpointEntry, LogRecord
+from exactstream.checkpoint.run_orders import RunOrderReader
+from exactstream.checkpoint.skips import SkipStore
+from exactstream.errors import ConfigurationError
+from exactstream.order.state import JobSettings
+
+
+class BranchSelector:
+    """The branches from the checkpoint `entry`, as of the record `last`.
+
+    `loader_settings` are those of a run that is about to resume `entry`.
+    """
+
+    def __init__(
+        self,
+        skip_store: SkipStore,
+        last: LogRecord,
+        entry: CheckpointEntry,
+        manifest: Manifest,
+        loader_settings: JobSettings | None = None,
+    ) -> None:
+        self._skip_store, self._entry, self._manifest = skip_store, entry, manifest
+        self._runs = list_past_runs(skip_store.store, last, entry)
+        self._orders = RunOrderReader(skip_store, last, self._runs, manifest, loader_settings)
+        self._read_progress = cache(partial(read_progress, skip_store))
+
+    def select_branch(self, steps: range, run_number: int | None = None) -> Branch:
+        """Return the branch of the run `run_number`, or else of the last run that reached `steps`.
+
+        Raises:
+            ConfigurationError: Several runs may be that one, and their orders differ.
+        """
+        if run_number is not None:
+            return self._create_branch(self._get_run(run_number), steps)
+        runs = self.list_candidates(steps) or [self._select_default_run()]
+        *other_branches, branch = (self._create_branch(run, steps) for run in runs)
+        if all(branch.has_same_order(other, steps.stop) for other in other_branches):
+            return branch  # Only the oldest candidate can be known to have reached all steps.
+        raise ConfigurationError(
+            f"skip_steps {steps.start}:{steps.stop} is ambiguous: runs with different settings may "
+            f"each have been the last to deliver one of those steps ({self._describe_runs(runs)}). "
+            f"Select the run whose rows to skip: `exactstream rollback "
+            f"{self._skip_store.store.location} {self._entry.checkpoint_id} --skip-steps "
+            f"{steps.start}:{steps.stop} --run-number NUMBER`. Rank 0 logs its run's number"
+        )
+
+    def list_candidates(self, steps: range) -> list[PastRun]:
+        """Return the runs that may have been the last to deliver one of `steps`, newest first."""
+        candidates: list[PastRun] = []
+        first_step = steps.start  # The first that no candidate is known to have.
+        for run in self._runs:
+            progress = self._read_progress(run)
+            # A run that started with a skip of these steps has given them the rows of that skip.
+            skips = run.record.latest.skips if run.record.latest else ()
+            bounds = [(s.start, s.stop) for s in skips if self._skip_store.find_resolution(s)]
+            known_step = max(first_step, progress.consumed_step)
+            if not bounds and find_delivered_step(run, first_step) >= steps.stop > run.resumed.step:
+                continue  # Before format 3, a run skipped step numbers and stored no rows.
+            if find_unskipped_step(bounds, known_step) >= steps.stop:
+                return [*candidates, run]
+            if find_delivered_step(run, first_step) < min(progress.stop_step, steps.stop):
+                candidates.append(run)
+                first_step = known_step
+        return candidates
+
+    def _select_default_run(self) -> PastRun:
+        """For steps that no run has reached, return the last run that delivered any step."""
+        return next(
+            run
+            for run in self._runs
+            if not run.parent or self._read_progress(run).stop_step > run.resumed.step
+        )
+
+    def _get_run(self, run_number: int) -> PastRun:
+        for run in self._runs:
+            if run.record.number == run_number:
+                return run
+        raise ConfigurationError(
+            f"run_number={run_number!r} is no run that saved or continued checkpoint "
+            f"{self._entry.checkpoint_id} ({self._describe_runs(self._runs)})"
+        )
+
+    def _create_branch(self, run: PastRun, steps: range) -> Branch:
+        lineage = run.list_lineage()
+        orders = [
+            self._orders.read_order(ancestor, steps.stop)
+            for ancestor in lineage
+            if ancestor.resumed.step < steps.stop
+        ]
+        entries = [ancestor.resumed for ancestor in lineage]
+        return Branch(self._skip_store, self._manifest, entries, orders, run.record.number)
+
+    def _describe_runs(self, runs: list[PastRun]) -> str:
+        return "; ".join(
+            f"run {run.record.number} started at "
+            f"{datetime.fromtimestamp(run.record.time, UTC):%Y-%m-%d %H:%M:%S} UTC and got at "
+            f"least to step {self._read_progress(run).consumed_step}"
+            for run in runs
+        )

@@ -1,0 +1,163 @@
+"""Which run gives skipped steps their rows, if several continued the checkpoint."""
+
+import json
+import subprocess
+import sys
+from itertools import islice
+
+import pytest
+
+from exactstream import Loader, roll_back_to_checkpoint
+from exactstream.cli import main
+from exactstream.errors import (
+    ConfigurationError,
+    DamagedCheckpointError,
+    RolledBackError,
+    TooManyBadRowsError,
+)
+from tests.support.loader_jobs import run_ranks
+from tests.support.skip_jobs import list_row_ids, run_steps, skip_steps
+
+KILLED_PROGRAM = """
+import ast, itertools, json, os, signal, sys
+from exactstream import Loader
+loader = Loader(**ast.literal_eval(sys.argv[1]))
+steps = [(batch.step, batch.row_ids) for batch in itertools.islice(loader, int(sys.argv[2]))]
+print(json.dumps([loader.run_number, steps]), flush=True)
+os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+
+def run_until_killed(arguments, step_count, **changes):
+    """Return the run number and the row IDs by step of a run that leaves no status snapshot."""
+    locations = {name: str(arguments[name]) for name in ("index_location", "checkpoint_location")}
+    keywords = repr(arguments | locations | changes)
+    command = [sys.executable, "-c", KILLED_PROGRAM, keywords, str(step_count)]
+    run_number, steps = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
+    (arguments["checkpoint_location"] / f"status/{run_number:012d}").unlink(missing_ok=True)
+    return run_number, dict(steps)
+
+
+def run_without_saving(arguments, step_count, **changes):
+    with Loader(**arguments | changes) as loader:
+        assert loader.run_number
+        return {batch.step: batch.row_ids for batch in islice(loader, step_count)}
+
+
+def check_withheld_rows(arguments, consumed_steps, defining_steps, skipped_steps, **changes):
+    skipped = {step: defining_steps[step] for step in skipped_steps}
+    steps = consumed_steps | run_steps(arguments, **changes)[0]
+    assert steps.keys().isdisjoint(skipped)
+    assert list_row_ids(steps | skipped) == [i for i in range(600) if i % 50]
+
+
+def reject_row(row):
+    raise KeyError("no such column")
+
+
+@pytest.mark.parametrize("step_count", [0, 1, 4])
+@pytest.mark.parametrize("is_first_run_killed", [False, True])
+def test_a_run_that_closed_before_the_steps_is_ignored(arguments, step_count, is_first_run_killed):
+    consumed, checkpoint = run_steps(arguments, 2)
+    if is_first_run_killed:
+        _, original = run_until_killed(arguments, 8)
+    else:
+        original = run_without_saving(arguments, 8)
+    run_without_saving(arguments, step_count, global_batch_size=5)
+    skip_steps(arguments, checkpoint, range(6, 9))
+    check_withheld_rows(arguments, consumed, original, range(6, 9), global_batch_size=5)
+
+
+def test_a_failed_launch_of_several_ranks_is_ignored(arguments):
+    consumed, checkpoint = run_steps(arguments, 2)
+    _, original = run_until_killed(arguments, 8)
+    keywords = arguments | {"global_batch_size": 32, "transform": reject_row}
+    with pytest.raises(TooManyBadRowsError):
+        run_ranks(3, list, keywords.pop("index_location"), **keywords)
+    skip_steps(arguments, checkpoint, range(6, 9))
+    check_withheld_rows(arguments, consumed, original, range(6, 9))
+
+
+def test_a_launch_whose_state_is_refused_is_ignored(arguments):
+    consumed, checkpoint = run_steps(arguments, 2)
+    with Loader(**arguments) as loader:
+        original = {batch.step: batch.row_ids for batch in islice(loader, 8)}
+        state = loader.state_dict()
+    skip_steps(arguments, checkpoint, None)
+    with Loader(**arguments | {"global_batch_size": 7}) as loader, pytest.raises(RolledBackError):
+        loader.load_state_dict(state)
+    skip_steps(arguments, checkpoint, range(2, 4))
+    check_withheld_rows(arguments, consumed, original, range(2, 4))
+
+
+def test_killed_runs_with_the_same_rows_need_no_run_number(arguments):
+    consumed, checkpoint = run_steps(arguments, 2)
+    _, original = run_until_killed(arguments, 8)
+    run_until_killed(arguments, 1)
+    run_until_killed(arguments, 1, global_batch_size={0: 16, 9: 4}, max_bad_row_fraction=0.5)
+    skip_steps(arguments, checkpoint, range(6, 9))
+    check_withheld_rows(arguments, consumed, original, range(6, 9))
+
+
+@pytest.mark.parametrize("selected_index", [0, 1])
+def test_killed_runs_with_other_rows_need_a_run_number(arguments, selected_index):
+    consumed, checkpoint = run_steps(arguments, 2)
+    runs = [run_until_killed(arguments, 8, global_batch_size=size) for size in (16, 10)]
+    with pytest.raises(ConfigurationError, match=f"ambiguous.*run {runs[1][0]} .*run {runs[0][0]}"):
+        skip_steps(arguments, checkpoint, range(6, 9))
+    run_number, original = runs[selected_index]
+    command = ["rollback", str(arguments["checkpoint_location"]), checkpoint.checkpoint_id]
+    assert main([*command, "--skip-steps", "6:9", "--run-number", str(run_number)]) == 0
+    check_withheld_rows(arguments, consumed, original, range(6, 9))
+
+
+def test_steps_that_two_runs_delivered_last_are_refused_together(arguments):
+    _, checkpoint = run_steps(arguments, 2)
+    run_without_saving(arguments, 8)
+    run_without_saving(arguments, 5, global_batch_size=10)
+    with pytest.raises(ConfigurationError, match="ambiguous"):
+        skip_steps(arguments, checkpoint, range(6, 9))
+
+
+def test_a_skip_may_extend_past_the_last_delivered_step(arguments):
+    consumed, checkpoint = run_steps(arguments, 2)
+    run_without_saving(arguments, 5)
+    original = run_without_saving(arguments, 6, global_batch_size=10)
+    skip_steps(arguments, checkpoint, range(6, 12))
+    steps, _ = run_steps(arguments, global_batch_size=10)
+    assert {*original[6], *original[7]}.isdisjoint(list_row_ids(steps))
+    assert len(list_row_ids(consumed | steps)) == 588 - 6 * 10
+
+
+@pytest.mark.parametrize(
+    ("steps", "message"), [(range(3, 4), "is no run that"), (None, "needs skip_steps")]
+)
+def test_an_invalid_run_number_is_refused(arguments, steps, message):
+    checkpoint_id = run_steps(arguments, 2)[1].checkpoint_id
+    location = arguments["checkpoint_location"]
+    with pytest.raises(ConfigurationError, match=message):
+        roll_back_to_checkpoint(location, checkpoint_id, skip_steps=steps, run_number=99)
+
+
+def test_a_repeated_skip_without_its_stored_rows_raises(arguments):
+    _, first = run_steps(arguments, 2)
+    _, second = run_steps(arguments, 2)
+    run_steps(arguments, 8)
+    skip_steps(arguments, second, range(6, 8))
+    run_steps(arguments, 8, global_batch_size=10)
+    directory = arguments["checkpoint_location"] / "skipped-rows"
+    earlier_paths = set(directory.iterdir())
+    skip_steps(arguments, first, range(7, 8))
+    (path,) = set(directory.iterdir()) - earlier_paths
+    path.unlink()
+    with pytest.raises(DamagedCheckpointError, match="skip_steps 7:8 but is missing"):
+        run_steps(arguments)
+
+
+def test_a_missing_manifest_of_a_retained_checkpoint_is_not_taken_for_expired(arguments):
+    _, first = run_steps(arguments, 2)
+    _, second = run_steps(arguments, 2)
+    run_steps(arguments, 8, global_batch_size=10)
+    (arguments["checkpoint_location"] / "manifests" / second.checkpoint_id).unlink()
+    with pytest.raises(DamagedCheckpointError, match=second.checkpoint_id):
+        skip_steps(arguments, first, range(6, 8))
