@@ -48,7 +48,8 @@ class MegatronCheckpoints:
         save = partial(self._save_model, training.save_checkpoint)
         with (
             override_attribute(checkpointing, "_load_base_checkpoint", load),
-            override_attribute(training, "save_checkpoint", save),
+            override_attribute(checkpointing, "save_checkpoint", save),
+            override_attribute(training, "save_checkpoint", save),  # It has imported that name.
             override_attribute(self, "is_intercepting", True),
         ):
             yield
