@@ -214,8 +214,10 @@ class ModelReader:
             return distributed_tensor.empty(
                 size, dtype=dtype, device_mesh=mesh, placements=placements
             )
-        device = spec["device_type"] if spec and torch.accelerator.is_available() else "cpu"
-        return torch.empty(size, dtype=dtype, device=getattr(template, "device", device))
+        device = getattr(template, "device", torch.device("cpu"))
+        if spec and spec["device_type"] != device.type and torch.accelerator.is_available():
+            device = torch.device(spec["device_type"])
+        return torch.empty(size, dtype=dtype, device=device)
 
     def _read_items(self, targets: dict[str, Any]) -> dict[str, Any]:
         """Fill the tensors in `targets`, and replace each None with the stored object."""

@@ -142,6 +142,8 @@ class SchedulerTracker:
 def create_tracker(value: Any, *, can_skip_steps: bool) -> SchedulerTracker | None:
     """Return a tracker if `value` is or wraps a scheduler whose `step` needs no argument."""
     optimizer = getattr(_unwrap_scheduler(value), "optimizer", None)
+    while optimizer is not None and not hasattr(optimizer, "_optimizer_step_pre_hooks"):
+        optimizer = getattr(optimizer, "optimizer", None)  # A wrapper cannot take step hooks.
     if isinstance(value, Optimizer) or not isinstance(optimizer, Optimizer):
         return None
     try:
