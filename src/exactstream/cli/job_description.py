@@ -1,9 +1,9 @@
 """The settings, progress and exclusions of a job's sources, as `status` prints them."""
 
-from contextlib import suppress
 from dataclasses import dataclass
 
 from exactstream.checkpoint.exclusions import read_exclusions
+from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.manifest import Manifest, read_manifest
 from exactstream.checkpoint.records import LogRecord
 from exactstream.errors import DamagedCheckpointError
@@ -54,8 +54,12 @@ def describe_job(store: Store, last_record: LogRecord) -> JobDescription:
     """Describe the latest checkpoint, and the exclusions with which the next run would start."""
     settings = None
     if last_record.latest:
-        with suppress(DamagedCheckpointError):  # A live run may have expired it meanwhile.
+        try:
             settings = _describe_settings(read_manifest(store, last_record.latest))
+        except DamagedCheckpointError:
+            current_record = read_last_record(store)  # A live run may have expired it meanwhile.
+            if current_record is None or current_record.latest == last_record.latest:
+                raise
     exclusions = {
         name: ExclusionDescription(
             excluded.paths,

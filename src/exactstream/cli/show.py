@@ -59,6 +59,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="decode and transform all rows between the surrounding checkpoints; needed with "
         "packing, and after the latest checkpoint",
     )
+    add("--run-number", type=parse_index, help="whose steps to show after the latest checkpoint")
     group = add_transform_arguments(parser)
     group.add_argument("--lists-as-numpy", action="store_true")
     group.add_argument("--filter", metavar="MODULE:FUNCTION")
@@ -143,7 +144,8 @@ def _show_steps(
 ) -> None:
     if arguments.checkpoint_location is None:
         raise ConfigurationError("--step needs --checkpoint-location")
-    replayer = StepReplayer(resources.enter_context(open_location(arguments))[0])
+    store = resources.enter_context(open_location(arguments))[0]
+    replayer = StepReplayer(store, arguments.run_number)
     steps = _replay_steps(arguments, replayer, locations, resources)
     if arguments.json:
         print_json(list(steps))
@@ -174,8 +176,15 @@ def _replay_steps(
             pool = create_pool(
                 bool(job.packing), frozenset(s.name for s in sources if s.has_filter)
             )
-            if job.packing and not arguments.transform:
-                names = indexes.keys() - dict(arguments.source_transform)
+            names = (
+                set() if arguments.transform else indexes.keys() - dict(arguments.source_transform)
+            )
+            if missing_names := names & {s.name for s in sources if s.has_transform and s.is_used}:
+                raise ConfigurationError(
+                    f"the transform differs from the job's: source {min(missing_names)!r} had one "
+                    "in these steps; pass --transform, or --source-transform in a mixture"
+                )
+            if job.packing:
                 check_token_sources(indexes[name] for name in names)
         yield from replayer.replay_steps(
             steps, indexes, reads_data=arguments.read_data, transform_pool=pool

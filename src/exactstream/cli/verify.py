@@ -22,6 +22,7 @@ from exactstream.cli.output import (
 )
 from exactstream.cli.token_arguments import add_token_options, create_token_options
 from exactstream.index import open_index
+from exactstream.index.reader import read_root
 from exactstream.order.state import DEFAULT_SOURCE_NAME
 from exactstream.storage import open_store
 from exactstream.testing.verification.expected_rows import DataFiles
@@ -53,7 +54,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         ("--allow-damaged", "INDEX_LOCATION", "expect only the rows that it kept of damaged files"),
         ("--transform", "MODULE:FUNCTION", "once for each transform that any run or source had"),
         ("--filter", "MODULE:FUNCTION", "once for each filter"),
-        ("--index", "INDEX_LOCATION", "gives the row counts of excluded files that are gone"),
+        ("--index", "INDEX_LOCATION", "gives its --columns, and the row counts of deleted files"),
     ]:
         add_list_option(parser, option, metavar, help_text)
     add("--checkpoint-location", metavar="LOCATION", help="also check its commit log and bad rows")
@@ -94,13 +95,15 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 def _describe_data(location: str, arguments: argparse.Namespace) -> DataFiles:
     options, row_limits, files = create_storage_options(arguments), {}, []
+    copied_columns = None
     for index_location in arguments.index + arguments.allow_damaged:
         with (
             open_index(index_location, storage_options=options) as index,
             closing(open_store(location, options)) as store,
         ):
             if not arguments.source or index.data_location == store.location:
-                files = index.list_files()
+                files, copy = index.list_files(), read_root(index.index_store).copy
+                copied_columns = copy.columns if copy else None
                 if index_location in arguments.allow_damaged:
                     row_limits = {file.path: file.row_count for file in files if file.damage}
     return DataFiles(
@@ -110,6 +113,7 @@ def _describe_data(location: str, arguments: argparse.Namespace) -> DataFiles:
         options,
         arguments.exclude,
         create_token_options(arguments),
+        copied_columns=copied_columns,
     ).add_indexed_files(files)
 
 

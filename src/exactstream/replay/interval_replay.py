@@ -1,7 +1,9 @@
 """Replays steps of one interval, and checks the result against the checkpoint that ends it."""
 
-from collections.abc import Mapping, Sequence
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import takewhile
 
 import numpy as np
 
@@ -11,10 +13,13 @@ from exactstream.index.exclusions import ExclusionRequest
 from exactstream.index.shuffled.tombstones import locate_file_rows
 from exactstream.index.tombstone_list import read_tombstones
 from exactstream.order.row_ranges import RowRanges
+from exactstream.order.state import DROPPED_STAGE, NONDETERMINISM_MESSAGE, BadRow, JobState
 from exactstream.order.steps import Step
 from exactstream.replay.items import ReplayedStep, StepItem, describe_step
 from exactstream.replay.jobs import DecodingJob, InexactQueue, Interval, RowIdJob, SingleRankJob
 from exactstream.transform.executor import TransformPool
+
+_PADDING_LOOKAHEAD_COUNT = 256  # Rows per queue.
 
 
 @dataclass
@@ -29,18 +34,63 @@ class IntervalReplay:
         except TransformError:
             return None  # The interval starts in a tail that has a bad row outside the list.
 
-    def replay_from_data(self, pool: TransformPool | None) -> list[ReplayedStep]:
+    def replay_from_data(
+        self, pool: TransformPool | None, bad_rows: Iterable[BadRow]
+    ) -> list[ReplayedStep]:
+        """`bad_rows` are those that the interval's checkpoints list."""
+        found, stop = None, self.interval.stop
         if erased := _find_unexcluded_tombstones(self.indexes):
-            found = self._replay_without_rows(erased, pool)
+            try:
+                found = self._replay_without_rows(erased, pool)
+                needs_erased_rows = found is None and self._starts_in_tail(erased)
+            except TransformError as error:
+                if not (needs_erased_rows := NONDETERMINISM_MESSAGE in str(error)):
+                    raise
+            if needs_erased_rows:
+                raise DataError(
+                    f"step {self.steps.start} cannot be replayed: the checkpoint at step "
+                    f"{self.interval.start.step} has counted the items of rows that a takedown "
+                    "has erased"
+                )
         else:
-            steps = self._replay_interval(DecodingJob(self.interval, self.indexes, pool))
-            found = None if steps is None else list(map(describe_step, steps))
+            job = self._create_decoding_job(self.indexes, pool)
+            steps = self._replay_interval(job)
+            if steps is not None and (
+                stop is None or self._has_same_omissions(job, stop, bad_rows)
+            ):
+                found = list(map(describe_step, steps))
         if found is None:
             raise ConfigurationError(
                 f"replaying step {self.steps.start} does not reproduce the next checkpoint: the "
-                "transform differs from the job's"
+                "filter or the transform differs from the job's"
             )
         return found
+
+    def _create_decoding_job(
+        self, indexes: Mapping[str, Index], pool: TransformPool | None
+    ) -> DecodingJob:
+        job = DecodingJob(self.interval, indexes, pool)
+        if not job.matches_samples((self.interval.stop or self.interval.start).samples):
+            raise ConfigurationError(
+                f"replaying step {self.steps.start} gives other results for the checkpoint's "
+                "sample rows: the filter or the transform differs from the job's"
+            )
+        return job
+
+    def _starts_in_tail(self, source_names: Collection[str]) -> bool:
+        sources = (s for s in self.interval.start.phase.sources if s.settings.name in source_names)
+        return any(source.is_in_tail or source.tail_counts for source in sources)
+
+    def _has_same_omissions(
+        self, job: SingleRankJob, stop: JobState, bad_rows: Iterable[BadRow]
+    ) -> bool:
+        """Compare the bad and the filtered rows, because the end of an epoch resets all cursors."""
+        found, listed = (
+            {(row.source, row.epoch, row.row_id) for row in rows if row.stage != DROPPED_STAGE}
+            for rows in (job.bad_rows, bad_rows)
+        )
+        counts = Counter(self.interval.start.filtered_row_counts) + Counter(job.filtered_row_counts)
+        return found == listed and counts == Counter(stop.filtered_row_counts)
 
     def _replay_without_rows(
         self, erased: Mapping[str, RowRanges], pool: TransformPool | None
@@ -56,17 +106,25 @@ class IntervalReplay:
             indexes[name] = indexes[name].exclude_rows(
                 request.extend_exclusions(indexes[name], recorded, ())
             )
-        job, found = DecodingJob(self.interval, indexes, pool), []
+        job, found = self._create_decoding_job(indexes, pool), []
         row_id_job, boundary = RowIdJob(self.interval, self.indexes, {}), job.sequencer.start
+        padded_items: list[StepItem] = []
+        delivered_rows: set[tuple[str, int]] = set()
         for step in job.iterate_steps(stop.step if stop else self.steps.stop):
             if not job.is_in_first_phase(step.boundary):
                 break
             boundary = step.boundary
+            described = describe_step(step)
+            for item, value in zip(described.items, step.items, strict=True):
+                delivered_rows.update((item.source, i) for i in item.packed_row_ids or ())
+                if item.packed_row_ids and value.padding_token_count:
+                    padded_items.append(item)
             if step.step in self.steps:
-                found.append(describe_step(step))
-                _mark_unknown_items(
-                    found[-1].items, row_id_job.find_inexact_queues(boundary, erased)
-                )
+                found.append(described)
+                queues = row_id_job.find_inexact_queues(boundary, erased)
+                _mark_unknown_items(described.items, queues)
+        queues = row_id_job.find_inexact_queues(boundary, erased, _PADDING_LOOKAHEAD_COUNT)
+        _mark_padded_items(padded_items, queues, delivered_rows)
         if not found:
             raise DataError(
                 f"step {self.steps.start} cannot be replayed: since the checkpoint at step "
@@ -74,7 +132,8 @@ class IntervalReplay:
                 "depends on rows that a takedown has erased"
             )
         if stop and (boundary.step, start.phase) == (stop.step, stop.phase):
-            inexact_queues = row_id_job.find_inexact_queues(boundary, erased)
+            inexact_queues = {(i.source, i.split_id) for i in padded_items if i.candidate_row_ids}
+            inexact_queues.update(row_id_job.find_inexact_queues(boundary, erased))
             sources = zip(
                 start.phase.sources, boundary.cursors.list_cursors(), stop.cursors, strict=True
             )
@@ -95,7 +154,12 @@ class IntervalReplay:
             boundary = step.boundary
             if step.step in self.steps:
                 found.append(step)
-        return found if stop is None or job.matches_state(boundary, stop) else None
+        if stop is None or job.matches_state(boundary, stop):
+            return found
+        for step in takewhile(lambda step: not step.global_item_count, job.iterate_all_steps()):
+            if job.matches_state(step.boundary, stop):
+                return found
+        return None
 
 
 def _find_unexcluded_tombstones(indexes: Mapping[str, Index]) -> dict[str, RowRanges]:
@@ -109,6 +173,30 @@ def _find_unexcluded_tombstones(indexes: Mapping[str, Index]) -> dict[str, RowRa
     return erased
 
 
+def _mark_padded_items(
+    items: Sequence[StepItem],
+    queues: Mapping[tuple[str, int], InexactQueue],
+    delivered_rows: set[tuple[str, int]],
+) -> None:
+    """An erased row that follows a sequence may have been in the place of its padding."""
+    for item in items:
+        queue = queues.get((item.source, item.split_id))
+        if not (queue and (row_ids := item.packed_row_ids or item.candidate_row_ids)):
+            continue
+        first, last = map(queue.row_ids.index, (row_ids[0], row_ids[-1]))
+        for row_id in queue.row_ids[last + 1 :]:
+            if (item.source, row_id) in delivered_rows:
+                break
+            last += 1
+        if last >= queue.erased_index:
+            _set_candidates(item, queue.row_ids[first : last + 1])
+
+
+def _set_candidates(item: StepItem, row_ids: list[int]) -> None:
+    item.candidate_row_ids, item.row_id = row_ids, row_ids[0]
+    item.packed_row_ids = item.first_token_offset = item.token_offsets = None
+
+
 def _mark_unknown_items(
     items: Sequence[StepItem], queues: Mapping[tuple[str, int], InexactQueue]
 ) -> None:
@@ -117,6 +205,4 @@ def _mark_unknown_items(
             row_ids = item.packed_row_ids or [item.row_id]
             first, last = map(queue.row_ids.index, (row_ids[0], row_ids[-1]))
             if last > queue.erased_index:
-                item.candidate_row_ids = queue.row_ids[min(first, queue.erased_index) : last + 1]
-                item.row_id = item.candidate_row_ids[0]
-                item.packed_row_ids = item.first_token_offset = item.token_offsets = None
+                _set_candidates(item, queue.row_ids[min(first, queue.erased_index) : last + 1])

@@ -3,19 +3,20 @@
 import time
 from abc import ABC, abstractmethod
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import pairwise
 from operator import call
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
-from exactstream.checkpoint.records import Skip
+from exactstream.checkpoint.records import CheckpointEntry, Skip
 from exactstream.errors import ConfigurationError
 from exactstream.index import Index
 from exactstream.options import PrefetchOptions
 from exactstream.order.buffers import RowResults, SkippedRows
-from exactstream.order.events import PlannerEvent, SequencerEvent
+from exactstream.order.events import PlannerEvent, ProbeRequest, SequencerEvent
 from exactstream.order.layout import LayoutCache
 from exactstream.order.layout_base import Layout
 from exactstream.order.planner import Planner
@@ -23,7 +24,8 @@ from exactstream.order.queues import CURSOR
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.shuffle import IntArray, compute_offsets
-from exactstream.order.state import BadRow, JobSettings, JobState, list_required_sources
+from exactstream.order.splits import count_positions
+from exactstream.order.state import BadRow, JobSettings, JobState, RowOutcome, list_required_sources
 from exactstream.order.steps import Step, StepBoundary
 from exactstream.order.transitions import PhaseTables
 from exactstream.pipeline.row_processor import RowProcessor
@@ -31,7 +33,9 @@ from exactstream.pipeline.scheduler import Scheduler
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.threads import map_requests
 from exactstream.transform.bad_rows import BadRowRecorder
+from exactstream.transform.digests import compute_value_digest
 from exactstream.transform.executor import TransformPool
+from exactstream.transform.probes import answer_probe, load_probe_rows
 
 _MAX_LISTED_ITEM_COUNT = 1 << 19  # Per call of `Sequencer.get_demands`.
 _LISTED_BAD_ROW = BadRow("", 0, 0, 0, "", "", "")  # A buffer needs a value, and replay no details.
@@ -44,9 +48,8 @@ class Interval(NamedTuple):
     start: JobState
     stop: JobState | None
     withheld_skips: tuple[Skip, ...]
-
-    def select_steps(self, steps: range) -> range:
-        return range(steps.start, min(steps.stop, self.stop.step)) if self.stop else steps
+    steps: range  # The requested ones that it has.
+    entries: Sequence[CheckpointEntry] = ()  # Those that list its bad rows.
 
 
 class InexactQueue(NamedTuple):
@@ -64,6 +67,8 @@ class SingleRankJob(ABC):
     def __init__(self, interval: Interval, indexes: Mapping[str, Index]) -> None:
         self._settings, self._start = interval.settings, interval.start
         self._indexes = indexes
+        self.bad_rows: list[BadRow] = []  # Those that the steps so far have passed.
+        self.filtered_row_counts: dict[str, int] = {}
         saved_sources = self._start.phase.settings_by_name
         for name in list_required_sources(self._settings, self._start):
             found = indexes[name].fingerprint if name in indexes else "no index"
@@ -75,19 +80,28 @@ class SingleRankJob(ABC):
         self._planner = Planner(self._settings, self._start, 1, lambda _, e: self._events.append(e))
 
     def iterate_steps(self, stop_step: int) -> Iterator[Step]:
-        sequencer, next_step = self.sequencer, self._start.step
-        while next_step < stop_step:
+        """Yield the steps that have items, until `stop_step` steps are consumed."""
+        for step in self.iterate_all_steps(stop_step):
+            if step.global_item_count:
+                yield step
+            if step.boundary.step >= stop_step:
+                return
+
+    def iterate_all_steps(self, prefetch_stop_step: int = 0) -> Iterator[Step]:
+        """Yield the remaining steps, including an empty one that only ends an epoch."""
+        sequencer = self.sequencer
+        while True:
             if sequencer.builder.steps:
                 step = sequencer.builder.steps.popleft()
-                next_step = step.boundary.step
-                if step.global_item_count:
-                    yield step
+                self.bad_rows += step.bad_rows
+                self.filtered_row_counts = step.boundary.filtered_row_counts
+                yield step
             elif self._events:
                 self._handle_event(self._events.popleft())
             elif sequencer.is_finished:
                 return
             else:
-                self._advance_rounds(stop_step - next_step)
+                self._advance_rounds(max(1, prefetch_stop_step - sequencer.builder.boundary.step))
 
     def is_in_first_phase(self, boundary: StepBoundary) -> bool:
         phase_index = self._planner.find_phase_index(boundary.slot, boundary.phase_index)
@@ -100,7 +114,8 @@ class SingleRankJob(ABC):
         # Checkpoints of format 1 have no token checksums.
         pairs = zip(boundary.cursors.list_cursors(), state.cursors, strict=True)
         tables = PhaseTables(state.phase, state.split_tables, state.token_ranges)
-        return self._planner.release_phases(phase_index) == tables and all(
+        found_tables = self._planner.get_phase(phase_index)
+        return _normalize_tables(found_tables) == _normalize_tables(tables) and all(
             (found.cursors, found.token_offsets) == (saved.cursors, saved.token_offsets)
             for found, saved in pairs
         )
@@ -129,6 +144,33 @@ class DecodingJob(SingleRankJob):
         recorder = BadRowRecorder(job, lambda _: None, False)
         self._processor = RowProcessor(self._scheduler, pool, job, start, indexes, recorder)
         self.sequencer = self._scheduler.sequencer
+
+    def matches_samples(self, samples: Mapping[str, list[RowOutcome]]) -> bool:
+        """Return whether the functions give a checkpoint's sample rows their stored outcomes."""
+        required_names = list_required_sources(self._settings, self._start)
+        for source in self._settings.sources:
+            classifier = self._processor.classifiers.get(source.name)
+            expected = {outcome.row_id: outcome for outcome in samples.get(source.name, ())}
+            if source.name not in required_names or not classifier:
+                continue
+            if not (source.has_transform or source.has_filter):
+                continue
+            index = self._indexes[source.name]
+            if not (row_ids := index.selection.filter_row_ids(np.array(list(expected), np.int64))):
+                continue
+            has_tokens = self._settings.packing is not None and source.has_transform
+            request = ProbeRequest(source.name, 0, row_ids, needs_digests=has_tokens)
+            rows = load_probe_rows(request, index, False)
+            report = answer_probe(request, rows, classifier, False, compute_value_digest)
+            for found in report.outcomes:
+                saved = expected[found.row_id]
+                if (
+                    bool(found.error_type) != bool(saved.error_type)
+                    or found.is_filtered != saved.is_filtered
+                    or (has_tokens and found.digest != saved.digest)
+                ):
+                    return False
+        return True
 
     def _handle_event(self, event: PlannerEvent) -> None:
         self._processor.handle_event(event)
@@ -165,16 +207,18 @@ class RowIdJob(SingleRankJob):
         self.sequencer = Sequencer(self._settings, self._start, 0, 1, self._send_event)
 
     def find_inexact_queues(
-        self, boundary: StepBoundary, erased: Mapping[str, RowRanges]
+        self, boundary: StepBoundary, erased: Mapping[str, RowRanges], lookahead_count: int = 0
     ) -> dict[tuple[str, int], InexactQueue]:
         """Return the queues that reach an `erased` row by `boundary`, by source name and split ID.
 
-        This job must be at its start, and `boundary` in the same phase.
+        This job must be at its start, and `boundary` in the same phase. Each queue is followed
+        for up to `lookahead_count` further rows.
         """
         sequencer, queues = self.sequencer, {}
         snapshot, stop_cursors = sequencer.start.cursors, boundary.cursors.list_cursors()
         stops = [np.add(c.cursors, np.sign(c.token_offsets)) for c in stop_cursors]
         demands = np.concatenate(stops)[snapshot.cells] - snapshot.values[:, CURSOR]
+        demands = np.minimum(demands + lookahead_count, self._count_remaining_rows())
         for name, _, queue_ids, counts, row_ids in self._list_demanded_rows(demands):
             is_erased = erased.get(name, RowRanges()).contains_rows(row_ids)
             if excluded := self._indexes[name].selection.excluded:
@@ -184,6 +228,11 @@ class RowIdJob(SingleRankJob):
                     queue = InexactQueue(row_ids[i:j].tolist(), int(is_erased[i:j].argmax()))
                     queues[name, snapshot.cells.item(queue_id) % sequencer.split_count] = queue
         return queues
+
+    def _count_remaining_rows(self) -> IntArray:
+        snapshot, tables = self.sequencer.start.cursors, self._start.split_tables
+        lengths = [count_positions(split) for table in tables for split in table]
+        return np.array(lengths, np.int64)[snapshot.cells] - snapshot.values[:, CURSOR]
 
     def _list_demanded_rows(
         self, demands: IntArray
@@ -215,6 +264,12 @@ class RowIdJob(SingleRankJob):
                 results = results._replace(skipped=SkippedRows(offsets))
             sequencer.buffer.add_rows(results)
         sequencer.advance_rounds(stop_slot)
+
+
+def _normalize_tables(tables: PhaseTables) -> PhaseTables:
+    """Release 0.1 gave an added source another `epoch_first_round`, which selects no row."""
+    sources = tuple(replace(source, epoch_first_round=0) for source in tables.phase.sources)
+    return tables._replace(phase=replace(tables.phase, sources=sources))
 
 
 def _locate_row_ids(index: Index, layout: Layout, positions: IntArray) -> IntArray:

@@ -9,17 +9,18 @@ from operator import attrgetter
 import msgspec
 
 from exactstream.checkpoint.bad_rows import iterate_segments
+from exactstream.checkpoint.branch_selection import BranchSelector
+from exactstream.checkpoint.exclusions import read_exclusions
 from exactstream.checkpoint.history import CheckpointHistory
 from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.records import CheckpointEntry, Skip
-from exactstream.checkpoint.skip_selection import select_skips
-from exactstream.checkpoint.skips import RunOrder, SkipStore, list_saved_skips, list_withheld_skips
+from exactstream.checkpoint.skips import RunOrder, SkipStore, list_saved_skips
 from exactstream.errors import CheckpointError, ConfigurationError
 from exactstream.index import Index
 from exactstream.order import step_rows
 from exactstream.order.resume import create_initial_state
-from exactstream.order.state import JobSettings, JobState
+from exactstream.order.state import JobSettings, JobState, get_job_epoch
 from exactstream.order.steps import Step
 from exactstream.replay.interval_replay import IntervalReplay
 from exactstream.replay.items import (
@@ -35,16 +36,23 @@ from exactstream.transform.executor import TransformPool
 
 
 class StepReplayer:
-    """Replays the history that leads to the latest checkpoint in `store`."""
+    """Replays the history that leads to the latest checkpoint in `store`.
 
-    def __init__(self, store: Store) -> None:
+    Later steps are those of the run `run_number`, or else of the last run that reached them.
+    """
+
+    def __init__(self, store: Store, run_number: int | None = None) -> None:
+        self._run_number = run_number
         self._store = store
         self._skip_store = SkipStore(store)
-        history = CheckpointHistory(read_records(store))
+        history = CheckpointHistory(records := read_records(store))
         self._lineage = history.list_lineage()
         self._retained = [e for e in self._lineage if e.checkpoint_id not in history.expired_ids]
         if not self._retained:
             raise CheckpointError(f"{store.location} has no saved checkpoint")
+        self._last_record = records[-1]
+        exclusions = read_exclusions(store, self._last_record).values()
+        self._compiled_lists = {h.checksum: h for entry in exclusions for h in entry.compiled_lists}
         self._get_interval = lru_cache(maxsize=1)(self._find_interval)
 
     def divide_steps(self, steps: range) -> Iterator[tuple[range, JobSettings]]:
@@ -53,9 +61,9 @@ class StepReplayer:
         `replay_steps` needs indexes with the columns and subsets of those settings.
         """
         while steps:
-            interval = self._get_interval(steps.start)
-            yield (part := interval.select_steps(steps)), interval.settings
-            steps = steps[len(part) :]
+            interval = self._get_interval(steps)
+            yield interval.steps, interval.settings
+            steps = steps[len(interval.steps) :]
 
     def replay_steps(
         self,
@@ -68,8 +76,8 @@ class StepReplayer:
         """Yield `steps`. Packing, and steps after the latest checkpoint, need `reads_data`."""
         skipped = [range(*bounds) for bounds in self._lineage[-1].skipped_steps]
         while steps:
-            interval = self._get_interval(steps.start)
-            builds = _select_builds(indexes, interval.start)
+            interval = self._get_interval(steps)
+            builds = self._select_builds(indexes, interval.start)
             skips = sorted(
                 (s for s in interval.withheld_skips if s.stop > steps.start),
                 key=attrgetter("start"),
@@ -80,10 +88,11 @@ class StepReplayer:
                 yield from self._read_omitted_steps(skips, omitted_steps, interval, builds)
                 steps = steps[len(omitted_steps) :]
                 continue
-            stop_step = min([steps.stop, *(skip.start for skip in skips)])
+            stop_step = min([interval.steps.stop, *(skip.start for skip in skips)])
             replay = IntervalReplay(interval, builds, range(steps.start, stop_step))
             if reads_data:
-                found = replay.replay_from_data(transform_pool)
+                bad_rows = iterate_segments(self._store, interval.entries)
+                found = replay.replay_from_data(transform_pool, bad_rows)
             else:
                 found = list(map(describe_step, self._replay_from_list(replay)))
             if not found:
@@ -99,32 +108,33 @@ class StepReplayer:
     ) -> Iterator[ReplayedStep]:
         """Yield `steps` with the rows that are withheld for them, sorted by split."""
         fragments = [pair for s in skips for pair in self._skip_store.iterate_fragments(s, indexes)]
+        names = {name for s in skips for name in self._skip_store.read_resolution(s).sources}
+        epoch = get_job_epoch(interval.settings, interval.start.phase)
         for step in steps:
             items: list[StepItem] = []
             for name, matrix in fragments:
                 matrix = matrix[matrix[:, step_rows.STEP] == step]
                 items += group_fragments(name, matrix, interval.settings.packing is not None)
-            if not items:
+            if not items and names - indexes.keys():
                 raise ConfigurationError(f"the skipped step {step} had no rows of these sources")
-            epoch = 0 if interval.settings.is_mixture else items[0].source_epoch
+            if items and not interval.settings.is_mixture:
+                epoch = items[0].source_epoch
             items.sort(key=attrgetter("split_id"))
             yield ReplayedStep(step, epoch, True, locate_items(items, indexes))
 
-    def _find_interval(self, step: int) -> Interval:
-        index = bisect_right(self._retained, step, key=lambda entry: entry.step)
-        entry = self._retained[min(index, len(self._retained) - 1)]
+    def _find_interval(self, steps: range) -> Interval:
+        """Return the interval that has the first of `steps`."""
+        index = bisect_right(self._retained, steps.start, key=lambda entry: entry.step)
+        if index == len(self._retained):
+            return self._find_unsaved_interval(steps)
+        entry = self._retained[index]
         following = read_manifest(self._store, entry)
         previous = read_manifest(self._store, self._retained[index - 1]) if index else None
         change = following.settings_changes[-1]
         if change.step > (previous.state.step if previous else 0):
-            raise CheckpointError(
-                f"step {step} cannot be replayed: the settings changed at step {change.step}, and "
-                "that checkpoint was deleted because of retained_checkpoint_count"
-            )
+            raise _create_expiry_error(steps.start, change.step)
         stop, exclusions = following.state, following.state.exclusions
         skips = list_saved_skips(entry, stop)
-        if step >= stop.step and self._skip_store.has_resolutions(entry):
-            skips = list_withheld_skips(select_skips(self._skip_store, entry, change.settings))
         if previous is None:
             start = create_initial_state(change.settings, stop.phase.order_version)
             start = msgspec.structs.replace(start, exclusions=exclusions)
@@ -132,10 +142,51 @@ class StepReplayer:
             run = RunOrder(previous.state.step, change.settings, exclusions, skips)
             saved_settings = previous.settings
             start = self._skip_store.resume_state(run, saved_settings, previous.state)
-        return Interval(change.settings, start, stop if step < stop.step else None, skips)
+        first_index = self._lineage.index(self._retained[index - 1]) + 1 if index else 0
+        entries = self._lineage[first_index : self._lineage.index(entry) + 1]
+        steps = range(steps.start, min(steps.stop, stop.step))
+        return Interval(change.settings, start, stop, skips, steps, entries)
+
+    def _find_unsaved_interval(self, steps: range) -> Interval:
+        """Use the order in which a rollback would skip the first of `steps`."""
+        entry, run_number = self._retained[-1], self._run_number
+        manifest = read_manifest(self._store, entry)
+        selector = BranchSelector(self._skip_store, self._last_record, entry, manifest)
+        candidates = selector.list_candidates(steps[:1])
+        while selector.list_candidates(steps[-1:]) != candidates:
+            steps = steps[: len(steps) // 2]
+        try:
+            branch = selector.select_branch(steps, run_number)
+        except ConfigurationError:
+            if len(steps) > 1:
+                return self._find_unsaved_interval(steps[: len(steps) // 2])
+            if run_number is not None or len(candidates) < 2:
+                raise
+            raise ConfigurationError(
+                f"runs {[run.record.number for run in candidates]} have different settings, and "
+                f"each may have been the last to deliver step {steps.start}; pass --run-number"
+            ) from None
+        definition = branch.define_skip(steps.start, steps.start + 1)
+        if (run := definition.runs[-1]) is not definition.runs[definition.first_run_index]:
+            raise _create_expiry_error(steps.start, run.step)
+        start = self._skip_store.resume_state(run, definition.saved_settings, definition.state)
+        stop_step = min([steps.stop, *(r.step for r in branch.runs if r.step > steps.start)])
+        steps = range(steps.start, stop_step)
+        return Interval(run.settings, start, None, run.withheld_skips, steps)
+
+    def _select_builds(self, indexes: Mapping[str, Index], state: JobState) -> dict[str, Index]:
+        """Return the builds that `state` names, where they exist, with its exclusions."""
+        sources, builds = state.phase.settings_by_name, {}
+        for name, index in indexes.items():
+            if excluded := state.exclusions.get(name):  # A compiled list may have moved since.
+                lists = (self._compiled_lists.get(h.checksum, h) for h in excluded.compiled_lists)
+                excluded = msgspec.structs.replace(excluded, compiled_lists=tuple(lists))
+            build = index.find_build(sources[name].fingerprint) if name in sources else None
+            builds[name] = (build or index).exclude_rows(excluded)
+        return builds
 
     def _replay_from_list(self, replay: IntervalReplay) -> list[Step]:
-        settings, start, stop, _ = replay.interval
+        settings, start, stop, *_ = replay.interval
         if settings.packing:
             reason = "checkpoints do not store the token counts of packed rows"
         elif any(source.has_filter for source in settings.sources):
@@ -163,12 +214,8 @@ class StepReplayer:
         return row_ids
 
 
-def _select_builds(indexes: Mapping[str, Index], state: JobState) -> dict[str, Index]:
-    """Return the builds that `state` names, where the locations have them, with its exclusions."""
-    fingerprints = {s.settings.name: s.settings.fingerprint for s in state.phase.sources}
-    return {
-        name: (index.find_build(fingerprints.get(name, index.fingerprint)) or index).exclude_rows(
-            state.exclusions.get(name)
-        )
-        for name, index in indexes.items()
-    }
+def _create_expiry_error(step: int, change_step: int) -> CheckpointError:
+    return CheckpointError(
+        f"step {step} cannot be replayed: the settings changed at step {change_step}, and that "
+        "checkpoint was deleted because of retained_checkpoint_count"
+    )

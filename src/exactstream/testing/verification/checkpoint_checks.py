@@ -4,11 +4,15 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass
+from functools import partial
+from itertools import compress
 
 from exactstream.checkpoint.history import CheckpointHistory
 from exactstream.checkpoint.log import read_records
-from exactstream.checkpoint.records import RollbackRecord
-from exactstream.storage import Location, StorageOptions, open_store
+from exactstream.checkpoint.records import CheckpointEntry, LogRecord, RollbackRecord
+from exactstream.checkpoint.retained import RetainedCheckpoints, find_manifest
+from exactstream.errors import DamagedCheckpointError
+from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.testing.events import (
     CheckpointFinished,
     CheckpointReference,
@@ -18,6 +22,7 @@ from exactstream.testing.events import (
 )
 from exactstream.testing.verification.report import Violation, ViolationKind, create_violations
 from exactstream.testing.verification.runs import LoggedRun
+from exactstream.threads import map_requests
 
 
 @dataclass(frozen=True)
@@ -27,12 +32,14 @@ class StoredCheckpoints:
     Attributes:
         checkpoints: Every checkpoint that was committed, including expired ones.
         latest: The one that a new run would resume.
-        rollbacks: Their numbers are in the same sequence as run numbers.
+        records: The commit log. Its numbers include the run numbers.
+        damaged_ids: The retained checkpoints whose manifests are missing or damaged.
     """
 
     checkpoints: list[CheckpointReference]
     latest: CheckpointReference | None
-    rollbacks: list[RollbackRecord]
+    records: list[LogRecord]
+    damaged_ids: list[str]
 
 
 def read_stored_checkpoints(
@@ -41,6 +48,13 @@ def read_stored_checkpoints(
     """Read the commit log at `location`."""
     with closing(open_store(location, options)) as store:
         records = read_records(store)
+        entries = RetainedCheckpoints(records).retained
+        is_damaged = map_requests(
+            partial(_is_damaged, store),
+            list(entries.values()),
+            is_concurrent=store.has_high_latency,
+        )
+        damaged_ids = list(compress(entries, is_damaged))
     latest = records[-1].latest if records else None
     return StoredCheckpoints(
         [
@@ -48,15 +62,24 @@ def read_stored_checkpoints(
             for e in CheckpointHistory(records).entries.values()
         ],
         create_checkpoint_reference(latest.to_checkpoint()) if latest else None,
-        [record for record in records if isinstance(record, RollbackRecord)],
+        records,
+        damaged_ids,
     )
+
+
+def _is_damaged(store: Store, entry: CheckpointEntry) -> bool:
+    try:
+        find_manifest(store, entry)
+    except DamagedCheckpointError:
+        return True
+    return False
 
 
 def check_checkpoints(
     runs: Sequence[LoggedRun], stored: StoredCheckpoints | None
 ) -> Iterator[Violation]:
     """Check the runs that wrote to the checkpoint location, in start order."""
-    runs = [run for run in runs if run.number]
+    runs = [run for run in runs if run.number and not run.is_inherited]
     committed_steps = {run.number: set(run.acknowledged_checkpoints) for run in runs}
     references = [run.resumed_checkpoint for run in runs if run.resumed_checkpoint]
     for reference in references + (stored.checkpoints if stored else []):
@@ -65,6 +88,8 @@ def check_checkpoints(
         yield from _check_reports(run, committed_steps[run.number])
     yield from _check_resumes(runs, stored)
     if stored is not None:
+        description = "retained checkpoints whose manifests are missing or damaged"
+        yield from create_violations(ViolationKind.LOST_CHECKPOINT, description, stored.damaged_ids)
         stored_ids = {checkpoint.checkpoint_id for checkpoint in stored.checkpoints}
         saved_ids = [i for run in runs for i in run.acknowledged_checkpoints.values()]
         yield from create_violations(
@@ -100,7 +125,7 @@ def _check_reports(run: LoggedRun, committed_steps: set[int]) -> Iterator[Violat
 def _check_resumes(
     runs: Sequence[LoggedRun], stored: StoredCheckpoints | None
 ) -> Iterator[Violation]:
-    records = stored.rollbacks if stored else []
+    records = [r for r in stored.records if isinstance(r, RollbackRecord)] if stored else []
     rollbacks = {record.number: record.latest.checkpoint_id for record in records if record.latest}
     resumes = [(f"{run} resumed", float(run.number), run.resumed_checkpoint) for run in runs]
     if stored is not None:

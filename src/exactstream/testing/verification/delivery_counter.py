@@ -29,7 +29,9 @@ class DeliveryCounter:
         """Call `add_entries` for all runs, then `set_variants`, then the other methods."""
         self.expected = expected = variants[-1]  # Of each row, as in the run that delivered it.
         if len(variants) > 1:
-            self.expected = ExpectedRows(*expected[:2], *(column.copy() for column in expected[2:]))
+            codes, digests = expected.stage_codes.copy(), expected.digests.copy()
+            unit_counts = expected.unit_counts.astype(np.uint32)  # Another variant may be packed.
+            self.expected = ExpectedRows(*expected[:2], codes, digests, unit_counts)
         self.summary = EpochSummary(source_name, epoch, False, 0, 0)
         self._is_required = self._is_constant = np.empty(0, bool)
         self._forbidden_row_ids: list[Column] = [np.empty(0, np.int64)]
@@ -39,6 +41,8 @@ class DeliveryCounter:
         self._altered_row_ids: list[Column] = [np.empty(0, np.int64)]
         self._row_parts: list[Column] = []  # Row IDs, token offsets, token counts and digests.
         self._has_token_digests = True
+        self._skipped_units: dict[int, Column] = {}  # By row ID, the offsets of its skipped units.
+        self._divided_row_ids: list[int] = []  # They have a part whose digest is unknown.
 
     def __str__(self) -> str:
         return f"source {self.summary.source!r}, epoch {self.summary.epoch}"
@@ -48,7 +52,12 @@ class DeliveryCounter:
         self.last_step = max(self.last_step, int(steps[-1]))
 
     def add_entries(
-        self, log_slice: LogSlice, selection: Column | slice, expected: ExpectedRows
+        self,
+        log_slice: LogSlice,
+        selection: Column | slice,
+        expected: ExpectedRows,
+        *,
+        is_skipped: bool,
     ) -> int:
         """Count the selected entries of `log_slice`, and return how many start a row."""
         entries, settings = log_slice.log.entries, log_slice.run.settings
@@ -68,19 +77,34 @@ class DeliveryCounter:
         # The expected digests of a random transform are those of epoch 0.
         is_reseeded = settings.transform_takes_context and self.summary.epoch > 0
         has_digests = len(entries.digests) > 0 and not is_reseeded
+        offsets, counts = map(select_entries, (entries.token_offsets, entries.token_counts))
         if settings.sequence_length is None:
-            np.add.at(self._unit_counts, row_ids, np.uint32(1))
-            if has_digests:
-                self._altered_row_ids.append(row_ids[self.expected.digests[row_ids] != digests])
-            return len(row_ids)
-        offsets, counts = (
-            select_entries(entries.token_offsets),
-            select_entries(entries.token_counts),
-        )
+            counts += 1
+        if is_skipped:
+            parts = self._remove_skipped_units(np.stack([row_ids, offsets, counts, digests]))
+            row_ids, offsets, counts, digests = parts
         np.add.at(self._unit_counts, row_ids, counts.astype(np.uint32))
-        self._row_parts.append(np.stack([row_ids, offsets, counts, digests]))
-        self._has_token_digests &= has_digests
+        if settings.sequence_length is not None:
+            self._row_parts.append(np.stack([row_ids, offsets, counts, digests]))
+            self._has_token_digests &= has_digests
+        elif has_digests:
+            self._altered_row_ids.append(row_ids[self.expected.digests[row_ids] != digests])
         return int(np.count_nonzero(offsets == 0))
+
+    def _remove_skipped_units(self, parts: Column) -> Column:
+        """Skipped steps of different orders can share units, which are withheld only once."""
+        remaining = []
+        for row_id, offset, count, digest in parts.T.tolist():
+            units = np.arange(offset, offset + count)
+            earlier_units = self._skipped_units.get(row_id, units[:0])
+            self._skipped_units[row_id] = np.union1d(earlier_units, units)
+            if len(units := np.setdiff1d(units, earlier_units)) == count:
+                remaining.append((row_id, offset, count, digest))
+            elif len(units):
+                self._divided_row_ids.append(row_id)
+                pieces = np.split(units, np.flatnonzero(np.diff(units) > 1) + 1)
+                remaining += [(row_id, piece[0], len(piece), 0) for piece in pieces]
+        return np.array(remaining, np.int64).reshape(-1, 4).T
 
     def set_variants(self, variants: Sequence[ExpectedRows], epoch_count: float | None) -> None:
         """Take the rows as the runs of this epoch had them. Any of those may have passed a row."""
@@ -103,11 +127,14 @@ class DeliveryCounter:
             count = max(1, round(epoch_count * row_count)) - summary.epoch * row_count
             summary.partial_row_count = count if count >= 0 and epoch_count % 1 else None
 
-    def find_missing_rows(self, dropped_row_ids: Sequence[int] = ()) -> Column:
+    def find_missing_rows(
+        self, dropped_row_ids: Sequence[int] = (), *, has_foreign_ids: bool = False
+    ) -> Column:
         """Return the rows that lack at least one unit.
 
         Only the order determines the rows of a partial epoch. There, the result has the partly
         delivered and the dropped rows, and as many others as the counts prove to be missing.
+        With `has_foreign_ids`, a dropped row ID may belong to another source or epoch.
         """
         is_started, summary = self._unit_counts > 0, self.summary
         is_short = is_started & self._is_constant & (self._unit_counts < self.expected.unit_counts)
@@ -119,6 +146,9 @@ class DeliveryCounter:
                 0, summary.partial_row_count - other_count - len(dropped)
             )
             missing_count = max(0, summary.min_bad_row_count - summary.bad_row_count)
+            if has_foreign_ids:
+                min_count = summary.partial_row_count - other_count - summary.bad_row_count
+                dropped = dropped[: max(0, min_count)]
             absent = np.concatenate([dropped, np.setdiff1d(absent, dropped)[:missing_count]])
         return np.union1d(absent, np.flatnonzero(is_short))
 
@@ -172,6 +202,7 @@ class DeliveryCounter:
             sums = np.zeros(len(self._unit_counts), np.uint32)
             np.add.at(sums, row_ids, digests.astype(np.uint32))
             is_whole = self._unit_counts == self.expected.unit_counts
+            is_whole[self._divided_row_ids] = False
             altered = np.union1d(
                 altered, np.flatnonzero(is_whole & (sums != self.expected.digests))
             )

@@ -44,6 +44,7 @@ class DataFiles:
         row_limits: The rows to read of each damaged file.
         indexed_row_counts: By path, if known. Files of `excluded_paths` are then not read.
         subset_parts: By path, the `IndexedFile.subset_parts` that an earlier build passed on.
+        copied_columns: Those of the index's shuffled copy, which a run without `columns` receives.
     """
 
     location: Location
@@ -55,6 +56,7 @@ class DataFiles:
     indexed_row_counts: Mapping[str, int] = field(default_factory=dict, compare=False)
     subset_parts: Mapping[str, SubsetParts] = field(default_factory=dict, compare=False)
     excluded_paths: Collection[str] = ()
+    copied_columns: tuple[str, ...] | None = field(default=None, compare=False)
 
     def add_indexed_files(self, files: Collection[IndexedFile]) -> "DataFiles":
         """Return this description with the facts that only the index has."""
@@ -135,7 +137,8 @@ def _read_expected_columns(
     with closing(open_store(data.location, data.storage_options)) as store:
         has_token_rows = find_named_format(store, file.name, data.token_files) in TOKEN_FORMATS
         builder = _ExpectedRowBuilder(source, settings, has_token_rows)
-        rows = iterate_file_rows(store, file, source.columns, data.token_files)
+        columns = source.columns or data.copied_columns
+        rows = iterate_file_rows(store, file, columns, data.token_files)
         for row_id, row in enumerate(islice(rows, data.row_limits.get(file.name)), first_row_id):
             results.extend(builder.build_row(row, row_id))
     stage_codes, digests, unit_counts = np.frombuffer(results, np.uint32).reshape(-1, 3).T

@@ -83,20 +83,24 @@ def _add_skipped_steps(lineage: Lineage, steps: range, all_runs: Sequence[Logged
     # No run has logged the steps from `last_step` on, so that one represents them all.
     last_step = min(steps[-1], max(steps.start, *(run.stop_step for run in all_runs)))
     for step in range(steps.start, last_step + 1):
-        origin = lineage.last_run.find_skip_origin(step)
-        changes = origin.select_settings_changes(step)
-        is_moved = changes != lineage.last_run.select_settings_changes(step)
-        if not is_moved and step >= lineage.spans[-1].steps.stop:
-            continue
-        for run in all_runs:
-            is_logged = step < run.stop_step and step in run.steps
-            if is_logged and run.select_settings_changes(step) == changes:
-                spans = lineage.moved_spans if is_moved else lineage.skipped_spans
-                spans.append(StepSpan(run, range(step, step + 1)))
-                break
-        else:
-            unlogged_steps = range(step, steps.stop if step == last_step else step + 1)
-            lineage.unlogged_skipped_unit_count += _count_units(StepSpan(origin, unlogged_steps))
+        unlogged_steps = range(step, steps.stop if step == last_step else step + 1)
+        for origin in lineage.last_run.list_skip_origins(step):
+            _add_skipped_step(lineage, StepSpan(origin, unlogged_steps), all_runs)
+
+
+def _add_skipped_step(lineage: Lineage, origin: StepSpan, all_runs: Sequence[LoggedRun]) -> None:
+    step = origin.steps.start
+    changes = origin.run.select_settings_changes(step)
+    is_moved = changes != lineage.last_run.select_settings_changes(step)
+    if not is_moved and step >= lineage.spans[-1].steps.stop:
+        return
+    for run in all_runs:
+        is_logged = step < run.stop_step and step in run.steps
+        if is_logged and run.select_settings_changes(step) == changes:
+            spans = lineage.moved_spans if is_moved else lineage.skipped_spans
+            spans.append(StepSpan(run, range(step, step + 1)))
+            return
+    lineage.unlogged_skipped_unit_count += _count_units(origin)
 
 
 def _count_units(span: StepSpan) -> int:

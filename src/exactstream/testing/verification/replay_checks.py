@@ -50,7 +50,8 @@ def compare_split_sequences(first: Lineage, second: Lineage) -> list[int] | None
     Returns None if the sequences need not agree: mixing, skipping and `drop_last` change them,
     as do other `item_settings`.
     """
-    if len({span.run.item_settings for span in (*first.spans, *second.spans)}) > 1:
+    runs = [span.run for span in (*first.spans, *second.spans)]
+    if len({(run.item_settings, run.fractional_epoch_count) for run in runs}) > 1:
         return None
     for lineage in (first, second):
         settings = [span.run.settings for span in lineage.spans]

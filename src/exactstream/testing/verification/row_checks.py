@@ -113,6 +113,7 @@ class _LineageChecker:
                     log_slice,
                     selection,
                     self._expected_rows.get_rows(span.run, counter.summary.source),
+                    is_skipped=is_skipped,
                 )
                 if is_skipped:
                     counter.summary.skipped_row_count += row_count
@@ -177,8 +178,13 @@ class _LineageChecker:
         return counter
 
     def _check_gaps(self, finished_counters: list[DeliveryCounter]) -> Iterator[Violation]:
-        dropped = [row_id for report in self._drop_reports for row_id in report.row_ids]
-        missing = {counter: counter.find_missing_rows(dropped) for counter in finished_counters}
+        missing = {}
+        for counter in finished_counters:
+            reports = (r for r in self._drop_reports if self._can_have_dropped(r, counter))
+            missing[counter] = counter.find_missing_rows(
+                [i for r in reports for i in r.row_ids],
+                has_foreign_ids=self._lineage.last_run.settings.is_mixture,
+            )
         excess_counts = {
             report.epoch: excess_count
             for report in self._drop_reports
@@ -197,11 +203,17 @@ class _LineageChecker:
         for counter, row_ids in missing.items():
             if unit_count <= skipped_count:
                 counter.summary.skipped_row_count += len(row_ids)
+                # The other skipped rows may be in a partial epoch, in place of bad ones.
+                bad_row_count = counter.summary.min_bad_row_count - (skipped_count - unit_count)
+                counter.summary.min_bad_row_count = max(0, bad_row_count)
             else:
                 counter.summary.missing_row_count = len(row_ids)
                 yield from create_violations(
                     ViolationKind.GAP, f"{counter}: rows not delivered", row_ids
                 )
+
+    def _can_have_dropped(self, report: _DropReport, counter: DeliveryCounter) -> bool:
+        return self._lineage.last_run.settings.is_mixture or counter.summary.epoch == report.epoch
 
     def _remove_dropped_rows(
         self, report: _DropReport, missing: dict[DeliveryCounter, Column]
@@ -209,7 +221,7 @@ class _LineageChecker:
         """Return how many units the removed rows lacked."""
         unit_count = 0
         for counter, row_ids in missing.items():
-            if self._lineage.last_run.settings.is_mixture or counter.summary.epoch == report.epoch:
+            if self._can_have_dropped(report, counter):
                 is_dropped = np.isin(row_ids, report.row_ids)
                 unit_count += counter.count_missing_units(row_ids[is_dropped])
                 counter.summary.dropped_row_count += int(is_dropped.sum())

@@ -54,11 +54,17 @@ class RowVariants:
         self._function_names = {None, *function_names}
         self._process_count = process_count
         # The loader requires equal results from all runs with one transform_version.
-        last_settings = {run.settings.transform_version: run.settings for run in runs}
+        last_settings = {_get_result_key(run.settings): run.settings for run in runs}
+        self._list_locations = {  # A compiled list may have moved.
+            source.list_checksum: source.list_location
+            for run in runs
+            for source in run.settings.sources
+            if source.list_checksum and source.list_location
+        }
         self._read_rows_once, select_rows = cache(self._read_rows), cache(self._select_rows)
         self._rows = {
             (run, source.name): select_rows(
-                _describe_functions(last_settings[run.settings.transform_version], source),
+                _describe_functions(last_settings[_get_result_key(run.settings)], source),
                 source.subset,
                 _merge_exclusions(run, source.name, data),
             )
@@ -102,7 +108,8 @@ class RowVariants:
         paths = data.convert_paths(exclusions.paths)
         codes[np.repeat([path in paths for path in rows.paths], np.diff(offsets))] = EXCLUDED_ROW
         codes[np.isin(row_ids, list(exclusions.row_ids))] = EXCLUDED_ROW
-        for location, checksum in exclusions.compiled_lists:
+        for logged_location, checksum in exclusions.compiled_lists:
+            location = self._list_locations.get(checksum or "", logged_location)
             with closing(open_store(location, data.storage_options)) as store:
                 codes[find_listed_rows(store, checksum, row_ids)] = EXCLUDED_ROW
         counts = np.diff(offsets).tolist()
@@ -141,6 +148,12 @@ def _add_excluded_paths(
     paths = {path for run in runs for path in _merge_exclusions(run, name, data).paths}
     files = data[name]
     return replace(files, excluded_paths=files.convert_paths(paths)) if paths else files
+
+
+def _get_result_key(settings: LoggedSettings) -> object:
+    """A run that saved no checkpoint does not fix the job's seed or packing."""
+    is_packed = settings.sequence_length is not None
+    return settings.transform_version, settings.seed, is_packed, settings.separator_token_id
 
 
 def _describe_functions(settings: LoggedSettings, source: LoggedSource) -> LoggedSettings:

@@ -1,17 +1,20 @@
-"""Groups worker logs into runs, and links each run to the run whose checkpoint it resumed."""
+"""The logs of one run, linked to the run whose checkpoint it resumed."""
 
 import sys
-from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
-from exactstream.checkpoint.records import RollbackRecord
-from exactstream.errors import DataError
-from exactstream.testing.events import CheckpointFinished, DataEnded, LoggedSource, RunJoined
+from exactstream.testing.events import (
+    CheckpointFinished,
+    CheckpointRequested,
+    DataEnded,
+    LoggedSource,
+    RunJoined,
+)
 from exactstream.testing.verification.log_reader import Column, WorkerLog
 
 _Changes = tuple[tuple[int, object], ...]
@@ -41,6 +44,7 @@ class LoggedRun:
         complete_step_count: How many of them, from the first, every rank received.
         stop_step: The step after the last complete one.
         parent: The run that saved the resumed checkpoint, if its logs are present.
+        is_inherited: Whether the run belongs to the job from which this one was forked.
         exclusions: By source name, those of this run and of every earlier one, even if rolled back.
         settings_changes: Each step of this run's lineage at which a setting that affects the order
             changed, with the new settings. Runs with equal changes must deliver equal steps.
@@ -49,9 +53,13 @@ class LoggedRun:
     def __init__(
         self,
         logs: dict[int, WorkerLog],
-        runs_by_number: dict[int, "LoggedRun"],
-        rollbacks: Sequence[RollbackRecord] = (),
+        parent: "LoggedRun | None",
+        previous: "LoggedRun | None",
+        earlier_runs: Sequence["LoggedRun"],
+        skip_origins: Sequence[tuple[range, "LoggedRun | None"]],
     ) -> None:
+        """`skip_origins` has the skips of the run's start record, if the commit log is known."""
+        self.is_inherited = False
         self.logs = logs
         self.longest_log = max(logs.values(), key=lambda log: len(log.batches.step))
         join = self.longest_log.get_events(RunJoined)[0]
@@ -60,30 +68,25 @@ class LoggedRun:
         self.resumed_checkpoint = resumed = join.resumed_checkpoint
         self.start_step = resumed.step if resumed else 0
         self.skipped_steps = [range(*bounds) for bounds in resumed.skipped_steps] if resumed else []
-        self.parent: LoggedRun | None = runs_by_number.get(resumed.run_number) if resumed else None
+        self.parent = parent
+        # The step at which this run's lineage leaves each of its runs.
+        self._exit_steps: dict[LoggedRun, int] = {self: sys.maxsize}
+        if parent:
+            self._exit_steps |= {**parent._exit_steps, parent: self.start_step}
         self.steps = self.longest_log.batches.step.astype(np.int64)
         self.missing_ranks = sorted(set(range(self.world_size)) - set(logs))
         batch_count = min(len(log.batches.step) for log in logs.values())
         self.complete_step_count = 0 if self.missing_ranks else batch_count
         complete_steps = self.steps[: self.complete_step_count]
         self.stop_step = int(complete_steps.max(initial=self.start_step - 1)) + 1
-        earlier = [run for number, run in runs_by_number.items() if number]
-        previous = earlier[-1] if earlier and self.number else self.parent
         self.exclusions: dict[str, LoggedExclusions] = dict(previous.exclusions) if previous else {}
         for source in self.settings.sources:
             if any(
                 union := self.exclusions.get(source.name, LoggedExclusions()).add_source(source)
             ):
                 self.exclusions[source.name] = union
-        # A rollback to a checkpoint of an abandoned run makes that run the most recent one again.
-        heads = {run.number: run for run in earlier}  # By the number of the log record.
-        for record in rollbacks:
-            if (target := record.latest) and record.number < (self.number or sys.maxsize):
-                saving_run = runs_by_number.get(target.run_number)
-                head = heads.get(max((n for n in heads if n < record.number), default=0))
-                if saving_run and head and not head._has_checkpoint(saving_run, target.step):
-                    heads[record.number] = saving_run
-        self._earlier_runs = [heads[number] for number in sorted(heads)]
+        self._epoch_counts = {source.name: source.epoch_count for source in self.settings.sources}
+        self._earlier_runs, self._skip_origins = earlier_runs, skip_origins
         self.settings_changes: _Changes = self._add_moved_skips(self._list_settings_changes())
 
     def __str__(self) -> str:
@@ -115,32 +118,53 @@ class LoggedRun:
             frozenset(self.exclusions.items()),
         )
 
+    @property
+    def fixed_settings(self) -> object:
+        """The settings that only a run without a checkpoint can change."""
+        return self.settings.seed, self.split_count, self.settings.separator_token_id
+
+    @property
+    def fractional_epoch_count(self) -> float:
+        """That of the first source, or 0. A partial epoch has another order than a whole one."""
+        epoch_count = self.settings.sources[0].epoch_count or 0
+        return epoch_count if epoch_count % 1 else 0
+
     def select_settings_changes(self, step: int) -> _Changes:
         return tuple(change for change in self.settings_changes if change[0] <= step)
 
-    def find_skip_origin(self, step: int) -> "LoggedRun":
-        """Return the run in whose order a step that this run skips had its rows.
+    def has_requested_checkpoint(self, step: int) -> bool:
+        return any(e.step == step for e in self.longest_log.get_events(CheckpointRequested))
 
-        That is the last run before the rollback that descends from the resumed checkpoint.
-        """
+    def find_common_step(self, other: "LoggedRun") -> int:
+        """Return the step up to which both runs have the same lineage."""
+        own, others = self._exit_steps, other._exit_steps
+        return next((min(own[run], others[run]) for run in own if run in others), -1)
+
+    def list_skip_origins(self, step: int) -> list["LoggedRun"]:
+        """Return the runs in whose orders a step that this run skips had the rows to withhold."""
+        runs = [run for steps, run in self._skip_origins if step in steps]
+        if not runs and step < self.start_step and self.parent and self.parent._is_skipped(step):
+            return self.parent.list_skip_origins(step)
+        origins = []
+        for run in runs or [None]:
+            origin = run or self._infer_skip_origin(step)
+            while origin.start_step > step and origin.parent:
+                origin = origin.parent
+            is_inherited = origin is not self and origin._is_skipped(step)
+            origins += origin.list_skip_origins(step) if is_inherited else [origin]
+        return list({run.select_settings_changes(step): run for run in origins}.values())
+
+    def _infer_skip_origin(self, step: int) -> "LoggedRun":
+        """Without the rollback's record, assume that it preceded the first skipping run."""
         relatives = [r for r in self._earlier_runs if r is self.parent or r._descends_from(self)]
         siblings = [run for run in relatives if run.start_step == self.start_step]
-        skipping = [run for run in (*siblings, self.parent) if run and run._is_skipped(step)]
-        origin = (skipping or relatives or [self.parent or self])[-1]
-        while origin.start_step > step and origin.parent:
-            origin = origin.parent
-        is_inherited = origin is not self and origin._is_skipped(step)
-        return origin.find_skip_origin(step) if is_inherited else origin
+        if skipping := [run for run in (*siblings, self.parent) if run and run._is_skipped(step)]:
+            return skipping[-1]
+        steps = next(steps for steps in self.skipped_steps if step in steps)
+        return select_skip_origin(relatives or [self.parent or self], steps)
 
     def _is_skipped(self, step: int) -> bool:
         return any(step in steps for steps in self.skipped_steps)
-
-    def _has_checkpoint(self, saving_run: "LoggedRun", step: int) -> bool:
-        """Return whether this run's lineage has the checkpoint of `saving_run` at `step`."""
-        run, stop_step = self, sys.maxsize
-        while run is not saving_run and run.parent:
-            run, stop_step = run.parent, run.start_step
-        return run is saving_run and step <= stop_step
 
     def _descends_from(self, other: "LoggedRun") -> bool:
         """Return whether this run's lineage has the checkpoint that `other` resumed."""
@@ -151,11 +175,14 @@ class LoggedRun:
     def _add_moved_skips(self, changes: _Changes) -> _Changes:
         """Pending skips affect the order if their rows come from another order."""
         parent, skipped = self.parent, self.skipped_steps
-        if parent and (parent.settings_changes, parent.skipped_steps) == (changes, skipped):
+        key = (changes, skipped, self._epoch_counts)
+        if parent and (parent.settings_changes, parent.skipped_steps, parent._epoch_counts) == key:
             return changes
         pending = tuple(steps for steps in skipped if steps.stop > self.start_step)
-        origins = tuple(self.find_skip_origin(steps[i]) for steps in pending for i in (0, -1))
-        if all(origin.settings_changes == changes for origin in origins):
+        ranges = (*pending, *(s for s, _ in self._skip_origins if s.stop > self.start_step))
+        bounds = sorted({s[i] for s in ranges for i in (0, -1) if self._is_skipped(s[i])})
+        origins = tuple(origin for step in bounds for origin in self.list_skip_origins(step))
+        if all((r.settings_changes, r._epoch_counts) == (changes, key[2]) for r in origins):
             return changes
         return (*changes, (self.start_step, (pending, origins)))
 
@@ -164,9 +191,7 @@ class LoggedRun:
         order_settings = (
             (settings.global_batch_size, settings.seed, self.split_count, settings.drop_last),
             (settings.sequence_length, settings.separator_token_id),
-            frozenset(settings.sources)
-            if settings.is_mixture
-            else (settings.sources[0].epoch_count or 0) % 1,
+            frozenset(settings.sources) if settings.is_mixture else self.fractional_epoch_count,
             (settings.batch_size_changes, self.item_settings),
         )
         changes = self.parent.settings_changes if self.parent else ()
@@ -213,23 +238,8 @@ def iterate_slices(run: LoggedRun, steps: range) -> Iterator[LogSlice]:
             yield LogSlice(run, log, start, stop)
 
 
-def group_runs(
-    logs: Iterable[WorkerLog], rollbacks: Sequence[RollbackRecord] = ()
-) -> list[LoggedRun]:
-    """Return the runs in start order. A process that never joined a run belongs to none."""
-    groups: defaultdict[tuple[int, str], dict[int, WorkerLog]] = defaultdict(dict)
-    for log in logs:
-        for join in log.get_events(RunJoined)[:1]:
-            group = groups[join.run_number, "" if join.run_number else str(join.run_id)]
-            if group.setdefault(join.rank, log) is not log:
-                raise DataError(
-                    f"{log.path} and {group[join.rank].path} are both rank {join.rank} of run "
-                    f"{join.run_number}; a log directory must hold the logs of one job"
-                )
-    runs: list[LoggedRun] = []
-    runs_by_number: dict[int, LoggedRun] = {}
-    # A run without a number may resume any checkpoint, so it is linked last.
-    for key in sorted(groups, key=lambda key: (key[0] == 0, key)):
-        runs.append(run := LoggedRun(groups[key], runs_by_number, rollbacks))
-        runs_by_number[run.number] = run
-    return sorted(runs, key=lambda run: run.number)
+def select_skip_origin(runs: Sequence[LoggedRun], steps: range) -> LoggedRun:
+    """Return the last of `runs` that reached `steps`, or else the last that received any step."""
+    active_runs = [run for run in runs if len(run.steps)]
+    reaching_runs = [run for run in active_runs if run.steps[-1] >= steps.start]
+    return (reaching_runs or active_runs or runs)[-1]

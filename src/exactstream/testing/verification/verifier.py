@@ -32,7 +32,8 @@ from exactstream.testing.verification.report import (
 )
 from exactstream.testing.verification.row_checks import check_lineage
 from exactstream.testing.verification.row_variants import RowVariants, read_indexed_files
-from exactstream.testing.verification.runs import LoggedRun, group_runs
+from exactstream.testing.verification.run_history import group_runs
+from exactstream.testing.verification.runs import LoggedRun
 from exactstream.testing.verification.step_checks import check_run
 from exactstream.testing.verification.timing import compute_timing
 
@@ -78,7 +79,7 @@ def verify_logs(
     logs, stored = read_logs(log_directories, options.process_count), None
     if options.checkpoint_location is not None:
         stored = read_stored_checkpoints(options.checkpoint_location, options.storage_options)
-    runs = group_runs(logs, stored.rollbacks if stored else ())
+    runs = group_runs(logs, stored.records if stored else ())
     report = VerificationReport(runs=[summarize_run(run) for run in runs])
     if runs:
         _Verifier(runs, _read_sources(runs, data, options), stored, options, report).run_checks()
@@ -193,7 +194,8 @@ class _Verifier:
             if run.stop_step > covered_steps.get(settings_changes, run.start_step):
                 lineage = build_lineage(run, run.stop_step, self.runs)
                 self.report.violations += check_lineage(lineage, self.expected_rows)[0]
-                self._compare_splits(lineage, last_lineage, f"{run} and the last run")
+                if run.fixed_settings == last_lineage.last_run.fixed_settings:
+                    self._compare_splits(lineage, last_lineage, f"{run} and the last run")
 
     def _compare_runs(
         self, pairs: Sequence[tuple[LoggedRun, LoggedRun]], kind: ViolationKind
@@ -243,13 +245,16 @@ class _Verifier:
             return
         epochs = []
         for run in self.runs:
-            if stored.latest and stored.latest.run_number == run.number:
+            if stored.latest and stored.latest.run_number == run.number and not run.is_inherited:
                 if any(stored.latest.step in steps for steps in run.skipped_steps):
                     break  # The run may have finished the epoch in steps after the checkpoint.
                 epochs = self.report.epochs
                 if (run, stored.latest.step) != (self.runs[-1], run.stop_step):
                     lineage = build_lineage(run, stored.latest.step, self.runs)
                     epochs = check_lineage(lineage, self.expected_rows)[1]
+                if run.settings.drop_last and not run.settings.is_mixture:
+                    # A checkpoint may precede an epoch that has no step.
+                    epochs = [epoch for epoch in epochs if epoch.delivered_row_count]
         bad_rows = iterate_bad_rows(location, storage_options=storage_options)
         violations, listed_count = check_bad_row_list(bad_rows, self.expected_rows, epochs)
         self.report.violations += violations

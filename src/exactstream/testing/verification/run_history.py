@@ -1,0 +1,145 @@
+"""Groups worker logs into runs, and follows the rollbacks and the fork that lie between them."""
+
+import sys
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+
+from exactstream.checkpoint.names import parse_record_number
+from exactstream.checkpoint.records import ForkRecord, LogRecord, RollbackRecord, StartRecord
+from exactstream.errors import ConfigurationError, DataError
+from exactstream.testing.events import RunJoined
+from exactstream.testing.verification.log_reader import WorkerLog
+from exactstream.testing.verification.runs import LoggedRun, select_skip_origin
+
+
+def group_runs(logs: Iterable[WorkerLog], records: Sequence[LogRecord] = ()) -> list[LoggedRun]:
+    """Return the runs in start order. A process that never joined a run belongs to none.
+
+    `records` are the job's commit log, if known. A fork's runs follow those of its original.
+    """
+    logs = [log for log in logs if log.get_events(RunJoined)]
+    history, inherited_runs = _RunHistory(records), []
+    if records and isinstance(fork := records[0], ForkRecord):
+        # The original's later runs are no part of the fork's history.
+        inherited_runs = group_runs(
+            log
+            for log in logs
+            if not history.has_run(log, fork) and _get_join(log).time < fork.time
+        )
+        history.add_original(fork, inherited_runs)
+        logs = [log for log in logs if history.has_run(log, fork)]
+    groups: defaultdict[tuple[int, str], dict[int, WorkerLog]] = defaultdict(dict)
+    for log in logs:
+        join = _get_join(log)
+        group = groups[join.run_number, "" if join.run_number else str(join.run_id)]
+        if group.setdefault(join.rank, log) is not log:
+            raise DataError(
+                f"{log.path} and {group[join.rank].path} are both rank {join.rank} of run "
+                f"{join.run_number}; a log directory must hold the logs of one job"
+            )
+    # A run without a number may resume any checkpoint, so it is linked last.
+    runs = [history.add_run(groups[k]) for k in sorted(groups, key=lambda k: (k[0] == 0, k))]
+    savers = {i: run for run in runs for i in run.acknowledged_checkpoints.values()}
+    for run in runs:
+        if (resumed := run.resumed_checkpoint) and resumed.run_number == 1:  # As in a fork record.
+            saver = savers.get(resumed.checkpoint_id)
+            if saver and saver.number != 1:
+                raise ConfigurationError(
+                    f"{run} continues a fork of checkpoint {resumed.checkpoint_id}; pass that "
+                    "fork's --checkpoint-location. A fork of a fork cannot be verified"
+                )
+    return inherited_runs + sorted(runs, key=lambda run: run.number)
+
+
+def _get_join(log: WorkerLog) -> RunJoined:
+    return log.get_events(RunJoined)[0]
+
+
+class _RunHistory:
+    """Creates the runs of one checkpoint location, in the order of its commit log."""
+
+    def __init__(self, records: Sequence[LogRecord]) -> None:
+        self._starts = {r.number: r for r in records if isinstance(r, StartRecord)}
+        self._rollbacks = [r for r in reversed(records) if isinstance(r, RollbackRecord)]
+        self._checkpoint_ids = {record.latest.checkpoint_id for record in records if record.latest}
+        self._runs_by_number: dict[int, LoggedRun] = {}
+        self._recent_runs: list[LoggedRun] = []  # The most recent last.
+        self._previous_run: LoggedRun | None = None
+        self._skip_origins: dict[str, LoggedRun] = {}  # By `Skip.key`.
+
+    def has_run(self, log: WorkerLog, fork: ForkRecord) -> bool:
+        """Return whether `log` belongs to this fork, rather than to its original."""
+        if (resumed := (join := _get_join(log)).resumed_checkpoint) is None:
+            return False
+        if not join.run_number:
+            return resumed.checkpoint_id in self._checkpoint_ids and join.time > fork.time
+        start = self._starts.get(join.run_number)
+        if start is None or (entry := start.latest) is None:
+            return False
+        # The original can have a run with the same number that resumed the same checkpoint.
+        is_later = join.time > min(fork.time, start.time)
+        key = resumed.checkpoint_id, resumed.run_number
+        return is_later and (entry.checkpoint_id, entry.run_number) == key
+
+    def add_original(self, fork: ForkRecord, runs: list[LoggedRun]) -> None:
+        entry = fork.latest
+        assert entry is not None
+        record_number = parse_record_number(entry.checkpoint_id) or 0
+        candidates = [run for run in runs if 0 < run.number <= record_number]
+        if not candidates or not candidates[-1].has_requested_checkpoint(entry.step):
+            raise ConfigurationError(
+                f"the job is a fork of checkpoint {entry.checkpoint_id}, and the run that saved it "
+                "has no log; also pass the log directories of the original job"
+            )
+        for run in runs:
+            run.is_inherited = True
+        saving_run = self._runs_by_number[fork.number] = candidates[-1]
+        self._recent_runs, self._previous_run = [saving_run], runs[-1]
+        relatives = [r for r in runs if r.number and r.find_common_step(saving_run) >= entry.step]
+        for skip in entry.skips:
+            is_known = any(skip.start in steps for steps in saving_run.skipped_steps)
+            if not is_known and len({run.settings_changes for run in relatives}) > 1:
+                raise ConfigurationError(
+                    f"the fork cannot be verified: it inherits the skipped steps {skip.start}:"
+                    f"{skip.stop}, to which the original's runs give different rows"
+                )
+            self._skip_origins[skip.key] = saving_run
+
+    def add_run(self, logs: dict[int, WorkerLog]) -> LoggedRun:
+        join = _get_join(max(logs.values(), key=lambda log: len(log.batches.step)))
+        while self._rollbacks and self._rollbacks[-1].number < (join.run_number or sys.maxsize):
+            self._apply_rollback(self._rollbacks.pop())
+        resumed, start = join.resumed_checkpoint, self._starts.get(join.run_number)
+        parent = self._runs_by_number.get(resumed.run_number) if resumed else None
+        skip_origins = [
+            (range(skip.start, skip.stop), self._skip_origins.get(skip.key))
+            for skip in (start.latest.skips if start and start.latest else ())
+        ]
+        previous = self._previous_run if join.run_number else parent
+        run = LoggedRun(logs, parent, previous, self._recent_runs, skip_origins)
+        if run.number:
+            if parent and parent is not self._recent_runs[-1]:
+                self._select_checkpoint(parent, run.start_step)
+            self._recent_runs = [*self._recent_runs, run]
+            self._runs_by_number[run.number] = self._previous_run = run
+        return run
+
+    def _apply_rollback(self, record: RollbackRecord) -> None:
+        if not (target := record.latest) or target.run_number not in self._runs_by_number:
+            return
+        saving_run = self._runs_by_number[target.run_number]
+        runs = [r for r in self._recent_runs if r.find_common_step(saving_run) >= target.step]
+        # A fork does not know how far its original went.
+        runs = [run for run in runs if len(run.steps) and not run.is_inherited] or [saving_run]
+        selected_run = self._runs_by_number.get(record.selected_run_number or 0)
+        for key in {s.key for s in target.skips} - self._skip_origins.keys():
+            parts = [skip for skip in target.skips if skip.key == key]
+            steps = range(min(s.start for s in parts), max(s.stop for s in parts))
+            self._skip_origins[key] = selected_run or select_skip_origin(runs, steps)
+        self._select_checkpoint(saving_run, target.step)
+
+    def _select_checkpoint(self, saving_run: LoggedRun, step: int) -> None:
+        """Returning to an abandoned branch makes its runs the most recent ones again."""
+        self._recent_runs = sorted(
+            self._recent_runs, key=lambda run: min(step, run.find_common_step(saving_run))
+        )

@@ -1,0 +1,153 @@
+"""`show --step` prints the rows that a step had, or refuses with the right cause."""
+
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from exactstream import (
+    Loader,
+    PackingOptions,
+    compile_excluded_row_ids,
+    list_checkpoints,
+    remove_copies,
+    roll_back_to_checkpoint,
+)
+from exactstream.order import resume
+from tests.cli.test_show import get_show_arguments, read_delivered_steps, show_steps
+from tests.support.consume_job import ConsumeJob
+
+
+def tokenize_row(row):
+    if row["id"] == 133:
+        raise ValueError("unusable row")
+    return [1] * (1 + row["id"] * 7 % 40)
+
+
+def reject_other_row(row):
+    return tokenize_row({"id": row["id"] + 1})
+
+
+def tokenize_shorter(row):
+    return tokenize_row(row)[1:]
+
+
+def keep_most_rows(row):
+    return row["id"] != 190
+
+
+def keep_fewer_rows(row):
+    return row["id"] not in (180, 190)
+
+
+def get_data_options(transform=tokenize_row):
+    return "--read-data", "--transform", f"{__name__}:{transform.__name__}"
+
+
+@pytest.fixture
+def job(tmp_path):
+    return ConsumeJob(tmp_path, f"{__name__}:tokenize_row").generate_source(row_count=200)
+
+
+@pytest.mark.parametrize("change", ["--global-batch-size 7", "--excluded-path shard-00001.jsonl"])
+def test_unsaved_steps_have_the_settings_of_their_run(job, cli, change):
+    job.run_threads(1, "--stop-step 5")
+    job.run_threads(2, f"--stop-step 9 --no-final-checkpoint {change}")
+    expected_steps = read_delivered_steps(job)
+    job.run_threads(1, "--stop-step 5 --global-batch-size 3")  # It delivers nothing.
+    assert show_steps(cli, job, f"0:{len(expected_steps)}", *get_data_options()) == expected_steps
+
+
+def test_unsaved_step_of_a_named_run(job, cli):
+    job.run_threads(1, "--stop-step 9 --no-final-checkpoint")
+    first_steps = read_delivered_steps(job)
+    job.run_processes(1, "--global-batch-size 4 --inject-fault kill:mid-step:8")
+    assert "pass --run-number" in cli.get_error(*get_show_arguments(job, 8), *get_data_options())
+    last_number = max(join["run_number"] for join in job.read_events("join"))
+    for number, steps in ((1, first_steps), (last_number, read_delivered_steps(job))):
+        assert show_steps(cli, job, "0:9", *get_data_options(), "--run-number", number) == steps
+
+
+def test_unsaved_step_needs_the_transform_of_the_job(job, cli):
+    job.run_threads(1, "--sequence-length 8 --stop-step 8 --no-final-checkpoint")
+    arguments = get_show_arguments(job, 7)
+    assert "pass --transform" in cli.get_error(*arguments, "--read-data")
+    assert "sample rows" in cli.get_error(*arguments, *get_data_options(tokenize_shorter))
+
+
+def test_other_functions_are_refused_before_the_end_of_an_epoch(job, cli):
+    job.run_threads(1, f"--checkpoint-interval 100 --filter {__name__}:keep_most_rows")
+    arguments = *get_show_arguments(job, 9), "--filter"
+    cli.get_json(*arguments, f"{__name__}:keep_most_rows", *get_data_options())
+    for name, transform in [
+        ("keep_most_rows", reject_other_row),
+        ("keep_fewer_rows", tokenize_row),
+    ]:
+        error = cli.get_error(*arguments, f"{__name__}:{name}", *get_data_options(transform))
+        assert "differs from the job's" in error
+
+
+def test_checkpoint_after_an_epoch_without_steps(job, cli):
+    job.run_threads(1, "--epoch-count 1.03 --drop-last --checkpoint-interval 100")
+    expected_steps = read_delivered_steps(job)
+    for options in ((), get_data_options()):
+        assert show_steps(cli, job, f"0:{len(expected_steps)}", *options) == expected_steps
+
+
+def test_compiled_list_is_read_at_its_latest_location(job, cli, tmp_path):
+    compile_excluded_row_ids(job.index_locations["default"], range(0, 200, 4), tmp_path / "first")
+    job.run_threads(1, f"--stop-step 5 --excluded-row-ids {tmp_path}/first")
+    job.run_threads(1, f"--excluded-row-ids {(tmp_path / 'first').rename(tmp_path / 'second')}")
+    expected_steps = read_delivered_steps(job)
+    assert show_steps(cli, job, f"0:{len(expected_steps)}") == expected_steps
+    assert job.verify_logs().violations == []
+
+
+def test_last_steps_after_a_takedown_do_not_blame_the_transform(job, cli):
+    job.run_threads(1, "--sequence-length 16 --global-batch-size 4 --checkpoint-interval 1")
+    remove_copies(job.index_locations["default"], row_ids=range(200))
+    last_step = max(read_delivered_steps(job))
+    assert "takedown" in cli.get_error(*get_show_arguments(job, last_step), *get_data_options())
+
+
+def test_erased_row_in_the_place_of_padding_is_a_candidate(job, cli):
+    index = job.index_locations["default"]
+    arguments = {"transform": tokenize_row, "checkpoint_location": job.checkpoint_location}
+    packing = PackingOptions(48, None, split_documents=False)
+    with Loader(index, global_batch_size=8, split_count=8, packing=packing, **arguments) as loader:
+        sequences = next(loader).rows
+        loader.save_checkpoint()
+    erased_ids = [sequence.row_ids[-1] for sequence in sequences if sequence.row_ids[1:]]
+    remove_copies(index, row_ids=erased_ids)
+    (step,) = cli.get_json(*get_show_arguments(job, 0), *get_data_options())
+    for item, sequence in zip(step["items"], sequences, strict=True):
+        if sequence.row_ids[1:]:
+            assert set(sequence.row_ids) <= set(item["candidate_row_ids"])
+        else:
+            assert item["packed_row_ids"] == sequence.row_ids
+
+
+def test_skipped_step_that_had_no_rows(job, cli):
+    job.run_threads(1, "--stop-step 5")
+    (checkpoint,) = list_checkpoints(location := job.checkpoint_location)
+    roll_back_to_checkpoint(location, checkpoint.checkpoint_id, skip_steps=range(15, 17))
+    job.run_threads(1, "--global-batch-size 6")
+    expected_steps = read_delivered_steps(job)
+    assert show_steps(cli, job, f"0:{max(expected_steps) + 1}") == expected_steps
+
+
+def test_source_that_release_0_1_added(tmp_path, cli):
+    resume_state = resume._resume_version_1
+
+    def resume_as_release_0_1(*arguments):
+        """It started the added source's epoch in the round after the checkpoint's."""
+        phase = (state := resume_state(*arguments)).phase
+        added = replace(phase.sources[0], epoch_first_round=phase.first_round)
+        return replace(state, phase=phase.replace_sources({0: added}))
+
+    job = ConsumeJob(tmp_path).generate_source("added", 170).generate_source("first")
+    with patch.object(resume, "ORDER_VERSION", 1):
+        job.run_threads(1, "--stop-step 5", {"first": 1})
+    with patch.object(resume, "_resume_version_1", resume_as_release_0_1):
+        job.run_threads(1, "--stop-step 10", {"added": 2, "first": 1})
+    assert show_steps(cli, job, "0:10") == read_delivered_steps(job)
