@@ -133,13 +133,21 @@ def add_storage_options(
     add_seconds_option(
         group, "--retry-timeout", retry_timeout_seconds, "how long a storage operation is retried"
     )
-    default = StorageOptions.request_timeout_seconds
-    add_seconds_option(group, "--request-timeout", default, "the limit for one request")
+    group.add_argument(
+        "--request-timeout",
+        type=parse_number,
+        metavar="SECONDS",
+        help=f"the limit for one request (default: {StorageOptions.request_timeout_seconds:g}, or "
+        "a shorter --retry-timeout other than 0)",
+    )
 
 
 def create_storage_options(arguments: argparse.Namespace) -> StorageOptions:
     """Credentials and endpoints come from the environment, never from the command line."""
+    if (request_timeout := arguments.request_timeout) is None:
+        default = StorageOptions.request_timeout_seconds
+        request_timeout = min(default, arguments.retry_timeout or default)
     return StorageOptions(
         retry_timeout_seconds=arguments.retry_timeout,
-        request_timeout_seconds=arguments.request_timeout,
+        request_timeout_seconds=request_timeout,
     )

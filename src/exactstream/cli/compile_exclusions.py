@@ -21,7 +21,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("index_location", help="path or URL")
     add(
         "row_id_file",
-        type=Path,
         help="a .npy array, or text with one row ID on each line, after an optional header",
     )
     add("output_location", help="path or URL that every worker can read")
@@ -31,9 +30,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
+    if "://" in arguments.row_id_file:  # The message omits it, because it may have credentials.
+        raise ConfigurationError("row_id_file must be a local path, not a URL; download it first")
     row_count = compile_excluded_row_ids(
         arguments.index_location,
-        read_row_ids(arguments.row_id_file),
+        read_row_ids(Path(arguments.row_id_file)),
         arguments.output_location,
         fingerprint=arguments.fingerprint,
         storage_options=create_storage_options(arguments),

@@ -72,7 +72,9 @@ def print_json(value: object) -> None:
     """Print `value`, which may contain dataclasses and msgspec structs, as ASCII JSON."""
     import msgspec
 
-    print(json.dumps(msgspec.to_builtins(value, enc_hook=_convert_to_builtin), indent=2))
+    encoded = json.dumps(msgspec.to_builtins(value, enc_hook=_convert_to_builtin))
+    # JSON has no NaN or infinity, so these become strings.
+    print(json.dumps(json.loads(encoded, parse_constant=str), indent=2))
 
 
 def print_result(arguments: argparse.Namespace, result: T, print_text: Callable[[T], None]) -> None:

@@ -20,6 +20,7 @@ class WorldPlan(StoreLoad):
 
     Attributes:
         utilization: The mean rows per rank, over the mean rows of each step's largest batch.
+            With a schedule, that of the least even batch size.
         memory_bytes: The index, open blocks and full prefetch queue of the rank with most splits.
         read_amplification: The reads per block. Above 1, open blocks exceed the memory budget.
     """
@@ -61,8 +62,12 @@ def compute_plan(index: Index | Sequence[Index], request: PlanRequest) -> JobPla
     split_count, forecast = job.default_split_count, _forecast_job(job, sources, request)
     item_count = sum(source.item_count for source in sources) * (1 - request.bad_row_fraction)
     step_count = count_steps(job, round(item_count))
+    stop_step = forecast.step_count if forecast else request.stop_step
+    later_sizes = (n for step, n in job.batch_size_changes if stop_step is None or step < stop_step)
+    batch_sizes = {job.global_batch_size, *later_sizes}
     worlds = [
-        _plan_world(sources, request, split_count, step_count, w) for w in request.world_sizes
+        _plan_world(sources, request, batch_sizes, split_count, step_count, w)
+        for w in request.world_sizes
     ]
     warnings = [] if step_count else ["an epoch yields no step, so the loader raises"]
     last_change = max((step for s in job.sources for step, _ in s.weight_changes), default=0)
@@ -123,20 +128,21 @@ def _forecast_job(
 def _plan_world(
     sources: list[SourceSizes],
     request: PlanRequest,
+    batch_sizes: set[int],
     split_count: int,
     step_count: int,
     world_size: int,
 ) -> WorldPlan:
-    batch_size = request.max_batch_size
-    min_row_count, max_row_count, utilization = compute_balance(batch_size, split_count, world_size)
+    balances = (compute_balance(size, split_count, world_size) for size in batch_sizes)
+    min_row_counts, max_row_counts, utilizations = zip(*balances, strict=True)
     memory = predict_memory(sources, request, split_count, world_size)
     store_load = predict_store_load(sources, request, split_count, world_size, step_count, memory)
     return WorldPlan(
         world_size=world_size,
         idle_rank_count=max(0, world_size - split_count),
-        min_rank_row_count=min_row_count,
-        max_rank_row_count=max_row_count,
-        utilization=utilization,
+        min_rank_row_count=min(min_row_counts),
+        max_rank_row_count=max(max_row_counts),
+        utilization=min(utilizations),
         memory_bytes=round(memory.byte_count),
         read_amplification=memory.read_amplification,
         **asdict(store_load),

@@ -50,7 +50,7 @@ class PlanRequest:
 
     @property
     def max_batch_size(self) -> int:
-        """Balance and memory are planned for this size."""
+        """Memory is planned for this size."""
         sizes = self.global_batch_size
         return max(sizes.values()) if isinstance(sizes, Mapping) else sizes
 

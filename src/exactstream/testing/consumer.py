@@ -120,12 +120,11 @@ class _TrainingLoop:
             raise
 
     def check_run_error(self) -> None:
-        """After the loader has closed, raise the last checkpoint's error if it ended the run.
+        """After the loader has closed, raise the last checkpoint's error.
 
         `Loader.close` does not raise an error that `_log_outcome` has already read.
         """
-        error = self._last_save.exception() if self._last_save else None
-        if error and not isinstance(error, CheckpointError):
+        if self._last_save and (error := self._last_save.exception()):
             raise error
 
     def _run_step(self) -> bool:
