@@ -115,3 +115,25 @@ def test_zero_filled_gzip_file_has_the_rows_of_its_received_bytes(tmp_path, leve
         text = zlib.decompressobj(31).decompress(contents[name].rstrip(b"\0"))
         expected_rows += rows[: text.count(b"\n")]
     assert read_rows(tmp_path) == expected_rows
+
+
+@pytest.mark.parametrize(
+    ("encoding", "line_end", "cause"),
+    [("utf-16", "\n", "UTF-16"), ("utf-8", "\r", "not separated by line feeds")],
+)
+def test_shard_of_long_undecodable_rows_is_damaged(tmp_path, encoding, line_end, cause):
+    text = encode_rows([{"book": "page " * 30_000}] * 3).decode().replace("\n", line_end)
+    with pytest.raises(DataError, match=rf"books\.json: .*{cause}"):
+        index_files(tmp_path, {"a.jsonl": TEXT, "books.json": text.encode(encoding)})
+
+
+def test_zstd_file_that_ends_in_its_first_block_is_refused(tmp_path):
+    index_files(tmp_path, {"a.jsonl": TEXT, "log.zst": compress_zstd(b"")})
+    with pytest.raises(ConfigurationError, match=r"may be JSON Lines.*'books\.zst'\n"):
+        index_files(tmp_path, {"books.zst": compress_zstd(TEXT)[:200]})
+
+
+def test_verifier_does_not_read_a_damaged_container_as_text(tmp_path):
+    (tmp_path / "a.parquet").write_bytes(b"PAR1\n" + TEXT)
+    with closing(open_store(tmp_path)) as store, pytest.raises(DataError, match="cannot read"):
+        list(iterate_file_rows(store, list_data_files(store, None)[0], None))

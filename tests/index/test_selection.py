@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from exactstream import build_index
-from exactstream.errors import DataError, StorageError
+from exactstream.errors import ConfigurationError, DataError, StorageError
 from exactstream.storage.posix import PosixStore
 from tests.index import layouts
 from tests.index.test_layouts import list_recommended_commands, read_ids, run_command
@@ -250,9 +250,75 @@ def test_damaged_manifest_is_refused(corpus, path, content):
 
 
 @pytest.mark.parametrize(
-    "content", [b"", b"---\n# Notes\nSource: a crawl", b"---\nconfigs:\n- en\n- de\n---\n"]
+    "content",
+    [
+        b"",
+        b"---\n# Notes\nSource: a crawl",
+        b"---\nconfigs:\n- en\n- de\n---\n",
+        b"---\nconfigs: [da, no, 1.0, 2021-03-01]\n---\n",
+        b"---\r\nauthor: a lab\r\n...\r\n# Data",
+        b"---\nftp://example.org\n",
+    ],
 )
 def test_readme_without_data_files_is_not_refused(corpus, content):
     corpus.write_shard("a.jsonl")
     corpus.write_file("README.md", content)
     assert index_ids(corpus) == corpus.expected_ids
+
+
+@pytest.mark.parametrize("path", ["_x9.jsonl", "yo.json"])
+@pytest.mark.parametrize("optional_row_id", [1, 2])
+def test_optional_key_does_not_hide_a_shard(corpus, path, optional_row_id):
+    rows = [{"id": row_id, "text": f"row {row_id}"} for row_id in range(3)]
+    rows[optional_row_id]["title"] = "a"
+    corpus.write_file("en.json", encode_rows(rows[:2]))
+    corpus.write_file(path, encode_rows(rows[2:]))
+    assert run_remedies(corpus, path) == [[0, 1, 2], [0, 1]]
+
+
+@pytest.mark.parametrize("extension", ["json.gz", "json.zst", "parquet.tmp"])
+def test_file_that_a_manifest_omits_needs_no_readable_copy(corpus, extension):
+    layouts.write_spark_stream(corpus)
+    corpus.write_shard(f"part-00009.{extension}", is_expected=False)
+    assert index_ids(corpus) == corpus.expected_ids
+
+
+def test_broken_link_in_a_sibling_of_the_data_location_is_not_read(corpus):
+    corpus.write_shard("data/a.parquet")
+    corpus.write_file("metadata/2020/sources.csv")
+    (corpus.directory / "metadata/2020/licenses.csv").symlink_to("absent")
+    assert index_ids(corpus, corpus.directory / "data") == corpus.expected_ids
+
+
+@pytest.mark.parametrize("codec", ["zst", "bz2"])
+def test_archive_beside_its_unpacked_directory_is_ignored(corpus, codec):
+    corpus.write_shard("raw/web/2020/a.jsonl")
+    corpus.write_file(f"raw/web.tar.{codec}", b"archive")
+    assert index_ids(corpus) == corpus.expected_ids
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {"a.jsonl": range(500), "a_0.jsonl.zst": range(500), "a_1.jsonl.zst": range(500, 900)},
+        {"a.jsonl.gz": range(900), "a/0.jsonl": range(250), "a/1.jsonl": range(250, 500)},
+    ],
+    ids=["interrupted merge", "interrupted split"],
+)
+def test_partial_copy_in_another_format_has_a_command_for_each_side(corpus, files):
+    write_ids(corpus, files | {"test.jsonl": [900]})
+    assert sorted(run_remedies(corpus, "other side")[1:]) == [list(range(500)), list(range(900))]
+
+
+def test_no_command_combines_the_shards_of_two_uploads(corpus):
+    paths = [f"a-{n // 2:05}-of-00002-{str(n) * 16}.parquet" for n in range(4)]
+    write_ids(corpus, dict(zip(paths, [[0], [0, 1, 2], [3], [1, 2]], strict=True)))
+    with pytest.raises(ConfigurationError, match=r"several uploads.*--paths-from"):
+        index_ids(corpus)
+    assert index_ids(corpus, paths=paths[1:3]) == [0, 1, 2, 3]
+
+
+def test_hidden_shard_with_only_the_required_column_is_refused(corpus):
+    write_ids(corpus, {"en.jsonl": [0, 1]})
+    corpus.write_file("_x9.jsonl", encode_rows([{"id": 2}]))
+    assert run_remedies(corpus, "hidden name") == [[0, 1, 2], [0, 1]]

@@ -75,6 +75,7 @@ def test_samples_of_a_member_that_fails_its_checksum_are_dropped(
         ["web.train.jsonl", "web.test.jsonl"],
         ["en.json.gz", "de.json.gz"],
         ["en.json", "de.json"],
+        ["en.parquet", "en.sha256", "de.parquet", "de.sha256"],
     ],
     ids=" ".join,
 )
@@ -101,3 +102,10 @@ def test_samples_with_the_extensions_of_data_files_are_read(tmp_path, sample):
         tmp_path / "a.tar", [(f"{key}.{e}", data) for key in "ab" for e, data in sample.items()]
     )
     assert read_rows(tmp_path) == [{"__key__": key, "__url__": "a.tar", **sample} for key in "ab"]
+
+
+def test_last_shard_of_a_series_may_have_one_sample(tmp_path):
+    sample = {"npy": b"a", "turns.jsonl": LINES}
+    for name, keys in {"talk-09.tar": "ab", "talk-10.tar": "c"}.items():
+        write_tar(tmp_path / name, [(f"{k}.{e}", data) for k in keys for e, data in sample.items()])
+    assert [row["__key__"] for row in read_rows(tmp_path)] == ["a", "b", "c"]

@@ -285,3 +285,46 @@ def test_mds_shard_that_differs_from_its_listing_is_damaged(tmp_path, name, othe
         read_rows(tmp_path)
     assert read_rows(tmp_path, allow_damaged=True) == [{"text": "one"}, {"text": "two"}]
     assert len(read_rows(tmp_path, paths=[name])) == len(other_texts)
+
+
+@pytest.mark.parametrize("text", ["\ufeff<Error>Gone</Error>", "Accès refusé", "\0" * 64], ids=len)
+def test_failed_download_in_a_token_series_has_no_row(tmp_path, text):
+    write_flat_array(tmp_path / "a_0.bin", DOCUMENTS)
+    (tmp_path / "a_1.bin").write_bytes(text.encode())
+    with pytest.raises(DataError, match=r"a_1\.bin: .*does not occur"):
+        read_rows(tmp_path, token_files=UINT16_OPTIONS)
+    rows = read_rows(tmp_path, token_files=UINT16_OPTIONS, allow_damaged=True)
+    assert len(rows) == len(DOCUMENTS)
+
+
+def test_shard_of_another_tokenizer_does_not_continue_a_document(tmp_path):
+    write_flat_array(tmp_path / "a_0.bin", DOCUMENTS)
+    np.tile(np.arange(1000, 5096, dtype="<u2"), 4097).tofile(tmp_path / "a_1.bin")
+    with pytest.raises(DataError, match=r"a_1\.bin: .*does not occur"):
+        read_rows(tmp_path, token_files=UINT16_OPTIONS)
+
+
+def test_megatron_files_with_one_prompt_and_padding_are_not_merged(tmp_path):
+    for number, name in enumerate(["chat", "code", "math"]):
+        sample = np.concatenate([np.arange(3000), [100 + number] * 50, [0] * 5000])
+        write_documents(tmp_path / f"{name}.bin", [sample] * (number + 1))
+    assert len(read_rows(tmp_path)) == 6
+
+
+def test_compressed_mds_shard_of_an_earlier_run_is_ignored(tmp_path):
+    write_mds(tmp_path / "shard.00001.mds.zstd", [b"old"])
+    (tmp_path / "index.json").unlink()
+    write_mds(tmp_path / "shard.00000.mds.zstd", [b"new"])
+    assert read_rows(tmp_path) == [{"text": "new"}]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="only the first file of a series validates eos_token_id",
+)
+def test_wrong_end_token_is_refused_without_the_first_file(tmp_path):
+    for number in range(3):
+        np.arange(1000, 1900, dtype="<u2").tofile(tmp_path / f"a_{number}.bin")
+    with pytest.raises(DataError, match="does not occur"):
+        read_rows(tmp_path, token_files=UINT16_OPTIONS, exclude=["a_0.bin"])

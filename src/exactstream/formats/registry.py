@@ -5,7 +5,7 @@ from importlib import import_module
 from typing import cast
 
 from exactstream.errors import DataError
-from exactstream.formats.base import BlockDecoder, Format, ReadOptions
+from exactstream.formats.base import BlockDecoder, FileScan, Format, ReadOptions
 
 # Each format's module name, with the patterns of its magic bytes and of its file extensions.
 _FORMATS = {
@@ -66,6 +66,11 @@ def list_adjacent_paths(path: str, offset: int) -> list[str]:
         return []
     numbers = sorted({str(number), str(number).zfill(len(match[1]))})
     return [path[: match.start()] + digits + path[match.end(1) :] for digits in numbers]
+
+
+def has_adjacent_file(scan: FileScan, offset: int) -> bool:
+    """Return whether the scanned file has a predecessor (`offset` -1) or a successor (1)."""
+    return any(scan.read_other_head(path, 1) for path in list_adjacent_paths(scan.path, offset))
 
 
 def find_format_by_name(path: str, has_companion: bool, has_token_options: bool) -> str | None:

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from exactstream.errors import DataError
 from exactstream.formats.base import BlockRecord, DamagedFileError, FileScan, create_extent
 from exactstream.formats.json_scan import MAX_ROW_BYTES
-from exactstream.formats.registry import describe_missing_token_options, list_adjacent_paths
+from exactstream.formats.registry import describe_missing_token_options, has_adjacent_file
 from exactstream.formats.sized_rows import group_rows
 from exactstream.formats.token_blocks import TokenDecoder, set_token_layout
 from exactstream.formats.token_headers import (
@@ -26,9 +26,11 @@ from exactstream.formats.token_options import TokenFileOptions
 
 create_decoder = TokenDecoder
 
+_FAILED_DOWNLOAD = re.compile(rb"[\s -\xff]*|\0*")  # Text in any 8-bit encoding, or zeros.
 _CHUNK_BYTES = 1 << 20
 _MIN_SAMPLE_TOKEN_COUNT = 64
 _MIN_PADDING_TOKEN_COUNT = 256  # A shorter run of a token other than `eos_token_id` may be text.
+_MAX_DOCUMENT_TOKEN_COUNT = 1 << 24  # More without `eos_token_id` are of another tokenizer.
 _MAX_VOCABULARY_SIZE = 1 << 21  # Published tokenizers have at most about half as many tokens.
 
 
@@ -74,23 +76,16 @@ def _count_padding_tokens(scan: FileScan, dtype: np.dtype[Any], eos_token_id: in
     if run_length < 2 or not (is_separator or is_long):
         return 0
     # Many separators are padding even before another file, which an earlier run may have left.
-    is_padding = (is_separator and is_long) or not _has_adjacent_file(scan, 1)
+    is_padding = (is_separator and is_long) or not has_adjacent_file(scan, 1)
     return run_length - 1 if is_padding else 0
 
 
-def _has_adjacent_file(scan: FileScan, offset: int) -> bool:
-    paths = list_adjacent_paths(scan.path, offset)
-    return any(scan.read_other_head(path, 1) for path in paths)
-
-
-def _may_continue_document(scan: FileScan) -> bool:
+def _may_continue_document(scan: FileScan, token_count: int) -> bool:
     """Return whether the file may lie inside a document that its predecessor began.
 
-    The first file of the series then validates the options. Text and zeros are a failed download.
+    The first file of the series then validates the options.
     """
-    head = scan.read_range(0, min(scan.size, HEAD_BYTES))
-    is_failed_download = re.fullmatch(rb"[\s -~]*|\0*", head)
-    return not is_failed_download and _has_adjacent_file(scan, -1)
+    return token_count <= _MAX_DOCUMENT_TOKEN_COUNT and has_adjacent_file(scan, -1)
 
 
 def _read_header(scan: FileScan, head: bytes, options: TokenFileOptions) -> ArrayHeader:
@@ -159,6 +154,12 @@ def _cut_blocks(
                 f"with dtype {dtype}, eos_token_id={eos_token_id} and row_length={row_length}, a "
                 f"row after byte {data_offset} exceeds the limit of {MAX_ROW_BYTES} bytes"
             )
+        lacks_row_end = is_last_chunk and not has_row_end
+        if lacks_row_end and _FAILED_DOWNLOAD.fullmatch(data[:HEAD_BYTES]):
+            raise DamagedFileError(
+                f"eos_token_id={eos_token_id} does not occur in it with dtype {dtype}, and it "
+                "starts with text or zeros; download it again"
+            )
         if is_last_chunk and stop_offset == expected_size and offsets[-1] < len(data):
             offsets = np.append(offsets, len(data))
         size = 0
@@ -169,7 +170,7 @@ def _cut_blocks(
                 yield BlockRecord(len(block_offsets) - 1, len(view), (extent,))
                 size += len(view)
         data, data_offset = data[size:], data_offset + size
-        if is_last_chunk and not has_row_end and not _may_continue_document(scan):
+        if lacks_row_end and not _may_continue_document(scan, len(tokens)):
             raise DamagedFileError(
                 f"eos_token_id={eos_token_id} does not occur in it with dtype {dtype}; check both"
             )

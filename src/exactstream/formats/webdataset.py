@@ -31,7 +31,7 @@ from exactstream.formats.compressed import CorruptStreamError, SeekPoint
 from exactstream.formats.decompression import DECOMPRESSION_ERRORS, open_decompressed
 from exactstream.formats.json_scan import LineStatistics, iterate_lines
 from exactstream.formats.jsonl_gzip import read_gzip_chunks
-from exactstream.formats.registry import find_format_by_extension
+from exactstream.formats.registry import find_format_by_extension, has_adjacent_file
 from exactstream.formats.row_table import ByteRowCodec
 from exactstream.formats.sized_rows import (
     SampleDecoder,
@@ -43,6 +43,7 @@ from exactstream.formats.value_encoding import decode_value, encode_value
 _METADATA_NAME = re.compile(r"__[^/]*__($|/)")
 # The PAX keywords that change how the following header is interpreted.
 _PAX_OVERRIDE = re.compile(rb" (?:path=|size=|GNU\.)")
+_CHECKSUM_NAME = re.compile(r"\.(crc|md5|sha\d+)(sum)?\Z", re.IGNORECASE)
 _CHUNK_BYTES = 256 << 10
 _END_MARKER_BYTES = 2 * tarfile.BLOCKSIZE
 _MAX_RECORD_BYTES = 4 << 20
@@ -63,7 +64,7 @@ def scan_file(scan: FileScan) -> Iterator[BlockRecord]:
 
     damage = None
     try:
-        for stop in _iterate_sample_stops(buffer):
+        for stop in _iterate_sample_stops(scan, buffer):
             offsets.append(stop)
             if stop - offsets[0] >= scan.block_bytes:
                 add_block()
@@ -145,7 +146,7 @@ class _TarBuffer:
         return data
 
 
-def _iterate_sample_stops(buffer: _TarBuffer) -> Iterator[int]:
+def _iterate_sample_stops(scan: FileScan, buffer: _TarBuffer) -> Iterator[int]:
     """Yield the offset at which each sample ends, once it is known to be complete."""
     sample_key, start, stop = "", 0, 0
     members: list[tarfile.TarInfo] = []
@@ -163,7 +164,8 @@ def _iterate_sample_stops(buffer: _TarBuffer) -> Iterator[int]:
                 members.append(member)
         _check_trailer(buffer, archive.offset)
     if members:
-        _check_members(buffer, members, is_only_sample=not start)
+        is_only_sample = not start and not has_adjacent_file(scan, -1)
+        _check_members(buffer, members, is_only_sample)
         yield stop
 
 
@@ -171,6 +173,7 @@ def _check_members(
     buffer: _TarBuffer, members: list[tarfile.TarInfo], is_only_sample: bool
 ) -> None:
     """Refuse a sample of shards. Those with a dot before their number all have the same key."""
+    members = [member for member in members if not _CHECKSUM_NAME.search(member.name)]
     if not all(find_format_by_extension(m.name) or m.name.endswith(".json") for m in members):
         return
     series = {re.sub(r"(?<=[-_.])\d+", "0", member.name) for member in members}

@@ -11,6 +11,7 @@ from pathlib import Path
 from posixpath import dirname
 from typing import NamedTuple
 
+from exactstream.errors import ConfigurationError
 from exactstream.index.selection.dataset_card import read_configurations
 from exactstream.index.selection.duplicates import DuplicateFinder, is_merged_output
 from exactstream.index.selection.first_rows import FirstRowReader
@@ -39,16 +40,22 @@ _VERSIONED_PATHS = (
         "revisions in a datasets cache",
     ),
     (r"(?P<series>.*-)\d{5}-(?P<version>of-\d{5})(-[0-9a-f]{16})?\.[^/]+\Z", "shard series"),
-    (r"(?P<series>.*-\d{5}-of-\d{5})-(?P<version>[0-9a-f]{16})\.[^/]+\Z", "uploads of one shard"),
+    (r"(?P<series>.*-\d{5}-of-00001)-(?P<version>[0-9a-f]{16})\.[^/]+\Z", "uploads of one shard"),
 )
+_UPLOAD_FINGERPRINT = re.compile(r"(?<=-\d{5}-of-\d{5})-[0-9a-f]{16}(?=\.[^/]+\Z)")
 
 
 class Conflict(NamedTuple):
-    """Files to leave out, what they are, and globs that may describe them concisely."""
+    """Files to leave out, what they are, and globs that may describe them concisely.
+
+    Attributes:
+        alternative_paths: The files to leave out instead, if it is unknown which are complete.
+    """
 
     description: str
     paths: Sequence[str]
     preferred_globs: Sequence[str] = ()
+    alternative_paths: Sequence[str] = ()
 
 
 def find_conflicts(
@@ -76,7 +83,19 @@ def find_conflicts(
         conflicts += found
         conflicting_paths = {path for conflict in found for path in conflict.paths}
         paths = [path for path in paths if path not in conflicting_paths]
+    _check_uploads(store, paths)
     return conflicts
+
+
+def _check_uploads(store: Store, paths: Sequence[str]) -> None:
+    """Each shard of a Hub upload has its own fingerprint, so no command can be recommended."""
+    for group in group_paths(paths, partial(_UPLOAD_FINGERPRINT.sub, "")).values():
+        if group[1:]:
+            raise ConfigurationError(
+                f"{store.location} has several uploads of one series, as in {_join_names(group)}, "
+                "and their names do not show which shards belong together. List the shards of one "
+                "upload with paths (--paths-from)"
+            )
 
 
 def _join_names(names: Collection[str]) -> str:
@@ -201,12 +220,13 @@ def _find_partitions(
 ) -> Iterator[Conflict]:
     """Either the file or its parts may be incomplete, so keep the side that has more bytes."""
     for path, parts in finder.find_partitions(paths):
-        if sum(entries[part].size for part in parts) <= entries[path].size or is_merged_output(
-            path
-        ):
-            yield Conflict(f"partitions or copies of {path!r}", parts)
+        size = sum(entries[part].size for part in parts)
+        if size <= entries[path].size or is_merged_output(path):
+            conflict = Conflict(f"partitions or copies of {path!r}", parts, (), [path])
         else:
-            yield Conflict(f"a file with the rows of {_join_names(parts)}", [path])
+            conflict = Conflict(f"a file with the rows of {_join_names(parts)}", [path], (), parts)
+        has_one_format = len({name[len(get_stem(name)) :] for name in (path, *parts)}) == 1
+        yield conflict._replace(alternative_paths=()) if has_one_format else conflict
 
 
 def _find_merged_datasets(finder: DuplicateFinder, paths: Sequence[str]) -> Iterator[Conflict]:

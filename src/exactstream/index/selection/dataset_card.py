@@ -7,8 +7,8 @@ from exactstream.errors import DataError
 from exactstream.index.selection.globs import iterate_candidates, matches_pattern
 from exactstream.storage import Store
 
-_FRONT_MATTER = re.compile(r"\s*---\s*\n(.*?)\n---", re.DOTALL)
-_UNCLOSED_FRONT_MATTER = re.compile(r"\s*---\s*\n[a-z_-]*(:|\Z)")
+_FRONT_MATTER = re.compile(r"\s*---\s*\n(.*?)\n(?:---|\.\.\.(?!\S))", re.DOTALL)
+_UNCLOSED_FRONT_MATTER = re.compile(r"\s*---\s*\n[a-z_-]*(:\s|:?\Z)")
 
 
 def read_configurations(store: Store, prefix: str, paths: Sequence[str]) -> dict[str, set[str]]:
@@ -38,10 +38,9 @@ def read_configurations(store: Store, prefix: str, paths: Sequence[str]) -> dict
 
     try:
         entries = yaml.safe_load(match[1])["configs"] or []
+        # Old cards have only names, of which YAML reads `no` as a boolean and `2019` as a number.
         entries = sorted(
-            (
-                entry for entry in entries if not isinstance(entry, str)
-            ),  # Old cards have only names.
+            (entry for entry in entries if isinstance(entry, dict | list)),
             key=lambda entry: not (entry["config_name"] == "default" or entry.get("default")),
         )
     except (yaml.YAMLError, KeyError, TypeError, ValueError) as error:

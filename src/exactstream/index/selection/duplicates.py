@@ -7,6 +7,8 @@ from functools import cache
 from itertools import takewhile
 from posixpath import dirname
 
+from xxhash import xxh3_64_intdigest
+
 from exactstream.formats.registry import get_companion_path
 from exactstream.index.selection.first_rows import FirstRowReader
 from exactstream.index.selection.globs import group_paths
@@ -16,6 +18,8 @@ from exactstream.threads import map_requests
 
 _PART_NUMBER = re.compile(r"[-_.]\d+(-of-\d+)?(?=[-_.]|\Z)|\d+\Z")
 _COMPARED_BYTES = 4096
+# Distinct files can start with one long prompt, or end with the same padding.
+_CONFIRMED_SIZES = (64 << 10, 4 << 20)
 
 Duplicates = tuple[str, list[str]]
 """The path of a file, and the paths of the files that hold the same rows."""
@@ -31,6 +35,7 @@ class DuplicateFinder:
         self._sizes = {path: entry.size for path, entry in entries.items()}
         self._reader = reader
         self._read_range = cache(store.read_range)
+        self._hash_range = cache(lambda *extent: xxh3_64_intdigest(store.read_range(*extent)))
 
     def find_partitions(self, paths: Sequence[str]) -> Iterator[Duplicates]:
         """Find the series whose names extend that of a file, and which have that file's rows."""
@@ -73,19 +78,27 @@ class DuplicateFinder:
         """Pair each file with the consecutive smaller files with which it starts, or ends."""
         sizes = self._sizes
 
-        def read_bytes(path: str, start: int = 0, stop: int = _COMPARED_BYTES) -> bytes:
+        def get_extent(path: str, start: int, stop: int) -> tuple[str, int, int]:
             stop = min(stop, size := sizes[path])
-            offsets = (size - stop, size - start) if is_reversed else (start, stop)
-            return self._read_range(path, *offsets)[:: -1 if is_reversed else 1]
+            return (path, size - stop, size - start) if is_reversed else (path, start, stop)
+
+        def read_bytes(path: str, start: int = 0, stop: int = _COMPARED_BYTES) -> bytes:
+            return self._read_range(*get_extent(path, start, stop))[:: -1 if is_reversed else 1]
+
+        def is_embedded(part: str, path: str, offset: int) -> bool:
+            ranges = [(0, min(size, sizes[part])) for size in _CONFIRMED_SIZES]
+            return all(
+                self._hash_range(*get_extent(part, start, stop))
+                == self._hash_range(*get_extent(path, offset + start, offset + stop))
+                for start, stop in [*ranges, (max(sizes[part] - _COMPARED_BYTES, 0), sizes[part])]
+            )
 
         def find_part(path: str, offset: int) -> str | None:
             data = read_bytes(path, offset, offset + _COMPARED_BYTES)
             max_size = sizes[path] - max(offset, 1)
             for group in (paths_by_head.get(data[:size], ()) for size in head_sizes):
                 for part in takewhile(lambda part: sizes[part] <= max_size, group):
-                    start, stop = max(sizes[part] - _COMPARED_BYTES, 0), sizes[part]
-                    tail = read_bytes(part, start, stop)
-                    if tail == read_bytes(path, offset + start, offset + stop):
+                    if is_embedded(part, path, offset):
                         return part
             return None
 

@@ -16,6 +16,7 @@ from exactstream.storage import ObjectVersion, Store
 from exactstream.threads import map_requests
 
 _HEAD_BYTES = 64 << 10
+_MAX_EMPTY_FRAME_BYTES = 25  # The largest header, a block header and a checksum of zstd.
 _MAX_INSPECTED_FILE_COUNT = 8  # Of a series.
 _MAX_COMPARED_SERIES_COUNT = 64
 _MIN_DATA_ARRAY_BYTES = 1 << 20  # Smaller arrays of objects are usually statistics.
@@ -67,7 +68,8 @@ def classify_json_files(
         columns = rows[path].columns if path in rows else frozenset()
         if content is JsonContent.ROWS:
             continue
-        if columns in schemas and content is JsonContent.SMALL_ARRAY:
+        is_similar = has_similar_schema(columns, schemas)
+        if is_similar and content is JsonContent.SMALL_ARRAY:
             content = JsonContent.DATA_ARRAY
         elif columns in schemas:
             is_shard = (
@@ -81,7 +83,7 @@ def classify_json_files(
             fits = not columns or not schemas or any(columns <= schema for schema in schemas)
             content = JsonContent.ROWS if fits else JsonContent.UNDECIDED
         elif content <= JsonContent.ONE_ROW:
-            content = JsonContent.METADATA
+            content = JsonContent.UNDECIDED if is_similar else JsonContent.METADATA
         result.update(dict.fromkeys(group, content))
     return result
 
@@ -94,6 +96,11 @@ def read_schemas(
     largest_paths = [max(group, key=lambda path: files[path].size) for group in series]
     results = reader.read_files(_sample_paths(largest_paths, _MAX_COMPARED_SERIES_COUNT))
     return {rows.columns for rows in results.values() if rows.columns}
+
+
+def has_similar_schema(columns: frozenset[str], schemas: Iterable[frozenset[str]]) -> bool:
+    """Return whether `columns` and a schema share most of their names. Keys may be optional."""
+    return any(2 * len(columns & schema) > len(columns | schema) for schema in schemas)
 
 
 def _sample_paths(paths: Collection[str], max_count: int) -> list[str]:
@@ -116,12 +123,14 @@ def _classify_file(store: Store, file: ObjectVersion) -> JsonContent:
         is_damaged = format_name == "jsonl" and not file.name.lower().endswith(".json")
         try:
             for line in iterate_first_lines(stream):
-                head += line[: _HEAD_BYTES - len(head)]
+                head += line if statistics.line_count < 2 or len(head) < _HEAD_BYTES else b""
                 statistics.add_lines([line])
                 if statistics.valid_line_count > 1 and statistics.is_mostly_valid:
                     return JsonContent.ROWS
         except DECOMPRESSION_ERRORS:
             is_damaged = True
+    # The reader of zstd stops without an error where a file is truncated.
+    is_damaged |= format_name == "jsonl_zstd" and not head and file.size > _MAX_EMPTY_FRAME_BYTES
     if _ROW_BOUNDARY.search(head.replace(b"\0", b"")):  # The scan then reports UTF-16.
         return JsonContent.ROWS
     if ARRAY_START.match(head):

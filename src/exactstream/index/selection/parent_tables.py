@@ -66,6 +66,14 @@ def _iterate_parents(location: str) -> Iterator[tuple[str, str]]:
         yield parent, f"{location[len(parent) + 1 :]}/"
 
 
+def _may_hold_manifest(directory: Path) -> bool:
+    """An unrelated `metadata` directory must not be traversed, since it may have broken links."""
+    return directory.is_dir() and (
+        directory.name != "metadata"
+        or any(path.name.endswith(".metadata.json") for path in directory.iterdir())
+    )
+
+
 def _is_table(store: Store, paths: Collection[str]) -> bool:
     """Return whether `store`, in which `paths` are selected, has a table's manifest."""
     # Any directory can be named `data`, and a policy may permit listing only that one.
@@ -78,10 +86,10 @@ def _is_table(store: Store, paths: Collection[str]) -> bool:
         return any(
             directory != "metadata" or name.endswith(".metadata.json")
             for directory in _MANIFEST_DIRECTORIES
-            if store.is_remote or Path(store.location, directory).is_dir()
+            if store.is_remote or _may_hold_manifest(Path(store.location, directory))
             for name, _ in store.list_objects(directory)
         )
-    except StorageError as error:
+    except OSError as error:
         if not re.search(r"HTTP 40[13]|Permission denied", str(error)):
             raise
         if is_plain_data:

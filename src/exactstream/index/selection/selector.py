@@ -30,6 +30,7 @@ from exactstream.index.selection.json_files import (
     JsonContent,
     classify_json_files,
     has_ambiguous_extension,
+    has_similar_schema,
     read_schemas,
 )
 from exactstream.index.selection.manifests import find_superseded_paths
@@ -184,6 +185,7 @@ class _Selector:
         for path in list(self._selected):
             if find_format_by_extension(path) == "mds" and path not in listings:
                 self._ignore_file(path, "not listed in index.json, or also present uncompressed")
+                self._superseded_paths.add(path)
         self._shard_listings = listings
 
     def apply_token_rules(self) -> None:
@@ -205,7 +207,11 @@ class _Selector:
     def check_conflicts(self, json_contents: dict[str, JsonContent]) -> None:
         if not (paths := list(self._selected)):
             return
-        ignored_paths = sorted({file.path for file in self._ignored_files} - self._excluded_paths)
+        ignored_paths = sorted(
+            {file.path for file in self._ignored_files}
+            - self._excluded_paths
+            - self._superseded_paths
+        )
         readable_conflicts = list(companions.find_other_families(self._selected))
         family_paths = sorted(set(paths).difference(*(item.paths for item in readable_conflicts)))
         readable_conflicts += find_conflicts(self._store, family_paths, self._entries, self._reader)
@@ -219,7 +225,7 @@ class _Selector:
         if not conflicts:
             return
         lines = [f"{self._store.location} is not one complete corpus. It also has:"]
-        for description, group, _ in conflicts[:_MAX_LISTED_CONFLICTS]:
+        for description, group, *_ in conflicts[:_MAX_LISTED_CONFLICTS]:
             lines.append(
                 f"  {description}: {group[0]!r}"
                 + (f" and {len(group) - 1:,} more" if group[1:] else "")
@@ -237,6 +243,18 @@ class _Selector:
             )
             lines.append("To index all readable files together, pass pattern:")
             lines.append(f"  {format_command(pattern=patterns, exclude=exclusions)}")
+        if other_paths := [path for conflict in conflicts for path in conflict.alternative_paths]:
+            alternatives = [c._replace(paths=c.alternative_paths or c.paths) for c in conflicts]
+            lines += [
+                "Sizes in different formats do not show which files are complete. To leave out "
+                f"the other side, such as {other_paths[0]!r}:",
+                f"  {self._format_exclusion_command(paths, alternatives)}",
+            ]
+        command = self._format_exclusion_command(paths, conflicts)
+        lines += ["To leave the listed files out, pass exclude:", f"  {command}"]
+        raise ConfigurationError("\n".join(lines))
+
+    def _format_exclusion_command(self, paths: list[str], conflicts: list[Conflict]) -> str:
         excluded_paths = {path for conflict in conflicts for path in conflict.paths}
         exclusions = globs.derive_exclusions(
             excluded_paths,
@@ -245,9 +263,8 @@ class _Selector:
                 {item for conflict in conflicts for item in conflict.preferred_globs}, reverse=True
             ),
         )
-        command = format_command(exclude=[*self._request.exclusions, *exclusions])
-        lines += ["To leave the listed files out, pass exclude:", f"  {command}"]
-        raise ConfigurationError("\n".join(lines))
+        exclusions = [*self._request.exclusions, *exclusions]
+        return self._request.format_command(self._store.location, exclude=exclusions)
 
     def _find_omitted_shards(
         self, ignored_paths: list[str], json_contents: dict[str, JsonContent]
@@ -256,22 +273,23 @@ class _Selector:
         hidden_paths = [
             path
             for path in filter(globs.is_hidden_path, ignored_paths)
-            if _has_data_extension(path)
-            and path not in self._superseded_paths
-            and not re.search(r"(^|/)(\.|_temporary/)", path)
+            if _has_data_extension(path) and not re.search(r"(^|/)(\.|_temporary/)", path)
         ]
         rows = self._reader.read_files(filter(holds_columns, hidden_paths))
         schemas = read_schemas(self._reader, self._selected, self._selected) if rows else set()
         formats = set(map(find_format_by_extension, self._selected))
+
+        def is_like_corpus(path: str) -> bool:
+            if path not in rows:
+                return find_format_by_extension(path) in formats
+            columns = rows[path].columns
+            is_nested = bool(columns) and any(columns <= s or s <= columns for s in schemas)
+            return is_nested or has_similar_schema(columns, schemas)
+
         conflicts = [
             Conflict(
                 "files like those of the corpus, but with a hidden name",
-                [
-                    path
-                    for path in hidden_paths
-                    if (path in rows and rows[path].columns in schemas)
-                    or (path not in rows and find_format_by_extension(path) in formats)
-                ],
+                list(filter(is_like_corpus, hidden_paths)),
             ),
             Conflict(
                 "files that may be JSON Lines with damage or with one row",

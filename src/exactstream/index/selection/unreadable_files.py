@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterator, Sequence
 
 from exactstream.formats.registry import find_format_by_extension, remove_extension
 from exactstream.index.selection.conflicts import Conflict
-from exactstream.index.selection.globs import is_hidden_path
+from exactstream.index.selection.globs import collect_directories, is_hidden_path
 from exactstream.index.selection.names import get_series_name, get_stem
 
 # In each pattern, the groups form the path that a readable copy would have.
@@ -35,10 +35,14 @@ def find_unreadable_files(
     """Return those of `ignored_paths` that hold rows, unless a readable copy is selected."""
     stems, series = set(map(get_stem, selected_paths)), set(map(get_series_name, selected_paths))
     has_token_files = "token_array" in map(find_format_by_extension, selected_paths)
+    directories = collect_directories(selected_paths)
 
     def lacks_copy(path: str) -> bool:
-        if find_format_by_extension(path) == "token_array" and not has_token_files:
+        format_name = find_format_by_extension(path)
+        if format_name == "token_array" and not has_token_files:
             return False
+        if format_name == "webdataset" and f"{get_stem(path)}/" in directories:
+            return False  # The archive was unpacked.
         is_data = remove_extension(path) != path or get_series_name(path) in series
         return is_data and get_stem(path) not in stems and not is_hidden_path(path)
 

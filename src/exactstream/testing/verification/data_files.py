@@ -7,13 +7,13 @@ import zlib
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
-from itertools import chain
+from itertools import chain, islice
 from typing import IO, Any, TypeAlias
 
 from exactstream.errors import DataError, StorageError
 from exactstream.formats.json_rows import check_value_counts
-from exactstream.formats.json_scan import detect_format
 from exactstream.formats.registry import (
+    find_format_by_extension,
     find_format_by_name,
     get_companion_path,
     list_adjacent_paths,
@@ -65,9 +65,6 @@ def iterate_file_rows(
     token_options = token_options or TokenFileOptions()
     try:
         with open_object(store, file.name, file.size) as stream:
-            read_range = partial(store.read_range, file.name)
-            format_name = format_name or detect_format(file.name, file.size, stream, read_range)
-            magic = b"" if format_name == "jsonl" else stream.peek(4)[:4]
             if format_name == "megatron":
                 table = store.read_object(get_companion_path(file.name))
                 yield from token_files.iterate_megatron_rows(stream, table, token_options)
@@ -78,14 +75,38 @@ def iterate_file_rows(
                 yield from token_files.iterate_mds_rows(stream, file.name, columns)
             elif format_name == "webdataset":
                 yield from token_files.iterate_webdataset_rows(stream, file.name, columns)
-            elif magic in (b"PAR1", b"ARRO", b"\xff\xff\xff\xff"):
-                yield from _iterate_columnar_rows(stream, magic, columns)
             else:
-                yield from _iterate_json_rows(_open_decompressed(stream, magic), columns)
+                yield from _open_rows(store, file, stream, columns)
     except StorageError:
         raise
     except Exception as error:  # Each decompressor and pyarrow have their own exception types.
         raise DataError(f"cannot read {store.location}/{file.name}: {error}") from error
+
+
+def _open_rows(
+    store: Store, file: ObjectInfo, stream: io.BufferedReader, columns: Sequence[str] | None
+) -> Iterator[Row | None]:
+    """Follow the magic bytes. If they lead to no row, they may only start a bad line of text."""
+    if (magic := stream.peek(4)[:4]) in (b"PAR1", b"ARRO", b"\xff\xff\xff\xff"):
+        rows = _iterate_columnar_rows(stream, magic, columns)
+    else:
+        rows = _iterate_json_rows(_open_decompressed(stream, magic), columns)
+    try:
+        return chain(list(islice(rows, 1)), rows)
+    except StorageError:
+        raise
+    except Exception:
+        may_be_text = find_format_by_extension(file.name) in (None, "jsonl")
+        if not may_be_text or not any(_iterate_text_rows(store, file, None)):
+            raise
+        return _iterate_text_rows(store, file, columns)
+
+
+def _iterate_text_rows(
+    store: Store, file: ObjectInfo, columns: Sequence[str] | None
+) -> Iterator[Row | None]:
+    with open_object(store, file.name, file.size) as stream:
+        yield from _iterate_json_rows(stream, columns)
 
 
 def _is_last_file(store: Store, path: str) -> bool:
