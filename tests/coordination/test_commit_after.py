@@ -3,7 +3,7 @@
 import signal
 import sys
 import time
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from contextlib import ExitStack, closing, suppress
 
 import pytest
@@ -65,6 +65,21 @@ def test_timeout_restarts_only_after_a_successful_model_save(arguments, open_loa
     model_saves[-1].set_result(None)
     loader.close()
     assert len(list_checkpoints(arguments["checkpoint_location"])) == 4
+
+
+@pytest.mark.parametrize("hung_rank", [0, 1])
+def test_later_model_saves_do_not_extend_the_timeout_of_a_hung_one(open_loaders, hung_rank):
+    loaders = open_loaders(2, commit_after_seconds=3)
+    hung_futures = [
+        loader.save_checkpoint(commit_after=Future() if loader.rank == hung_rank else None)
+        for loader in loaders
+    ]
+    (model_save := Future()).set_result(None)
+    for _ in range(15):  # One more call would block until the first has an outcome.
+        futures = [loader.save_checkpoint(commit_after=model_save) for loader in loaders]
+        wait(hung_futures, 1)
+    assert "commit_after_seconds=3" in str(hung_futures[0].exception(0))
+    assert [future.result().step for future in futures] == [1, 1]
 
 
 @pytest.mark.parametrize("is_saved", [True, False])

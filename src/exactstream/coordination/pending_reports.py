@@ -28,26 +28,27 @@ class PendingReports:
         timeouts: TimeoutOptions,
         finish_checkpoint: Callable[[CheckpointKey, CheckpointEntry | Exception], None],
     ) -> None:
-        self.progress_time = self._dependency_time = -math.inf
+        self.progress_time = -math.inf
         self._channel = channel
         self._timeouts = timeouts
         self._finish_checkpoint = finish_checkpoint
         self._report_times: dict[CheckpointKey, float] = {}
-        self._dependent_keys: set[CheckpointKey] = set()  # Their `commit_after` is unfinished.
+        # For each unfinished `commit_after` future, the start of its timeout.
+        self._dependency_times: dict[CheckpointKey, float] = {}
 
     def send_report(self, report: CursorReport, now: float) -> None:
         self._report_times[report.key] = now
         if report.has_dependency:
-            self._dependent_keys.add(report.key)
+            self._dependency_times[report.key] = now
         self._channel.send_message(report)
 
     def send_dependency_result(self, result: DependencyResult, now: float) -> None:
-        if result.key in self._dependent_keys:
-            self._dependent_keys.remove(result.key)
+        if result.key in self._dependency_times:
+            del self._dependency_times[result.key]
             self._report_times[result.key] = now
             self._channel.send_message(result)
-            if result.refusal is None:  # The next model save may have been queued behind this one.
-                self._dependency_time = now
+            if result.refusal is None:  # Later model saves may have been queued behind this one.
+                self._dependency_times |= {k: now for k in self._dependency_times if k > result.key}
 
     def handle_outcome(self, outcome: CheckpointOutcome, now: float) -> None:
         if outcome.entry:
@@ -63,14 +64,14 @@ class PendingReports:
     def abandon_committable(self, cause: str, cutoff_time: float = math.inf) -> None:
         """Stop waiting for the checkpoints that need nothing more from this worker."""
         for key, report_time in list(self._report_times.items()):
-            if report_time < cutoff_time and key not in self._dependent_keys:
+            if report_time < cutoff_time and key not in self._dependency_times:
                 message = f"the checkpoint at step {key[0]} may or may not be saved: {cause}"
                 self._finish_report(key, CheckpointOutcomeUnknownError(message))
 
     def check_timers(self, now: float) -> None:
         limit = self._timeouts.commit_after_seconds
-        for key in sorted(self._dependent_keys):
-            if now - max(self._report_times[key], self._dependency_time) > limit:
+        for key, start_time in sorted(self._dependency_times.items()):
+            if now - start_time > limit:
                 refusal = f"commit_after took over commit_after_seconds={limit:g}"
                 self.send_dependency_result(DependencyResult(key, refusal), now)
         # A coordinator whose file system hangs still answers heartbeats.
@@ -82,5 +83,5 @@ class PendingReports:
 
     def _finish_report(self, key: CheckpointKey, result: CheckpointEntry | Exception) -> None:
         del self._report_times[key]
-        self._dependent_keys.discard(key)
+        self._dependency_times.pop(key, None)
         self._finish_checkpoint(key, result)
