@@ -1,5 +1,6 @@
 """The coordinator's state machine."""
 
+import os
 from concurrent.futures import Future
 from functools import partial
 
@@ -254,7 +255,7 @@ class Coordinator:
             lacks_address = bool(check and check.lacks_object(request.address_name))
             reply = LivenessReply(self._get_liveness(now), lacks_address)
         elif self._run_log and not self.error and (status := self._create_status(now)):
-            reply = StatusReply(status, self._run_log.store.location)
+            reply = StatusReply(status, os.fsencode(self._run_log.store.location))
         else:
             reply = StatusReply(None)
         connection.send_frame(encode_frame(Envelope(0, 0, reply)))

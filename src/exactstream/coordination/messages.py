@@ -50,7 +50,7 @@ class RunSettings(msgspec.Struct, frozen=True):
     saves_checkpoints: bool = True
     requested_checkpoint_id: str | None = None
     constructor_error: ErrorDescription | None = None  # If set, `job` is `NO_JOB`.
-    index_locations: tuple[str, ...] = ()  # Of `job.sources`, if rank 0 selects their builds.
+    index_locations: tuple[bytes, ...] = ()  # Of `job.sources`, if rank 0 selects their builds.
 
     @property
     def worker_count(self) -> int:
@@ -253,7 +253,7 @@ class StatusRequest(Message, frozen=True):
 
 class StatusReply(Message, frozen=True):
     status: RunStatus | None  # None unless the run has started and has not failed.
-    location: str | None = None  # As rank 0 spells it.
+    location: bytes | None = None  # As rank 0 spells it. A path need not be UTF-8.
 
 
 WorkerMessage = (

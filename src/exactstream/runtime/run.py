@@ -1,6 +1,7 @@
 """One worker's part in one run: its prefetch, its checkpoints and its session."""
 
 import logging
+import os
 import threading
 from functools import partial
 
@@ -82,7 +83,7 @@ class Run:
             topology.replica_count,
             resources.saves_checkpoints,
             checkpoint_id,
-            index_locations=tuple(index.location for index in indexes),
+            index_locations=tuple(os.fsencode(index.location) for index in indexes),
         )
         rendezvous = create_rendezvous(resources, settings)
         run_log = None if topology.worker else create_run_log(resources, settings)

@@ -4,6 +4,7 @@ The answers only delay a start or refuse it. The start record fences a run whate
 """
 
 import logging
+import os
 import socket
 import time
 from collections.abc import Iterator
@@ -60,11 +61,12 @@ def request_run_status(store: Store) -> RunStatus | None:
 
     A run that spells its location differently is ignored, because `store` may be a copy of it.
     """
+    location = os.fsencode(store.location)
 
     def request_status(address: Address) -> RunStatus | None:
         for _, reply in _iterate_replies(address, StatusRequest(address.token)):
             if isinstance(reply, StatusReply):
-                return reply.status if reply.location in (None, store.location) else None
+                return reply.status if reply.location in (None, location) else None
         return None
 
     entries = StoreRendezvous(store, WRITER_KEY_PREFIX).list_entries()
@@ -196,4 +198,5 @@ class LiveRunMonitor:
             )
 
     def _describe_run(self, address: Address) -> str:
-        return f"the live run on {self._rendezvous.store.location} (rank 0 at {address.hosts[0]})"
+        location = self._rendezvous.store.location.encode(errors="backslashreplace").decode()
+        return f"the live run on {location} (rank 0 at {address.hosts[0]})"
