@@ -3,17 +3,19 @@
 import socket
 import struct
 import threading
+import time
 from contextlib import suppress
 
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
 
 
 class ProxiedConnection:
-    def __init__(self, worker_socket, coordinator_socket):
+    def __init__(self, worker_socket, coordinator_socket, seconds_per_byte):
         self.sockets = {"worker": worker_socket, "coordinator": coordinator_socket}
         self.dropped_senders = set()
         self.received_data = {"worker": b"", "coordinator": b""}  # By sender.
         self._reset_sides = set()
+        self._seconds_per_byte = seconds_per_byte
 
     def start_forwarding(self):
         for sides in (("worker", "coordinator"), ("coordinator", "worker")):
@@ -34,6 +36,7 @@ class ProxiedConnection:
                 if sender not in self.dropped_senders:
                     self.sockets[receiver].sendall(data)
                 self.received_data[sender] += data
+                time.sleep(self._seconds_per_byte * len(data))
         if sender in self._reset_sides:
             self.sockets[sender].close()
         elif sender not in self.dropped_senders:
@@ -46,11 +49,13 @@ class CoordinatorProxy:
 
     Attributes:
         dropped_senders: "worker" or "coordinator", if new connections discard what that side sends.
+        seconds_per_byte: Limits the bandwidth of new connections.
     """
 
     def __init__(self, store):
         self.connections = []
         self.dropped_senders = set()
+        self.seconds_per_byte = 0
         self._rendezvous = StoreRendezvous(store, "")
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.setup_program = f"""
@@ -91,7 +96,9 @@ Connector.connect_to = lambda self, address: connect_to(self, replace(address, p
                 except ConnectionError:
                     worker_socket.close()
                     continue
-                connection = ProxiedConnection(worker_socket, coordinator_socket)
+                connection = ProxiedConnection(
+                    worker_socket, coordinator_socket, self.seconds_per_byte
+                )
                 self.connections.append(connection)
                 connection.dropped_senders.update(self.dropped_senders)
                 connection.start_forwarding()

@@ -1,5 +1,6 @@
 """A cut connection only delays a run, and does not hide the end of a process."""
 
+import asyncio
 import signal
 import socket
 import threading
@@ -19,6 +20,7 @@ from exactstream.storage import open_store
 from exactstream.threads import DaemonThreadPool
 from tests.coordination.coordinator_proxy import CoordinatorProxy
 from tests.coordination.test_live_coordinator import encode_message
+from tests.coordination.test_unreachable_machines import reset_connection
 from tests.coordination.worker_process import IDLE_PROGRAM
 from tests.support.loader_jobs import wait_until
 
@@ -61,6 +63,41 @@ def test_reset_that_only_rank_0_sees_is_a_delay(arguments, proxy, start_rank_1, 
         worker.unblock_program()
         loader.save_checkpoint().result()
     assert worker.wait() == 0
+
+
+def test_message_that_outlasts_the_answer_timeout_arrives(arguments, proxy, start_rank_1):
+    proxy.seconds_per_byte = 8e-6
+    worker = start_rank_1(
+        f"import exactstream; {HEARTBEAT_CONSTANT} = 0.6",
+        SAVING_PROGRAM.replace("result()", "result(60)"),
+    )
+    with Loader(**arguments, rank=0) as loader:
+        loader.save_checkpoint("x" * 1_000_000, after_batch=next(loader)).result()
+        assert worker.wait() == 0
+
+
+def test_worker_reconnects_to_the_host_that_answered_late(arguments, start_worker, monkeypatch):
+    hosts = ("127.0.0.1", "127.0.0.2")
+    program = f"""
+    from exactstream.coordination.transport import address
+    address._list_hosts = lambda: {hosts}{IDLE_PROGRAM}"""
+    worker = start_worker(program, rank=0)
+    wait_until(StoreRendezvous(open_store(arguments["checkpoint_location"]), "").list_entries, 60)
+    worker.send_signal(signal.SIGSTOP)
+    create_connection = asyncio.BaseEventLoop.create_connection
+
+    async def drop_packets_to_second_host(loop, create_protocol, host, port):
+        if host == hosts[1]:
+            worker.send_signal(signal.SIGCONT)
+            await asyncio.Future()
+        return await create_connection(loop, create_protocol, host, port)
+
+    monkeypatch.setattr(asyncio.BaseEventLoop, "create_connection", drop_packets_to_second_host)
+    monkeypatch.setattr(HEARTBEAT_CONSTANT, SHORT_HEARTBEAT_SECONDS)
+    with Loader(**arguments, rank=1) as loader:
+        list(islice(loader, 3))
+        reset_connection(loader)
+        assert loader.save_checkpoint().result(40).step == 3
 
 
 def test_rank_that_dies_while_it_reconnects_is_noticed(arguments, proxy, start_rank_1):

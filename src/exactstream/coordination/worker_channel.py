@@ -73,8 +73,11 @@ class WorkerChannel(Channel):
             self._admitted_connection.close()
             self._admitted_connection = None
 
-    def record_answer(self, now: float) -> None:
+    def extend_answer_deadline(self, now: float) -> None:
         self._answer_deadline = now + get_answer_timeout_seconds(self._timeouts)
+
+    def record_answer(self, now: float) -> None:
+        self.extend_answer_deadline(now)
         if self.is_admitted:
             return
         if self._admitted_connection and self._admitted_connection is not self.connection:

@@ -44,6 +44,7 @@ class Connector:
         self._create_connection = create_connection
         self._start_task = loop.start_task
         self._address: Address | None = None
+        self._attached_host = ""  # Of the last connection, which may answer after later attempts.
         self._found_addresses: dict[AddressLookup, Address] = {}
         self._lookup_tasks: list[asyncio.Task[None]] = []
         self._connect_task: asyncio.Task[None] | None = None
@@ -113,17 +114,18 @@ class Connector:
 
     async def _stay_connected(self, address: Address) -> None:
         channel, hosts = self._session.channel, itertools.cycle(address.hosts)
-        backoff = Backoff(self._worker_count)
+        backoff, initial_admission_count = Backoff(self._worker_count), channel.admission_count
         while True:
             await self._wait_until_disconnected()
-            host, admission_count = next(hosts), channel.admission_count
+            admission_count = channel.admission_count
+            host = self._attached_host if admission_count > initial_admission_count else next(hosts)
             await self._open_connection(host, address)
             await self._wait_until_disconnected()
             self._admission_deadline = self._clock.get_time()
             if error := self._session.find_connection_error():
                 raise error
             if channel.admission_count > admission_count:
-                hosts, backoff = itertools.cycle([host]), Backoff(self._worker_count)
+                backoff = Backoff(self._worker_count)
                 await asyncio.sleep(_CHECK_SECONDS)
             else:
                 await asyncio.sleep(backoff.take_interval())
@@ -147,5 +149,6 @@ class Connector:
         if connection.is_closed or not session.needs_connection:  # The silent one has answered.
             connection.close()
             return
+        self._attached_host = host
         session.attach_connection(connection, address.token, self._clock.get_time())
         self._admission_deadline = self._clock.get_time() + _ADMISSION_SECONDS

@@ -43,6 +43,7 @@ class SocketConnection(asyncio.BufferedProtocol):
     """Sends and receives frames over one socket.
 
     Unless `close` was called first, `handle_close` receives the reason and must call it.
+    `handle_partial_frame` is called whenever received data ends inside a frame.
     """
 
     _transport: asyncio.Transport
@@ -53,11 +54,13 @@ class SocketConnection(asyncio.BufferedProtocol):
         handle_close: CloseHandler,
         max_first_frame_bytes: int,
         handle_open: "Callable[[SocketConnection], None] | None" = None,
+        handle_partial_frame: "Callable[[Connection], None] | None" = None,
     ) -> None:
         self.is_closed = False
         self._handle_frame = handle_frame
         self._handle_close = handle_close
         self._handle_open = handle_open
+        self._handle_partial_frame = handle_partial_frame
         self._max_frame_bytes = max_first_frame_bytes
         self._buffer = bytearray()
         self._read_buffer = bytearray()
@@ -112,6 +115,8 @@ class SocketConnection(asyncio.BufferedProtocol):
                 self._max_frame_bytes = max(self._max_frame_bytes, MAX_FRAME_BYTES)
                 self._handle_frame(self, frame)
             else:
+                if self._handle_partial_frame:
+                    self._handle_partial_frame(self)
                 return
 
     def send_frame(self, frame: bytes) -> None:

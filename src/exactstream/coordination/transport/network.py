@@ -90,10 +90,7 @@ class NetworkThread:
         self._create_time = time.time()
         self._loop = SupervisedLoop(timeouts, self._check_timers, self._fail_run)
         self._connector = Connector(
-            self.session,
-            settings.worker_count,
-            self._loop,
-            lambda: SocketConnection(self._receive_frame, self._handle_close, MAX_FRAME_BYTES),
+            self.session, settings.worker_count, self._loop, self._create_connection
         )
         self._host: CoordinatorHost | None = None
         self._has_warned = False
@@ -284,6 +281,19 @@ class NetworkThread:
             return now
         heartbeat = self._listener.get_heartbeat()
         return heartbeat.wait_seconds if heartbeat.is_waiting_for_peers else 0
+
+    def _create_connection(self) -> SocketConnection:
+        return SocketConnection(
+            self._receive_frame,
+            self._handle_close,
+            MAX_FRAME_BYTES,
+            handle_partial_frame=self._handle_partial_frame,
+        )
+
+    def _handle_partial_frame(self, connection: Connection) -> None:
+        """On a slow link, a new connection would only restart the transfer of a large frame."""
+        if connection is self.session.channel.connection:
+            self.session.channel.extend_answer_deadline(self._loop.clock.get_time())
 
     def _receive_frame(self, connection: Connection, frame: bytes) -> None:
         if connection is self.session.channel.connection:
