@@ -10,4 +10,4 @@ Models acting as testers had seen each of these once, or only read it in the sou
 | A last token shard without an end token is refused | Yes | It is read if its predecessor in a numbered series exists, unless it is text or zeros. | `tests/token_formats/test_writers.py` |
 | `.parquet.gzip` shards are only logged | Yes | They are read. | `tests/index/test_selection.py` |
 | `.tar.zst` shards are only logged | Yes | They are refused until they are unpacked or excluded. | The same file |
-| A build waits for a hung scan | Yes, with a read that blocks | A scan reads a file system in a second thread, and raises `StorageError` after `retry_timeout_seconds + request_timeout_seconds`. Selection, copying and writes still wait for a hung file system. So does a build whose process is paused, until it continues. | `tests/index/test_changes_during_build.py` |
+| A build waits for a hung scan | Yes, with a read that blocks | A scan reads a file system in a second thread, and raises `StorageError` after `retry_timeout_seconds + request_timeout_seconds`. That timeout then moved into the store: see `hung-file-system.md`. A build still waits for a paused process. | `tests/storage/test_timeouts.py` |

@@ -1,20 +1,17 @@
-"""Data files that change or block during a build, or change between two builds."""
+"""Data files that change during a build, or between two builds."""
 
 import os
-import threading
 from contextlib import closing
-from functools import partial
 from types import SimpleNamespace
 
 import pytest
 
-from exactstream import StorageOptions, build_index
-from exactstream.errors import DataError, StorageError
+from exactstream import build_index
+from exactstream.errors import DataError
 from exactstream.index import listing
 from exactstream.index.selection import SelectionRequest
 from exactstream.storage import mounts, open_store
 from exactstream.storage.posix import PosixStore
-from exactstream.threads import DaemonThreadPool
 from tests.index.test_remote import upload_files
 from tests.support.jsonl_files import encode_rows, index_files, read_all_rows
 
@@ -54,36 +51,6 @@ def test_deleted_file_raises_data_error(tmp_path, monkeypatch, name, phase):
     with pytest.raises(DataError, match=f"deleted or renamed.*{name}"):
         index_files(tmp_path, contents, report_progress=delete_file)
     assert index_files(tmp_path, {}).row_count == len(ROWS)
-
-
-NO_TIMEOUT = pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="only a scan's reads time out"
-)
-
-
-@pytest.mark.parametrize("name", ["b.jsonl", pytest.param("b.json", marks=NO_TIMEOUT)])
-def test_blocked_read_raises_storage_error(tmp_path, monkeypatch, name):
-    """A `.json` file is first read when it is selected, and a `.jsonl` file when it is scanned."""
-    read_range, is_released = PosixStore.read_range, threading.Event()
-    is_blocked = threading.Event()
-
-    def block_read(store, path, *arguments, **options):
-        if path == name:
-            is_blocked.set()
-            is_released.wait()
-            raise StorageError("the test has ended")
-        return read_range(store, path, *arguments, **options)
-
-    monkeypatch.setattr(PosixStore, "read_range", block_read)
-    options = StorageOptions(retry_timeout_seconds=0, request_timeout_seconds=0.2)
-    build = partial(index_files, tmp_path, {name: encode_rows(ROWS)}, storage_options=options)
-    future = DaemonThreadPool(None, "build").submit_task(build)
-    try:
-        assert is_blocked.wait(120)
-        with pytest.raises(StorageError, match=f"{name}: the file system did not answer"):
-            future.result(120 if name == "b.jsonl" else 3)
-    finally:
-        is_released.set()
 
 
 @pytest.mark.parametrize("file_system", ["ext4", "nfs4", "fuse.gcsfuse"])

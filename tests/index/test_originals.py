@@ -1,15 +1,24 @@
 """The check that the originals of copied files still exist."""
 
+import shutil
 from contextlib import closing
 from urllib.parse import parse_qs, urlsplit
 
 import pytest
 
-from exactstream import Loader, Source, build_index, compile_excluded_row_ids
+from exactstream import (
+    Loader,
+    LoaderOptions,
+    Source,
+    StorageOptions,
+    build_index,
+    compile_excluded_row_ids,
+)
 from exactstream.errors import DataError
 from exactstream.index import open_index
 from exactstream.index.originals import check_original_files
 from exactstream.storage import open_store
+from exactstream.threads import DaemonThreadPool
 from tests.support.fault_proxy import run_fault_proxy
 from tests.support.jsonl_files import compress_gzip, encode_rows, generate_rows
 
@@ -23,8 +32,9 @@ def create_index(location):
     return f"{location}/index"
 
 
-def count_rows(sources):
-    with Loader(sources, global_batch_size=64) as loader:
+def count_rows(sources, **storage_options):
+    options = LoaderOptions(storage=StorageOptions(**storage_options))
+    with Loader(sources, global_batch_size=64, options=options) as loader:
         return sum(len(batch.rows) for batch in loader)
 
 
@@ -59,3 +69,33 @@ def test_object_store_is_listed_once(bucket):
     # The second request only confirms the end of the listing, and returns its last key.
     offsets = [query.get("start-after") for query in queries if query.get("prefix") == ["data/"]]
     assert offsets == [None, ["data/6.jsonl.gz"]]
+
+
+def test_deleted_bucket_fails_the_job(bucket, minio_server, tmp_path):
+    create_index(bucket.url)
+    build_index(f"{bucket.url}/data", tmp_path, always_copy=True)
+    minio_server.delete_bucket(bucket)
+    with pytest.raises(DataError, match=r"0\.jsonl\.gz does not exist"):
+        count_rows(tmp_path)
+
+
+@pytest.mark.parametrize("name", ["data", "data/3.jsonl.gz"])
+def test_broken_link_fails_the_job(tmp_path, name):
+    index = create_index(tmp_path)
+    shutil.copytree(tmp_path / "data", tmp_path / "moved")
+    (tmp_path / name).rename(tmp_path / "deleted")
+    (tmp_path / name).symlink_to(tmp_path / "absent")
+    with pytest.raises(DataError, match="does not exist; pass data_location"):
+        count_rows(index)
+    assert count_rows(Source(index, data_location=tmp_path / "moved")) == 400
+
+
+@pytest.mark.parametrize("failure", ["unavailable", "hang", "reset"])
+def test_outage_neither_stops_nor_blocks_the_job(bucket, fault_proxy, tmp_path, caplog, failure):
+    create_index(bucket.url)
+    build_index(f"{bucket.url}/data", tmp_path, always_copy=True)
+    fault_proxy.set_faults(failure=failure)
+    pool = DaemonThreadPool(None, "job")
+    job = pool.submit_task(lambda: count_rows(tmp_path, request_timeout_seconds=1))
+    assert job.result(60) == 400
+    assert "cannot check the original files" in caplog.text

@@ -3,6 +3,7 @@
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
@@ -156,3 +157,23 @@ def test_loader_reads_a_network_mount_concurrently(mount_point, write_table, mon
     with Loader(index, global_batch_size=8) as loader:
         assert sorted(row["id"] for batch in loader for row in batch.rows) == list(range(400))
     assert max(concurrent_counts) > 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the machine equals that of a new job"
+)
+def test_job_does_not_restart_below_a_mount_point_that_fstab_omits(
+    mount_point, write_table, tmp_path
+):
+    index, steps = create_corpus(tmp_path / "corpus", 10), []
+    arguments = {"checkpoint_location": mount_point / "job", "global_batch_size": 2}
+    write_table("mounts", "nfs")
+    for launch_number in range(2):
+        options = LoaderOptions(storage=NO_RETRIES)
+        with suppress(StorageError), Loader(index, options=options, **arguments) as loader:
+            steps.append(next(loader).step)
+            loader.save_checkpoint().result()
+        mount_point.rename(tmp_path / f"volume-{launch_number}")
+        mount_point.mkdir()
+        write_table("mounts")
+    assert steps == [0]

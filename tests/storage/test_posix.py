@@ -13,6 +13,7 @@ import pytest
 from exactstream.errors import StorageError
 from exactstream.storage import ObjectChangedError, StorageOptions, open_store
 from exactstream.storage.posix import SequentialReader
+from exactstream.storage.remnants import clean_remnants
 
 
 @pytest.fixture(params=["unnamed", "named"])
@@ -180,3 +181,13 @@ def test_kept_descriptor_hides_no_error(tmp_path, monkeypatch):
         os.truncate(tmp_path / "a", 3)
         with pytest.raises(ObjectChangedError, match="is truncated"):
             reader.read_range("a", 2, 4)
+
+
+def test_deletion_of_a_temporary_file_is_synced(tmp_path, monkeypatch):
+    (store := open_store(tmp_path)).write_object("copy/notes", b"")
+    (tmp_path / f"copy/.exactstream-temporary-{'0' * 24}").write_text("erased text")
+    synced_inodes = []
+    monkeypatch.setattr(os, "fsync", lambda fd: synced_inodes.append(os.fstat(fd).st_ino))
+    clean_remnants(store, ["copy/"])
+    assert [path.name for path in (tmp_path / "copy").iterdir()] == ["notes"]
+    assert synced_inodes == [(tmp_path / "copy").stat().st_ino]

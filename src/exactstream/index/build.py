@@ -184,7 +184,7 @@ def build_index(
     cleaned_paths = _check_globs("cleaned_paths", cleaned_paths)
     if confirm_deletions is not None:
         check_type("confirm_deletions", confirm_deletions, str)
-    inputs = TaskInputs(data_location, index_location, storage_options, {})
+    inputs = TaskInputs(data_location, index_location, storage_options, {}, previous_index)
     with (
         closing(open_store(data_location, storage_options)) as data_store,
         closing(open_store(index_location, storage_options)) as index_store,

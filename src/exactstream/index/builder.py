@@ -41,6 +41,7 @@ from exactstream.index.sidecars import delete_incomplete_results, delete_unused_
 from exactstream.index.takedown import erase_copied_rows
 from exactstream.index.tombstone_list import read_tombstones
 from exactstream.storage import Store, open_store
+from exactstream.storage.urls import copy_credentials
 from exactstream.threads import map_requests
 
 logger = logging.getLogger(__name__)
@@ -195,7 +196,8 @@ class RankBuilder:
             build = build.other_build
         if build:
             keys = {file.sample_key for file in previous.list_absent_files(files)}
-            with closing(open_store(build.location, self.inputs.storage_options)) as source:
+            location = copy_credentials(build.location, self.inputs.previous_index)
+            with closing(open_store(location, self.inputs.storage_options)) as source:
                 map_requests(
                     lambda key: write_samples(store, read_samples(source, key)),
                     list(keys),

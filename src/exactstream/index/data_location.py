@@ -1,47 +1,71 @@
 """Finds the data files of an index that was moved or copied."""
 
-from collections.abc import Iterator, Sequence
 from contextlib import closing, suppress
+from functools import partial
 
+from exactstream.errors import StorageError
 from exactstream.index.file_table import read_file_table
 from exactstream.index.layout import Root
-from exactstream.storage import StorageOptions, Store, open_store
+from exactstream.storage import MissingLocationError, StorageOptions, Store, open_store
+from exactstream.storage.urls import copy_credentials
+from exactstream.threads import map_requests
 
 _MAX_SAMPLED_PATH_COUNT = 16
 
 
 def locate_data(root: Root, index_store: Store, options: StorageOptions | None) -> str:
-    """Return the recorded data location, or its new one if it was moved with the index."""
-    if (index_location := index_store.location) == root.index_location:
-        return root.data_location
+    """Return the recorded data location, or its new one if it was moved with the index.
+
+    The result can hold credentials. The recorded location is not accessed.
+    """
+    if moved_location := _compute_moved_location(root, index_store.location):
+        moved_location = copy_credentials(moved_location, index_store.unredacted_location)
+        with closing(open_store(moved_location, options)) as moved_store:
+            if _has_data_files(moved_store, root, index_store):
+                return moved_location
+    return copy_credentials(root.data_location, index_store.unredacted_location)
+
+
+def select_data_store(
+    recorded_store: Store, current_store: Store, root: Root, index_store: Store
+) -> Store:
+    """Return the store of a replaced build, whose corpus may have moved to `current_store`."""
+    for store in recorded_store, current_store:
+        if find_file_size(store, root.first_path) is not None:
+            return store
+    return recorded_store if _has_data_files(recorded_store, root, index_store) else current_store
+
+
+def find_file_size(store: Store, path: str) -> int | None:
+    """Return None if the file, its bucket or the target of its link does not exist."""
+    try:
+        return store.get_object_size(path)
+    except (FileNotFoundError, MissingLocationError):
+        return None
+
+
+def _compute_moved_location(root: Root, index_location: str) -> str | None:
+    if index_location == root.index_location:
+        return None
     old_parent = root.index_location
     while old_parent and not f"{root.data_location}/".startswith(f"{old_parent}/"):
         old_parent = old_parent.rpartition("/")[0]
     index_suffix = root.index_location.removeprefix(old_parent)
     if not old_parent or old_parent.endswith(":/") or not index_location.endswith(index_suffix):
-        return root.data_location
+        return None
     new_parent = index_location.removesuffix(index_suffix)
-    moved_location = new_parent + root.data_location.removeprefix(old_parent) or "/"
-    with (
-        closing(open_store(moved_location, options)) as moved_store,
-        closing(open_store(root.data_location, options)) as recorded_store,
-    ):
-        return select_data_store([moved_store, recorded_store], root, index_store).location
+    return new_parent + root.data_location.removeprefix(old_parent) or "/"
 
 
-def select_data_store(stores: Sequence[Store], root: Root, index_store: Store) -> Store:
-    """Return the first of `stores` that has a file of the index, or the last if none has one."""
-    for path in _sample_paths(root, index_store):
-        for store in stores:
-            with suppress(FileNotFoundError):
-                store.get_object_size(path)
-                return store
-    return stores[-1]
-
-
-def _sample_paths(root: Root, index_store: Store) -> Iterator[str]:
-    """Yield the first path without I/O. That file may have been deleted, so others follow."""
-    yield root.first_path
+def _has_data_files(store: Store, root: Root, index_store: Store) -> bool:
+    """Look for the first file. That may have been deleted, so a sample of the others follows."""
+    if find_file_size(store, root.first_path) is not None:
+        return True
+    with suppress(StorageError):  # This only saves each worker the requests below.
+        if store.is_empty():
+            return False
     files = read_file_table(index_store, root.fingerprint).files
-    stride = 1 + len(files) // _MAX_SAMPLED_PATH_COUNT
-    yield from (file.path for file in files[:0:-stride])
+    files = files[: 0 : -(1 + len(files) // _MAX_SAMPLED_PATH_COUNT)]
+    paths = [file.path for file in files]
+    sizes = map_requests(partial(find_file_size, store), paths, is_concurrent=store.is_remote)
+    return any(size == file.size for size, file in zip(sizes, files, strict=True))

@@ -1,15 +1,15 @@
 """Checks that the data files of an index still exist. Reading their copies would not show it."""
 
 from collections.abc import Sequence
-from contextlib import suppress
 
 import numpy as np
 
 from exactstream.errors import ConfigurationError, DataError, StorageError
+from exactstream.index.data_location import find_file_size
 from exactstream.index.fetch import describe_exclusion
 from exactstream.index.file_table import compute_file_offsets
 from exactstream.index.reader import Index
-from exactstream.storage import Store
+from exactstream.storage import MissingLocationError, Store
 from exactstream.threads import map_requests
 
 
@@ -39,14 +39,14 @@ def _read_sizes(store: Store, paths: Sequence[str]) -> list[int | None]:
     """Return the size of each file, or None if it does not exist."""
     listed_sizes: dict[str, int] = {}
     if store.is_remote:
-        # HTTP has no listing, and a reader of a bucket may lack the permission.
-        with suppress(ConfigurationError, StorageError):
+        try:
             listed_sizes = dict(store.list_objects())
+        except MissingLocationError:
+            return [None] * len(paths)
+        except (ConfigurationError, StorageError):
+            pass  # HTTP has no listing, and a reader of a bucket may lack the permission.
 
     def read_size(path: str) -> int | None:
-        try:
-            return listed_sizes.get(path) or store.get_object_size(path)
-        except FileNotFoundError:
-            return None
+        return listed_sizes.get(path) or find_file_size(store, path)
 
     return map_requests(read_size, paths, is_concurrent=store.has_high_latency and not listed_sizes)

@@ -5,7 +5,7 @@ Index versions 1 and 2 store no digests, so their rows are read once through the
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
-from contextlib import closing, suppress
+from contextlib import closing
 from itertools import chain, islice
 from operator import attrgetter
 from posixpath import basename
@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.formats.base import Block
 from exactstream.index import layout
+from exactstream.index.data_location import find_file_size
 from exactstream.index.file_identity import PreviousFiles
 from exactstream.index.file_table import FileTable, IndexedFile
 from exactstream.index.history_merge import merge_histories
@@ -33,7 +34,8 @@ from exactstream.index.scan import (
     iterate_task_results,
 )
 from exactstream.order.shuffle import compute_offsets
-from exactstream.storage import Location, StorageOptions, Store, open_store
+from exactstream.storage import Location, MissingLocationError, StorageOptions, Store, open_store
+from exactstream.storage.urls import copy_credentials
 
 _BLOCKS_PER_REQUEST = 16
 # Bounds the search for a file that was read in place, and has both another name and more rows.
@@ -140,7 +142,7 @@ class DigestTask(NamedTuple):
 
     def _open_index(self, context: TaskContext, data_location: Location | None) -> Index:
         return open_index(
-            self.index_location,
+            copy_credentials(self.index_location, context.inputs.previous_index),
             data_location=data_location,
             storage_options=context.inputs.storage_options,
             root_data=self.root_data,
@@ -160,9 +162,8 @@ def _try_hashing_file(
     index: Index, path: str, file: IndexedFile, first_row_id: int
 ) -> RowHasher | None:
     """Hash the rows of `file`. Return None unless its copy and `path` hold all of its blocks."""
-    size, hasher = 0, RowHasher({})
-    with suppress(FileNotFoundError):  # A file that was copied whole needs no original.
-        size = index.data_store.get_object_size(path)
+    # A file that was copied whole needs no original.
+    size, hasher = find_file_size(index.data_store, path) or 0, RowHasher({})
     blocks = iterate_file_blocks(index, first_row_id, first_row_id + file.row_count)
     blocks = (replace(block, file=replace(block.file, path=path, size=size)) for block in blocks)
     batch_size = 1  # The first block rejects most wrong paths.
@@ -171,7 +172,7 @@ def _try_hashing_file(
             for block, payload in zip(batch, index.fetch_blocks(batch), strict=True):
                 hasher.add_block(block, payload)
             batch_size = _BLOCKS_PER_REQUEST
-    except DataError:
+    except (DataError, MissingLocationError):
         return None
     return hasher
 

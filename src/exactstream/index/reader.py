@@ -41,6 +41,7 @@ from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import compute_offsets
 from exactstream.order.state import WHOLE_SUBSET, Exclusions
 from exactstream.storage import Location, ObjectChangedError, StorageOptions, Store, open_store
+from exactstream.storage.urls import copy_credentials
 
 _CACHED_PAGE_BLOCK_COUNT = 1024  # For reads by row ID. A job's `BlockTable` holds its own pages.
 _INDEX_OBJECT_BYTES = 12_000  # The Python objects of an index and its stores.
@@ -109,6 +110,7 @@ class IndexSnapshot(NamedTuple):
     subset_bounds: tuple[float, float]
     subset: RowRanges | None
     exclusions: Exclusions | None
+    list_url: str | None
 
     def open_index(self, options: StorageOptions | None) -> Index:
         index_store = open_store(self.location, options)
@@ -118,6 +120,7 @@ class IndexSnapshot(NamedTuple):
         index.selection = replace(
             index.selection, subset_bounds=self.subset_bounds, subset=self.subset
         )
+        index.list_url = self.list_url
         return index.exclude_rows(self.exclusions)
 
 
@@ -142,20 +145,21 @@ class Index:
         copy_reader: The reader of the shuffled copy, if the index has one.
         root_byte_count: The approximate memory of an open index from which nothing is read.
         selection: The rows that a job's source may read. All others keep their row IDs.
+        list_url: Has the credentials for compiled lists, whose stored locations lack them.
     """
 
     def __init__(
         self,
         root: layout.Root,
         index_store: Store,
-        data_store: Store,
+        data_store: Store | Callable[[], Store],
         read_options: ReadOptions,
         open_data_store: Callable[[layout.Root], Store],
         storage_options: StorageOptions | None,
     ) -> None:
         self.location = index_store.location
-        self.data_location = data_store.location
-        self.stores = [index_store, data_store]
+        self.stores = [index_store] if callable(data_store) else [index_store, data_store]
+        self.list_url: str | None = None
         self.fingerprint = root.fingerprint
         self.row_count = root.row_count
         self.has_token_rows = root.token_row_count > 0
@@ -170,7 +174,7 @@ class Index:
         self._storage_options = storage_options
         self._root = root
         self.index_store = index_store
-        self.data_store = data_store
+        self._data_store = data_store
         self._read_options = read_options
         self._open_data_store = open_data_store
         self._replaced_indexes: dict[str, Index] = {}
@@ -179,12 +183,32 @@ class Index:
         page_length = max(1, root.blocks_per_segment * root.segments_per_page)
         self._pages = deque[tuple[int, LoadedPage]]((), _CACHED_PAGE_BLOCK_COUNT // page_length)
         self._decoders = Decoders(read_options)
-        self._fetcher = ExtentFetcher(data_store, index_store)
         self.copy_reader = CopyReader(root.copy, index_store, read_options) if root.copy else None
         self.root_byte_count = _estimate_root_bytes(root)
         self.row_map = self.copy_reader.row_map if self.copy_reader else IDENTITY_MAP
         self.selection = RowSelection(root.row_count, self.row_map)
         self.edited_paths: list[str] = []  # Set with a subset. See `IndexedFile.is_edited`.
+
+    @property
+    def data_store(self) -> Store:
+        """A replaced build finds its store at the first use, since that may be unreachable."""
+        if callable(store := self._data_store):
+            self._data_store = store = store()
+            if store not in self.stores:  # Views share that list.
+                self.stores.append(store)
+        return store
+
+    @property
+    def data_location(self) -> str:
+        return self.data_store.location
+
+    @property
+    def storage_options(self) -> StorageOptions:
+        return self._storage_options or StorageOptions()
+
+    @property
+    def _fetcher(self) -> ExtentFetcher:
+        return ExtentFetcher(self.data_store, self.index_store)
 
     @property
     def segment_row_offsets(self) -> IntArray:
@@ -224,10 +248,13 @@ class Index:
             self.selection.subset_bounds,
             self.selection.subset,
             self._exclusions,
+            self.list_url,
         )
 
     def open_location(self, location: Location) -> Store:
         """Open another store with this index's options. It is closed together with the index."""
+        if isinstance(location, str):
+            location = copy_credentials(location, self.list_url)
         self.stores.append(store := open_store(location, self._storage_options))
         return store
 
@@ -276,19 +303,19 @@ class Index:
         return list(filter(None, map(self.find_build, sorted(fingerprints))))
 
     def _open_replaced_index(self, root: layout.Root) -> Index:
-        data_store = self.data_store
-        if root.data_location != self._root.data_location:
+        def find_data_store() -> Store:
             self.stores.append(recorded_store := self._open_data_store(root))
-            # Otherwise the corpus has moved, and was indexed again in its new location.
-            data_store = select_data_store([recorded_store, data_store], root, self.index_store)
+            return select_data_store(recorded_store, self.data_store, root, self.index_store)
+
         index = Index(
             root,
             self.index_store,
-            data_store,
+            self.data_store if root.data_location == self._root.data_location else find_data_store,
             self._read_options,
             self._open_data_store,
             self._storage_options,
         )
+        index.list_url = self.list_url
         index.set_subset(self.selection.subset_bounds)
         return index
 

@@ -5,7 +5,7 @@ from __future__ import annotations
 import os
 from array import array
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, closing
+from contextlib import ExitStack
 from functools import partial
 from itertools import chain
 from typing import IO, NamedTuple, Protocol, TypeVar
@@ -74,6 +74,7 @@ class TaskInputs(NamedTuple):
     index_location: Location
     storage_options: StorageOptions | None
     previous_row_counts: Mapping[int, int]
+    previous_index: Location | None = None  # With the credentials that a plan's locations lack.
 
 
 class TaskContext(NamedTuple):
@@ -115,12 +116,11 @@ class ScanTask(NamedTuple):
         """Scan the files, and store their sidecars and samples."""
         inputs, data_store, index_store, report_bytes = context
         results, samples = [], {}
-        with closing(DataReader(data_store, inputs.storage_options)) as reader:
-            for file in self.files:
-                hasher = RowHasher(inputs.previous_row_counts)
-                arguments = (self.options, hasher, data_store, index_store, report_bytes, reader)
-                results.append(scan_file(file, *arguments))
-                samples[hasher.digest] = hasher.encode_sample()
+        for file in self.files:
+            hasher = RowHasher(inputs.previous_row_counts)
+            arguments = (self.options, hasher, data_store, index_store, report_bytes)
+            results.append(scan_file(file, *arguments))
+            samples[hasher.digest] = hasher.encode_sample()
         sample_key = write_samples(index_store, samples)
         return [msgspec.structs.replace(result, sample_key=sample_key) for result in results]
 
@@ -305,14 +305,13 @@ def scan_file(
     data_store: Store,
     index_store: Store | None = None,
     report_bytes: ReportBytes = lambda _: None,
-    reader: DataReader | None = None,
 ) -> ScannedFile:
     """Cut `file` into blocks and hash its rows. Without `index_store`, nothing is stored."""
     if file.size == 0 and not file.companion:
         return ScannedFile(damage=describe_failed_download(file.path, 0, b""))
     with ExitStack() as resources:
         sidecar = _Sidecar(resources, file.path)
-        reader = reader or resources.enter_context(closing(DataReader(data_store, None)))
+        reader = DataReader(data_store)
         stream = resources.enter_context(ProgressReader(reader, file, report_bytes))
         scan = FileScan(
             stream,

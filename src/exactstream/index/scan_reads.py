@@ -1,24 +1,19 @@
 """The reads of the data file that is being scanned."""
 
 import io
-import math
 from collections import deque
 from collections.abc import Callable
-from concurrent.futures import wait
 from functools import partial
 from typing import cast
 
-from exactstream.errors import StorageError
 from exactstream.formats.base import Extent
 from exactstream.index.listing import DataFile, create_deleted_file_error
 from exactstream.storage import (
     ObjectChangedError,
     ObjectVersion,
-    StorageOptions,
     Store,
     open_object,
 )
-from exactstream.threads import DaemonThreadPool
 
 _MAX_PRELOADED_FILE_BYTES = 1 << 20
 _PROGRESS_STEP_BYTES = 16 << 20
@@ -31,18 +26,11 @@ ReportBytes = Callable[[int], object]
 
 
 class DataReader:
-    """Reads data files in their listed versions, and gives up on a file system that hangs."""
+    """Reads data files in their listed versions."""
 
-    def __init__(self, store: Store, options: StorageOptions | None) -> None:
-        options = options or StorageOptions()
+    def __init__(self, store: Store) -> None:
         self._store = store
         self.is_remote = store.is_remote
-        # The store's own error, which names the cause, must come first.
-        self._timeout_seconds = options.retry_timeout_seconds + options.request_timeout_seconds
-        self._pool = DaemonThreadPool(1, "scan-read")
-
-    def close(self) -> None:
-        self._pool.close()
 
     def read_range(self, file: ObjectVersion, start: int, stop: int) -> bytes:
         """Read only `file.version`, since later builds reuse the scan by that version."""
@@ -50,29 +38,16 @@ class DataReader:
         if file.version and self.is_remote:
             read = partial(read, object_version=file.version)
         try:
-            return self._run_read(file.name, read)
+            return read()
         except FileNotFoundError as error:
             raise create_deleted_file_error(error) from None
 
     def read_head(self, path: str, size: int) -> bytes:
         """Implements `FileScan.read_other_head`."""
         try:
-            read = partial(self._store.read_range, path, 0, size, object_size=None)
-            return self._run_read(path, read)
+            return self._store.read_range(path, 0, size, object_size=None)
         except (FileNotFoundError, ObjectChangedError):
             return b""
-
-    def _run_read(self, path: str, read: Callable[[], bytes]) -> bytes:
-        if self.is_remote or self._timeout_seconds == math.inf:
-            return read()
-        future = self._pool.submit_task(read)
-        for _ in range(math.ceil(self._timeout_seconds)):  # A pause counts as one second at most.
-            if wait([future], 1).done:
-                return future.result()
-        raise StorageError(
-            f"cannot read {self._store.location}/{path}: the file system did not answer in "
-            f"{self._timeout_seconds:g} s (retry_timeout_seconds + request_timeout_seconds)"
-        )
 
 
 class _RecentReads:

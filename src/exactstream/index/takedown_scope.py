@@ -108,8 +108,8 @@ class TakedownScope:
                             originals[url] = file
                         else:
                             warnings[url] = f"{url} has changed, and may still hold the rows"
-            except StorageError as error:
-                warnings[build.data_location] = f"the original files were not checked: {error}"
+            except (ConfigurationError, StorageError) as error:
+                warnings[str(error)] = f"the original files were not checked: {error}"
         results = []
         for location, file in sorted(originals.items()):
             is_whole = (rows := self.tombstones[file.file_id]).row_count >= file.row_count

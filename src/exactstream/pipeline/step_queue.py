@@ -9,15 +9,19 @@ from collections.abc import Callable, Sequence
 from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple
 
+from exactstream.errors import StorageError
 from exactstream.order.events import PlannerEvent, ProbeRequest
 from exactstream.order.state import BlockRecords, JobState
 from exactstream.order.steps import Step, StepBoundary, compute_release_round
 from exactstream.pipeline.refill_timer import RefillTimer
 from exactstream.pipeline.settings import PipelineSettings
+from exactstream.storage.posix import PosixStore
+from exactstream.storage.wait_clock import MAX_TICK_SECONDS
 
 REQUIRED_STEP_COUNT = 2  # Built whatever the limits, so that no rank can block another.
 REFILL_SHARE = 1 / 5  # The pipeline is woken after this fraction of the queued steps is taken.
 _MAX_UNRELEASED_SHARE = 1 / 256  # The fraction of `prefetch_rows` consumed between two refills.
+_HUNG_READ_CHECK_SECONDS = 1.0
 
 
 class StepTotals(NamedTuple):
@@ -94,7 +98,9 @@ class StepQueue(ABC):
         self._added_step_count = self._event_count = 0
         self._taken = (0, 0.0, StepTotals())  # The step count, and the last's time and totals.
         self._wait_start_time = math.inf  # Of the consumer's wait for its next step.
-        self._read_error: Exception | None = None
+        self._poll_time = self._hung_read_check_time = 0.0
+        self._hung_read_path = ""
+        self._read_timeout: tuple[Exception, float] | None = None
         self._timer = RefillTimer()
 
     @property
@@ -138,20 +144,18 @@ class StepQueue(ABC):
         This is the `timeout_handler` of every thread that reads for this queue.
         """
         if self._wait_start_time <= start_time:
-            self._read_error = error
+            self._read_timeout = error, start_time
 
     def wait_for_step(self, timeout_seconds: float) -> PrefetchedStep | None:
         """Return the next step, or None after the last. Raise `queue.Empty` on a timeout.
 
         The step stays queued until `remove_step`, so an exception of a signal handler loses none.
         """
-        if self._read_error:
-            raise self._read_error
         try:
             while not (entries := self._entries):
                 self._consumer_wakeups.get(timeout=timeout_seconds)
         except Empty:
-            self._wait_start_time = min(self._wait_start_time, time.monotonic() - timeout_seconds)
+            self._check_read_timeouts(timeout_seconds)
             self.wake_refill_thread()  # This keeps the status current during a stall.
             raise
         self._wait_start_time = math.inf
@@ -200,6 +204,33 @@ class StepQueue(ABC):
 
     @abstractmethod
     def wake_refill_thread(self) -> None: ...
+
+    def _check_read_timeouts(self, poll_seconds: float) -> None:
+        """Record a poll that found no step, and raise if a read has delayed it for too long."""
+        now = time.monotonic()
+        pause_seconds = max(0.0, now - self._poll_time - poll_seconds - MAX_TICK_SECONDS)
+        self._wait_start_time = min(self._wait_start_time + pause_seconds, now - poll_seconds)
+        self._poll_time = now
+        if now >= self._hung_read_check_time:
+            self._hung_read_check_time = now + _HUNG_READ_CHECK_SECONDS
+            self._report_hung_read(now)
+        # A read thread may have reported its error before a pause was subtracted above.
+        if self._read_timeout and self._wait_start_time <= self._read_timeout[1]:
+            raise self._read_timeout[0]
+
+    def _report_hung_read(self, now: float) -> None:
+        """Report a blocked system call. After a pause any read is old, so it must be seen twice."""
+        previous_path, self._hung_read_path = self._hung_read_path, ""
+        stores = (store for index in self._settings.indexes.values() for store in index.stores)
+        watchdog = next((s.watchdog for s in stores if isinstance(s, PosixStore)), None)
+        if not watchdog or now - self._wait_start_time < watchdog.timeout_seconds:
+            return
+        read_seconds, path = self.find_blocking_read() or (0.0, "")
+        if read_seconds >= watchdog.timeout_seconds and path.startswith("/"):
+            self._hung_read_path = path
+            if path == previous_path:
+                error = StorageError(f"cannot read {path}: {watchdog.timeout_message}")
+                self.report_read_timeout(error, now)
 
     def _wake_consumer(self) -> None:
         if self._consumer_wakeups.empty():

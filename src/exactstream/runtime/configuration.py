@@ -132,6 +132,8 @@ def _open_source(options: LoaderOptions, source: Source, root_data: bytes | None
     )
     if not index.row_count:
         raise ConfigurationError(f"the index at {index.location} has no rows")
+    if isinstance(source.excluded_row_ids, str):
+        index.list_url = source.excluded_row_ids
     return index
 
 

@@ -125,7 +125,7 @@ class StepDelivery:
             if self.original_check and not (entry and self.has_iterated):
                 self.original_check.start_once()
                 if not entry:
-                    self.original_check.join()
+                    self.original_check.wait_for_result()
                     self.check_usable()
             return entry
         finally:

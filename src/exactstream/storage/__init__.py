@@ -2,6 +2,7 @@
 
 from exactstream.storage.base import (
     Location,
+    MissingLocationError,
     ObjectChangedError,
     ObjectInfo,
     ObjectVersion,
@@ -16,6 +17,7 @@ from exactstream.storage.retry import check_conditional_create
 
 __all__ = [
     "Location",
+    "MissingLocationError",
     "ObjectChangedError",
     "ObjectInfo",
     "ObjectVersion",

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol, TypeAlias
 
-from exactstream.errors import ConfigurationError, DataError
+from exactstream.errors import ConfigurationError, DataError, StorageError
 from exactstream.storage.urls import parse_url
 from exactstream.validation import check_number
 
@@ -101,6 +101,10 @@ class ObjectChangedError(DataError):
     """An object does not have the size or the version that the reader expects."""
 
 
+class MissingLocationError(StorageError):
+    """The bucket does not exist, or a path leads through a broken link or through a file."""
+
+
 class Store(Protocol):
     """Named objects under one location. Every method is thread-safe.
 
@@ -183,6 +187,9 @@ class Store(Protocol):
 
     def poll_objects(self, prefix: str) -> list[ObjectVersion]:
         """Like `list_object_versions` with fewer requests, but a fault may omit objects."""
+
+    def is_empty(self) -> bool:
+        """Return whether one request shows that the location has no objects. This is a hint."""
 
     def delete_objects(self, names: Iterable[str]) -> None:
         """Delete the objects durably. An absent object is not an error.

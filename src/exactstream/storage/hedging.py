@@ -18,6 +18,7 @@ from exactstream.storage.base import BYTES_PER_LATENCY
 from exactstream.storage.client_errors import is_transient_error
 from exactstream.storage.priority import current_priority
 from exactstream.storage.retry import Result, TransientError
+from exactstream.storage.wait_clock import read_wait_clock
 from exactstream.threads import DaemonThreadPool
 
 # A request is hedged when it has outlasted all later ones by this many mean intervals between their
@@ -189,6 +190,8 @@ class RequestRunner:
             return completed.get(timeout=min(timeout_seconds, POLL_INTERVAL_SECONDS))
         except Empty:
             return None
+        finally:
+            read_wait_clock()
 
 
 def _has_answer(future: Future[Result]) -> bool:

@@ -1,12 +1,13 @@
 """A store on a local or shared POSIX file system."""
 
 import errno
+import math
 import os
 import stat
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, partial
 from typing import BinaryIO
 
 from exactstream.errors import StorageError
@@ -25,7 +26,8 @@ from exactstream.storage.durable_file import (
 )
 from exactstream.storage.mounts import IGNORE_FSTAB_VARIABLE, Mount, ReadLatencyMonitor
 from exactstream.storage.priority import current_priority
-from exactstream.storage.retry import Result, RetryingStore, TransientError
+from exactstream.storage.retry import Result, RetryingStore, TransientError, timeout_handler
+from exactstream.storage.watchdog import Watchdog
 
 _TRANSIENT_ERROR_NUMBERS = frozenset(
     {
@@ -55,11 +57,18 @@ class PosixStore(RetryingStore):
     """Implements `Store` with one file per object. See also `SequentialReader`."""
 
     is_remote = False
+    _max_tick_seconds = math.inf
 
     def __init__(self, directory: str, options: StorageOptions) -> None:
         super().__init__(directory, options)
         self._is_location_durable = False
         self._latency_monitor = ReadLatencyMonitor()
+        self.watchdog = Watchdog(options, self._closed)
+
+    def close(self) -> None:
+        super().close()
+        if os.getpid() == self._process_id:  # fork() may have copied a held lock.
+            self.watchdog.close()
 
     @property
     def has_high_latency(self) -> bool:
@@ -110,14 +119,21 @@ class PosixStore(RetryingStore):
         prefix = prefix.removesuffix("/")
         directory = self._get_path(prefix) if prefix else self.location
 
-        def list_files() -> list[ObjectVersion]:
+        def add_files(files: list[ObjectVersion]) -> None:
             self._count_request()
             mount = self._mount
-            files = sorted(_walk_directory(directory, f"{prefix}/" if prefix else "", ()))
+            files.extend(_walk_directory(directory, f"{prefix}/" if prefix else "", ()))
             _check_mounted(mount)
-            return files
+
+        def list_files() -> list[ObjectVersion]:
+            files: list[ObjectVersion] = []
+            self.watchdog.run_read(partial(add_files, files), files)
+            return sorted(files)
 
         return self._run_with_retries("list", prefix, list_files)
+
+    def is_empty(self) -> bool:
+        return not os.path.lexists(self.location)
 
     def delete_objects(self, names: Iterable[str]) -> None:
         names_by_directory = {}
@@ -140,11 +156,14 @@ class PosixStore(RetryingStore):
     def _read_range(
         self, name: str, start: int, stop: int, object_size: int | None, object_version: str
     ) -> bytes:
-        start_time = time.perf_counter()
-        data = self._run_on_path(
-            "read", name, lambda path: _read_file_range(path, start, stop, object_size)
-        )
-        self._latency_monitor.record_read(time.perf_counter() - start_time, len(data))
+        def read_file(path: str) -> bytes:
+            start_time = time.perf_counter()
+            data = _read_file_range(path, start, stop, object_size)
+            self._latency_monitor.record_read(time.perf_counter() - start_time, len(data))
+            return data
+
+        # `next()` watches the `running_reads` of a pipeline, so they need no other thread.
+        data = self._run_on_path("read", name, read_file, is_watched=bool(timeout_handler.get()))
         self._count_bytes_read(len(data))
         return data
 
@@ -187,7 +206,9 @@ class PosixStore(RetryingStore):
         check_object_name(name)
         return f"{self.location.removesuffix('/')}/{name}"
 
-    def _run_on_path(self, verb: str, name: str, operation: Callable[[str], Result]) -> Result:
+    def _run_on_path(
+        self, verb: str, name: str, operation: Callable[[str], Result], *, is_watched: bool = False
+    ) -> Result:
         path = self._get_path(name)
 
         def run_attempt() -> Result:
@@ -201,10 +222,15 @@ class PosixStore(RetryingStore):
                     raise
             return operation(path)  # The file system may have been mounted just before the check.
 
+        if verb == "read" and not is_watched:
+            return self._run_with_retries(verb, name, partial(self.watchdog.run_read, run_attempt))
         return self._run_with_retries(verb, name, run_attempt)
 
     def _is_absent(self, name: str, error: Exception) -> bool:
         return isinstance(error, FileNotFoundError) and not _has_broken_link(self._get_path(name))
+
+    def _is_location_missing(self, error: Exception) -> bool:
+        return isinstance(error, FileNotFoundError | NotADirectoryError)
 
     def _is_transient(self, error: Exception) -> bool:
         return isinstance(error, OSError) and error.errno in _TRANSIENT_ERROR_NUMBERS
@@ -234,6 +260,7 @@ class SequentialReader:
         """See `Store.read_range`."""
         if store := self._posix_store:
             start_time = time.perf_counter()
+            store.running_reads.add(read := (time.monotonic(), name, current_priority.get()))
             try:
                 if name != self._name:
                     self._open_object(store, name)
@@ -246,11 +273,12 @@ class SequentialReader:
                     self._request_count += 1
                     self._byte_count += stop - start
                     return data
+            finally:
+                store.running_reads.discard(read)
         return self._store.read_range(name, start, stop, object_size=object_size)
 
     def close(self) -> None:
         if self._name and (store := self._posix_store):
-            store.running_reads.discard(self._running_read)
             with store._lock:
                 store._request_count += self._request_count
                 store._bytes_read += self._byte_count
@@ -260,8 +288,7 @@ class SequentialReader:
 
     def _open_object(self, store: PosixStore, name: str) -> None:
         self.close()
-        self._name, self._running_read = name, (time.monotonic(), name, current_priority.get())
-        store.running_reads.add(self._running_read)
+        self._name = name
         self._descriptor = os.open(store._get_path(name), os.O_RDONLY)
         self._size = os.fstat(self._descriptor).st_size
 

@@ -43,7 +43,7 @@ class _Response:
         if byte_range:
             match = re.fullmatch(r"bytes (\d+)-\d+/(\d+)", headers.get("Content-Range", ""))
             if response.status != 206 or not match or int(match[1]) != byte_range[0]:
-                raise NotSupportedError("the server ignored a range request (NotPartial)")
+                raise NotSupportedError("Range request not supported by the server (NotPartial)")
             size = match[2]
         elif not (size := headers.get("Content-Length", "")).isdecimal():
             raise NotSupportedError("the response has no Content-Length")

@@ -12,6 +12,7 @@ from exactstream.storage.base import Store
 from exactstream.storage.durable_file import TEMPORARY_PREFIX
 from exactstream.storage.remote import RemoteStore
 from exactstream.storage.retry import TransientError
+from exactstream.storage.wait_clock import poll_future
 from exactstream.threads import map_requests
 
 _TRANSIENT_STATUS_CODES = (408, 429, 500, 502, 503, 504)
@@ -32,8 +33,8 @@ def clean_remnants(store: Store, prefixes: Collection[str]) -> Remnants:
     remnants = Remnants(set(), set())
     if not isinstance(store, RemoteStore):
         for directory in {prefix.rpartition("/")[0] for prefix in prefixes}:
-            for path in Path(store.location, directory).rglob(f"{TEMPORARY_PREFIX}[0-9a-f]*"):
-                path.unlink(missing_ok=True)
+            paths = list(Path(store.location, directory).rglob(f"{TEMPORARY_PREFIX}[0-9a-f]*"))
+            store.delete_objects(str(path.relative_to(store.location)) for path in paths)
     elif store.s3_settings:
         with closing(store.s3_settings.create_botocore_client()) as client:
             _clean_s3_remnants(client, store, sorted(prefixes), remnants)
@@ -84,7 +85,10 @@ def _send_request(store: RemoteStore, request: Callable[[], Any]) -> Any:
 
     def send_once() -> Any:
         try:
-            return call_without_botocore_logs(request).result()
+            future = call_without_botocore_logs(request)
+            while not poll_future(future):
+                pass
+            return future.result()
         except exceptions.ClientError as error:
             cause = f"{error.operation_name} failed with {error.response['Error']['Code']}"
             status = error.response["ResponseMetadata"]["HTTPStatusCode"]

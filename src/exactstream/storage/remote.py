@@ -121,6 +121,12 @@ class RemoteStore(RetryingStore):
     def poll_objects(self, prefix: str) -> list[ObjectVersion]:
         return self._list_directory(prefix, confirms_end=False)
 
+    def is_empty(self) -> bool:
+        def request_first_key() -> bool:
+            return not any(self._backend.list(self.url.key_prefix or None, chunk_size=1))
+
+        return self.url.service != "http" and self._run_request("list", "", request_first_key)
+
     def delete_directory(self, name: str) -> None:
         self.delete_objects(info.name for info in self.list_objects(name))
 
@@ -312,6 +318,9 @@ class RemoteStore(RetryingStore):
         if self.url.service == "http":
             return isinstance(error, FileNotFoundError)
         return client_errors.is_absent_object_error(error)
+
+    def _is_location_missing(self, error: Exception) -> bool:
+        return client_errors.is_missing_bucket_error(error)
 
     def _is_transient(self, error: Exception) -> bool:
         return self._client.is_transient_error(error)

@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from exactstream.errors import ConfigurationError, ExactStreamError, StorageError
 from exactstream.storage.base import (
+    MissingLocationError,
     ObjectInfo,
     ObjectVersion,
     StorageOptions,
@@ -17,6 +18,7 @@ from exactstream.storage.base import (
     Store,
 )
 from exactstream.storage.priority import ReadPriority, current_priority
+from exactstream.storage.wait_clock import MAX_TICK_SECONDS, read_wait_clock
 
 Result = TypeVar("Result")
 
@@ -35,6 +37,8 @@ class TransientError(Exception):
 
 class RetryingStore(ABC):
     """The part of a store that does not depend on how it reaches the objects."""
+
+    _max_tick_seconds = MAX_TICK_SECONDS  # How long an attempt can block without a poll.
 
     def __init__(self, location: str, options: StorageOptions) -> None:
         self.location = self.unredacted_location = location
@@ -119,6 +123,10 @@ class RetryingStore(ABC):
         """Return whether `error` proves that the object `name` does not exist."""
 
     @abstractmethod
+    def _is_location_missing(self, error: Exception) -> bool:
+        """Return whether `error` is a `MissingLocationError`."""
+
+    @abstractmethod
     def _is_transient(self, error: Exception) -> bool:
         """Return whether the operation that raised `error` should be retried."""
 
@@ -129,7 +137,7 @@ class RetryingStore(ABC):
         """Call `attempt` until it succeeds. Only the `verb` "read" raises `FileNotFoundError`."""
         if os.getpid() != self._process_id:
             raise self._build_error(verb, name, "the store was opened before fork(); use spawn")
-        start_time = time.monotonic()
+        start_time, start_seconds = time.monotonic(), read_wait_clock()
         backoff_seconds = INITIAL_BACKOFF_SECONDS
         while not self._closed.is_set():
             attempt_time = time.monotonic()
@@ -140,7 +148,8 @@ class RetryingStore(ABC):
             except Exception as error:
                 cause = self._describe_transient_error(verb, name, error)
             now, timeout_seconds = time.monotonic(), self._options.retry_timeout_seconds
-            if (max_sleep_seconds := start_time + timeout_seconds - now) <= 0:
+            elapsed_seconds = read_wait_clock(self._max_tick_seconds) - start_seconds
+            if (max_sleep_seconds := timeout_seconds - elapsed_seconds) <= 0:
                 message = f"{cause} (retry_timeout_seconds={timeout_seconds:g} exceeded)"
                 timeout_error = self._build_error(verb, name, message)
                 if (handle_timeout := timeout_handler.get()) is None:
@@ -152,6 +161,7 @@ class RetryingStore(ABC):
             # Training scripts seed `random` identically on all ranks, which would align retries.
             jitter = 0.5 + os.urandom(1)[0] / 512
             self._closed.wait(min(backoff_seconds * jitter, max_sleep_seconds))
+            read_wait_clock(backoff_seconds + MAX_TICK_SECONDS)
             backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
             with self._lock:
                 self._retry_count += 1
@@ -167,6 +177,8 @@ class RetryingStore(ABC):
         cause = self._describe_error(error)
         if isinstance(error, TransientError) or self._is_transient(error):
             return cause
+        if self._is_location_missing(error):
+            raise MissingLocationError(*self._build_error(verb, name, cause).args) from None
         raise self._build_error(verb, name, cause) from None
 
     def _build_error(self, verb: str, name: str, cause: str) -> StorageError:

@@ -68,6 +68,17 @@ def parse_url(url: str) -> StoreUrl:
     return StoreUrl(service, root, key_prefix, f"{root}/{key_prefix}"[:-1])
 
 
+def copy_credentials(location: str, credential_url: object) -> str:
+    """Return `location` with the credentials of `credential_url`, if both have one HTTP origin."""
+    if not all(re.match(r"(?i)https?://", str(url)) for url in (location, credential_url)):
+        return location
+    if parse_url(location).root != parse_url(str(credential_url)).root:
+        return location
+    from urllib.parse import urlsplit
+
+    return urlsplit(str(credential_url))._replace(path=urlsplit(location).path).geturl()
+
+
 def _parse_http_url(url: str) -> StoreUrl:
     from urllib.parse import unquote, urlsplit
 

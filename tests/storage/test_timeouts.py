@@ -1,0 +1,122 @@
+"""A hung file system raises `StorageError`, and a paused process does not."""
+
+import fcntl
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from contextlib import ExitStack, suppress
+from functools import partial
+
+import pytest
+
+from exactstream import Loader, LoaderOptions, StorageOptions, build_index
+from exactstream.errors import StorageError
+from exactstream.storage import open_store
+from exactstream.threads import DaemonThreadPool
+from tests.storage.test_moved_corpus import copy_objects
+from tests.support.jsonl_files import encode_rows
+from tests.support.loader_jobs import create_corpus, wait_until
+
+SHORT_TIMEOUTS = StorageOptions(retry_timeout_seconds=1, request_timeout_seconds=2)
+
+
+@pytest.fixture
+def block_file():
+    """A write lease blocks `open`, by default for 45 s."""
+    if not hasattr(fcntl, "F_SETLEASE"):
+        pytest.skip("file leases need Linux")
+
+    def set_lease(file):
+        with suppress(BlockingIOError):  # A reader has the file open.
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # Unlike SIGIO, it is ignored.
+            return fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK) == 0
+
+    with ExitStack() as files:
+        yield lambda path: wait_until(partial(set_lease, files.enter_context(path.open("rb"))))
+
+
+@pytest.mark.parametrize("transform", [None, dict])
+@pytest.mark.parametrize("pattern", ["data/*1.jsonl", "index/*"])
+def test_blocked_read_fails_the_job(tmp_path, block_file, pattern, transform):
+    index, options = create_corpus(tmp_path, 90), LoaderOptions(storage=SHORT_TIMEOUTS)
+    for path in tmp_path.glob(pattern):
+        if path.is_file():
+            block_file(path)
+    with (
+        pytest.raises(StorageError, match=f"/{pattern[:4]}.*the file system did not answer in 3 s"),
+        Loader(index, global_batch_size=8, transform=transform, options=options) as loader,
+    ):
+        list(loader)
+
+
+@pytest.mark.parametrize("name", ["b.json", "b.jsonl"])
+def test_blocked_read_fails_the_build(tmp_path, block_file, name):
+    """A `.json` file is first read when it is selected, and a `.jsonl` file when it is scanned."""
+    open_store(tmp_path / "data").write_object(name, encode_rows([{"id": i} for i in range(50)]))
+    block_file(tmp_path / "data" / name)
+    with pytest.raises(StorageError, match=f"{name}: the file system did not answer"):
+        build_index(tmp_path / "data", tmp_path / "index", storage_options=SHORT_TIMEOUTS)
+
+
+def test_slow_transform_is_no_hung_read(tmp_path):
+    def transform(row):
+        if row["id"] == 40 and not (tmp_path / "marker").exists():
+            (tmp_path / "marker").touch()
+            time.sleep(6)
+        return row
+
+    index, options = create_corpus(tmp_path, 90), LoaderOptions(storage=SHORT_TIMEOUTS)
+    with Loader(index, global_batch_size=9, transform=transform, options=options) as loader:
+        assert len(list(loader)) == 10
+
+
+def test_listing_that_makes_progress_does_not_time_out(tmp_path, monkeypatch):
+    store, scan_directory = open_store(tmp_path, SHORT_TIMEOUTS), os.scandir
+    for number in range(40):
+        store.write_object(f"{number}/a", b"")
+    monkeypatch.setattr(os, "scandir", lambda path: time.sleep(0.1) or scan_directory(path))
+    assert len(store.list_objects()) == 40
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only reads and listings time out")
+def test_blocked_write_raises_storage_error(tmp_path, monkeypatch):
+    options = StorageOptions(retry_timeout_seconds=0, request_timeout_seconds=0.1)
+    write, is_released = open_store(tmp_path, options).write_object, threading.Event()
+    monkeypatch.setattr(os, "fsync", lambda descriptor: is_released.wait())
+    try:
+        with pytest.raises(StorageError):
+            DaemonThreadPool(None, "write").submit_task(partial(write, "a", b"x")).result(2)
+    finally:
+        is_released.set()
+
+
+PAUSED_SCRIPT = """
+import sys
+from exactstream import Loader, LoaderOptions, StorageOptions
+
+storage = StorageOptions(retry_timeout_seconds=8, request_timeout_seconds=2, hedge_requests=False)
+with Loader(sys.argv[1], global_batch_size=9, options=LoaderOptions(storage=storage)) as loader:
+    print(len(list(loader)))
+"""
+
+
+@pytest.mark.parametrize("path_substring", ["/index/", "/data/"], ids=["constructor", "next"])
+def test_pause_does_not_count_as_retry_time(bucket, fault_proxy, tmp_path, path_substring):
+    create_corpus(tmp_path, 90, file_count=1)
+    copy_objects(tmp_path, bucket.url)
+    fault_proxy.set_faults(failure="hang", method="GET", path_substring=path_substring)
+    command = [sys.executable, "-c", PAUSED_SCRIPT, f"{bucket.url}/index"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True) as worker:
+        try:
+            wait_until(lambda: fault_proxy.get_statistics().failure_count)
+            time.sleep(0.3)
+            os.killpg(worker.pid, signal.SIGSTOP)
+            fault_proxy.set_faults()
+            time.sleep(9)
+            os.killpg(worker.pid, signal.SIGCONT)
+            assert worker.communicate(timeout=120)[0] == b"10\n"
+        finally:
+            worker.kill()
