@@ -130,6 +130,30 @@ def test_a_quoted_or_suppressed_memory_message_makes_the_row_bad():
     assert reclassify_quotation(failure, {"label": "Out of memory"}).kind is FailureKind.BAD_ROW
 
 
+class CancelledOrderError(ValueError):
+    pass
+
+
+def test_an_error_that_quotes_decoded_text_makes_the_row_bad(job):
+    frame = zstandard.compress(b"The server ran out of memory")
+    check_row_is_bad(job, lambda: float(zstandard.decompress(frame)), "ValueError")
+
+
+@pytest.mark.parametrize(
+    ("error", "kind"),
+    [
+        (CancelledOrderError("failed to allocate a seat"), FailureKind.BAD_ROW),
+        (AssertionError("too short: start new thread"), FailureKind.BAD_ROW),
+        (RuntimeError("unknown label: Out of memory"), FailureKind.BAD_ROW),
+        (RuntimeError("failed to allocate 9 bytes"), FailureKind.ENVIRONMENT),
+        (ValueError("ffmpeg: Cannot allocate memory"), FailureKind.ENVIRONMENT),
+    ],
+    ids=repr,
+)
+def test_the_class_and_the_row_identify_a_quotation(error, kind):
+    assert reclassify_quotation(classify_error(error), {"label": "Out of memory"}).kind is kind
+
+
 def request_object(environment, operation, bucket_name):
     import botocore.config
     import botocore.session

@@ -1,5 +1,7 @@
 """Classifies the exceptions of a transform. This also runs in child processes."""
 
+import errno
+import os
 import re
 import traceback
 from enum import Enum
@@ -9,15 +11,17 @@ from typing import Any, NamedTuple
 from exactstream.errors import format_message, redact_secrets
 from exactstream.memory_errors import find_memory_phrase
 from exactstream.transform.data_errors import is_data_error
+from exactstream.transform.program_code import find_program_module
 from exactstream.transform.request_errors import is_request_error
 
 # Libraries such as httpx and PyTorch derive these from neither OSError nor MemoryError.
 _ENVIRONMENT_CLASS_NAME = re.compile(
-    "Timeout|TimedOut|Cancelled|OutOfMemory|ConnectionError|NetworkError"
+    "Timeout|TimedOut|^Cancelled(Error)?$|OutOfMemory|ConnectionError|NetworkError"
 )
 # Their subclasses of OSError report a system call or a request, even without an errno.
 _IO_PACKAGES = {"builtins", "exactstream", "requests", "socket", "ssl", "urllib"}
 _EXIT_TYPES = (SystemExit, KeyboardInterrupt, GeneratorExit)
+_VALUE_ERROR_TYPES = (ValueError, KeyError, TypeError, AssertionError)
 _MAX_CHAIN_LENGTH = 64
 _MAX_CAUSE_FRAME_COUNT = 8
 
@@ -121,7 +125,22 @@ def _find_memory_text(chain: list[BaseException]) -> str:
     error = chain[0]
     if type(error) is ValueError and error.__suppress_context__ and len(chain) == 1:
         return ""  # `raise ValueError(...) from None` skips the row, whatever the message.
-    return next(filter(None, (find_memory_phrase(format_message(part)) for part in chain)), "")
+    messages = (format_message(part) for part in chain if not _is_about_value(part))
+    return next(filter(None, map(find_memory_phrase, messages)), "")
+
+
+def _is_about_value(error: BaseException) -> bool:
+    """Return whether the class of `error` reports an invalid value, which its message can quote.
+
+    The row need not hold that value as text: the transform may have decoded or normalized it.
+    """
+    if os.strerror(errno.ENOMEM) in format_message(error):  # For example, a subprocess's output.
+        return False
+    if type(error) in _VALUE_ERROR_TYPES:
+        return True
+    module_name = type(error).__module__
+    is_own_class = module_name == "__main__" or find_program_module(module_name, ())
+    return bool(is_own_class) and isinstance(error, _VALUE_ERROR_TYPES)
 
 
 def _describe_origin(error: BaseException) -> str:
