@@ -10,6 +10,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import islice
+from multiprocessing.shared_memory import SharedMemory
+from pathlib import Path
 
 import psutil
 import pytest
@@ -237,6 +239,23 @@ def test_the_processes_of_a_transform_end_with_the_loader(arguments, has_crash):
             processes[0].kill()
             list(it)
     check_processes_end(processes)
+
+
+def create_shared_memory():
+    memory = SharedMemory(create=True, size=1)
+    return lambda _: memory.name
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the resource tracker is killed with its group"
+)
+def test_the_shared_memory_of_a_transform_is_unlinked(arguments):
+    with Loader(**arguments, transform=TransformFactory(create_shared_memory)) as loader:
+        path = Path("/dev/shm", next(loader).rows[0])
+    try:
+        wait_until(lambda: not path.exists(), 10)
+    finally:
+        path.unlink(missing_ok=True)
 
 
 def test_the_processes_of_a_transform_end_with_a_killed_trainer(index_location, pytestconfig):

@@ -2,6 +2,8 @@
 
 import io
 import struct
+import subprocess
+import sys
 import time
 from contextlib import suppress
 
@@ -88,6 +90,59 @@ def test_an_image_that_no_transform_decodes_is_checked(tmp_path, values, functio
     assert bad_ids == TRUNCATED_IDS
     for row_id, row in rows.items():
         assert row["text"][1].tobytes() == Image.open(io.BytesIO(values[row_id])).tobytes()
+
+
+@pytest.mark.parametrize("process_count", [None, 0, 2])
+def test_a_filter_may_reject_an_invalid_image(tmp_path, values, process_count):
+    values[40:] = [values[0], values[41], *[b"P5 9 9 255\n"] * 18]
+    source = Source(index_images(tmp_path, values), filter=lambda row: row["text"].width > 9)
+    with Loader(
+        source,
+        global_batch_size=16,
+        checkpoint_location=tmp_path / "job",
+        options=LoaderOptions(transform=TransformOptions(process_count=process_count)),
+    ) as loader:
+        assert sorted(i for batch in loader for i in batch.row_ids) == list(range(1, 40))
+        loader.save_checkpoint()
+    assert sorted(row.row_id for row in iterate_bad_rows(tmp_path / "job")) == [0, 40, 41]
+
+
+def test_decoded_images_pass_through_the_pool_of_another_source(tmp_path, values):
+    location = index_images(tmp_path, values[1:41])
+    sources = {"images": Source(location), "lengths": Source(location, transform=len)}
+    options = LoaderOptions(transform=TransformOptions(process_count=2))
+    with Loader(sources, global_batch_size=16, options=options) as loader:
+        assert {row == 1 or row["text"].size for row in next(loader).rows} == {True, (64, 64)}
+
+
+@pytest.mark.parametrize("method_name", ["close", "verify"])
+@pytest.mark.parametrize("process_count", [None, 0])
+def test_a_result_may_hold_an_image_without_its_file(tmp_path, method_name, process_count):
+    def transform_row(row):
+        if row["text"].format == "PNG":
+            getattr(row["text"], method_name)()
+        return row
+
+    values = [encode_image(i, "JPEG" if i % 9 else "PNG") for i in range(60)]
+    location = index_images(tmp_path, values)
+    assert run_epoch(tmp_path, location, transform_row, process_count=process_count)[1] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replay has other bad rows")
+def test_a_skip_covers_its_rows_if_an_earlier_image_has_become_bad(tmp_path, values, monkeypatch):
+    location, job_location = index_images(tmp_path, values), tmp_path / "job"
+    arguments = {"global_batch_size": 4, "split_count": 1, "shuffle": False}
+    with monkeypatch.context() as patch:  # Release 4c9f779 has delivered truncated images.
+        patch.setattr("PIL.ImageFile.LOAD_TRUNCATED_IMAGES", True)
+        with Loader(location, checkpoint_location=job_location, **arguments) as loader:
+            next(loader)
+            checkpoint_id = loader.save_checkpoint().result().checkpoint_id
+            steps = {batch.step: batch.row_ids for batch in loader}
+            loader.save_checkpoint()
+    command = ["rollback", job_location, str(checkpoint_id), "--skip-steps", "12:13"]
+    subprocess.run([sys.executable, "-m", "exactstream", *command], check=True)
+    with Loader(location, checkpoint_location=job_location, **arguments) as loader:
+        assert not {i for batch in loader for i in batch.row_ids} & set(steps[12])
 
 
 @pytest.mark.parametrize("process_count", [None, 2])

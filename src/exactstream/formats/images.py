@@ -31,7 +31,12 @@ def has_decoded_images() -> bool:
 
 
 def is_image_file(value: object) -> bool:
-    return isinstance(value, getattr(sys.modules.get("PIL.ImageFile"), "ImageFile", ()))
+    return issubclass(type(value), getattr(sys.modules.get("PIL.ImageFile"), "ImageFile", ()))
+
+
+def is_open_image(value: Any) -> bool:
+    """Return whether `value` still has its file, which `load`, `verify` and `close` release."""
+    return is_image_file(value) and getattr(value, "fp", None) is not None
 
 
 @contextmanager
@@ -60,13 +65,13 @@ def load_images(row: dict[str, Any]) -> None:
         values = value if type(value) is list else [value]
         if values and is_image_file(values[0]):
             with _translate_errors():
-                for image in values:
+                for image in filter(is_open_image, values):
                     image.load()
 
 
 class _RowPickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
-        return (open_image, (value.fp.getvalue(),)) if is_image_file(value) else NotImplemented
+        return (open_image, (value.fp.getvalue(),)) if is_open_image(value) else NotImplemented
 
 
 def pickle_rows(rows: object) -> bytes:

@@ -91,7 +91,9 @@ class RowProcessor:
             has_function = pool and (source.has_filter or source.has_transform)
             self._packs_stored_tokens[i] = index.has_token_rows and not has_function
         plain_names = {
-            s.name for s in settings.sources if not (s.has_transform or settings.packing)
+            s.name
+            for s in settings.sources
+            if not (s.has_transform or s.has_filter or settings.packing)
         }
         self._delivers_decoded_rows = np.array([name in plain_names for name in names])
         self._separator = settings.packing.separator_token_id if settings.packing else None

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple
 
 from exactstream.errors import TransformError
-from exactstream.formats.images import pickle_rows
+from exactstream.formats.images import has_decoded_images, load_images, pickle_rows
 from exactstream.transform.factory import TransformFactory
 from exactstream.transform.failures import (
     FILTERED,
@@ -17,7 +17,7 @@ from exactstream.transform.failures import (
     classify_error,
     format_traceback,
 )
-from exactstream.transform.result_copies import copy_result
+from exactstream.transform.result_copies import Copies, copy_result
 from exactstream.transform.tokenizer_locks import install_tokenizer_locks
 
 LOADING_INDEX = -1  # The row index in `progress` while the transform is unpickled or created.
@@ -105,6 +105,7 @@ class TransformCaller:
     )
     _tracebacks: dict[str, str] = field(default_factory=dict)  # By cause: formatting is slow.
     _created_functions: dict[TransformFactory, RowFunction] = field(default_factory=dict)
+    _large_copies: Copies = field(default_factory=dict)
 
     def list_functions(self) -> list[RowFunction]:
         """Return every filter and transform, as the user has passed it."""
@@ -118,7 +119,7 @@ class TransformCaller:
 
     def copy_for_thread(self) -> "TransformCaller":
         """Return a caller that creates its own functions from the factories."""
-        return replace(self, _created_functions={})
+        return replace(self, _created_functions={}, _large_copies={})
 
     def call_factories(self, progress: memoryview) -> None:
         """Create all functions now. Otherwise the first row that needs one creates it."""
@@ -138,11 +139,12 @@ class TransformCaller:
         for source_name, row_count in task.source_runs:
             predicate, function = self._get_functions(source_name)
             indices: Sequence[int] = range(start, start := start + row_count)
-            if predicate is not None and source_name not in task.unfiltered_sources:
+            has_filter = predicate is not None and source_name not in task.unfiltered_sources
+            if predicate is not None and has_filter:
                 predicate = self._resolve_function(predicate, progress)
                 indices = self._call_filter(predicate, call, indices)
             if not task.is_filter_only:
-                self._call_transform(function, call, indices)
+                self._call_transform(function, call, indices, has_filter=has_filter)
         return call.values, call.failures
 
     def _get_functions(self, source_name: str) -> tuple[RowFunction | None, RowFunction | None]:
@@ -176,12 +178,18 @@ class TransformCaller:
         return kept_indices
 
     def _call_transform(
-        self, function: RowFunction | None, call: _Call, indices: Sequence[int]
+        self,
+        function: RowFunction | None,
+        call: _Call,
+        indices: Sequence[int],
+        *,
+        has_filter: bool = False,
     ) -> None:
         rows, contexts, is_unbatched, progress, values, failures = call
-        convert_result = self.convert_result or (None if function is None else copy_result)
-        if function is None:
-            function = _get_token_ids if self.convert_result else _get_row
+        if is_unchanged := function is None and not self.convert_result:
+            function = _load_row if has_filter and has_decoded_images() else _get_row
+        elif function is None:
+            function = _get_token_ids
         elif self.batch_size:
             size = 1 if is_unbatched else self.batch_size
             self._call_batches(self._resolve_function(function, progress), call, indices, size)
@@ -191,9 +199,8 @@ class TransformCaller:
             progress[0], row = index, rows[index]
             install_tokenizer_locks()
             try:
-                value = function(row, contexts[index]) if contexts else function(row)
-                # The conversion copies, and must precede a call that could reuse the same array.
-                values[index] = convert_result(value) if convert_result else value
+                holder = [function(row, contexts[index]) if contexts else function(row)]
+                values[index] = row if is_unchanged else self._copy_result(holder, row)
             except BaseException as error:
                 failures[index] = self._describe_error(error)
 
@@ -215,11 +222,18 @@ class TransformCaller:
                 failures.update(dict.fromkeys(batch, failure))
                 continue
             _check_results(results, len(batch))
-            for index, value in zip(batch, results, strict=False):
+            results = [[value] for value in results]
+            for index, holder in zip(batch, results, strict=False):
                 try:
-                    values[index] = (self.convert_result or copy_result)(value)
+                    values[index] = self._copy_result(holder, rows[index])
                 except Exception as error:
                     failures[index] = self._describe_error(error)
+
+    def _copy_result(self, holder: list[Any], row: Any) -> Any:
+        """Copy or convert `holder[0]`, before a call that could reuse its buffers."""
+        if self.convert_result:
+            return self.convert_result(holder[0])
+        return copy_result(holder, row, self._large_copies)
 
     def _describe_error(self, error: BaseException) -> Failure:
         failure = classify_error(error)
@@ -236,6 +250,12 @@ def is_plain_callable(function: RowFunction | None) -> bool:
 
 
 def _get_row(row: Any, _context: object = None) -> Any:
+    return row
+
+
+def _load_row(row: Any, _context: object = None) -> Any:
+    """Decode a row's images after its filter, which may reject the invalid ones."""
+    load_images(row)
     return row
 
 

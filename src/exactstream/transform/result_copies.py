@@ -1,56 +1,79 @@
-"""Copies a transform's result, because its next call can overwrite the same buffer."""
+"""Copies the parts of a transform's result that its next call could overwrite."""
 
 import copy
-import io
+import pickle
 import sys
-import threading
+from collections import deque
 from contextlib import suppress
+from operator import is_
 from types import MemberDescriptorType
 from typing import Any
 
 import numpy as np
 
-from exactstream.formats.images import is_image_file
+from exactstream.formats.images import is_image_file, is_open_image
 from exactstream.memory_errors import find_memory_phrase
-
-_IMMUTABLE_TYPES = frozenset(
-    {type(None), object, bool, int, float, complex, str, bytes, *np.sctypeDict.values()} - {np.void}
+from exactstream.transform.result_references import (
+    IMMUTABLE_TYPES,
+    ResultReferences,
+    get_attributes,
+    is_flat,
+    is_resource,
 )
-_LOCK_TYPES = {
-    type(threading.Lock()),
-    type(threading.RLock()),
-    threading.Condition,
-    threading.Event,
-}
+
+_MIN_LARGE_VALUE_BYTES = 256 << 10
+_MAX_LARGE_COPY_COUNT = 16
+
+Copies = dict[int, tuple[Any, Any]]
+"""By the ID of an original: its copy, and the original, which keeps that ID in use."""
 
 
-def copy_result(result: Any) -> Any:
-    """Return an equal value that shares no mutable data with `result`, and decode its images.
+def copy_result(holder: list[Any], row: object, large_copies: Copies) -> Any:
+    """Return a result that shares no mutable data with the transform, and decode its images.
 
-    Unlike `copy.deepcopy`, this takes no Python call per token ID, and shares the parts that
-    are not data: callables, open files, objects with a lock, and whatever cannot be copied.
+    Objects that only the result refers to keep their identity. So do the parts that are not data:
+    callables, open files, objects with a lock, and whatever cannot be copied.
+
+    Args:
+        holder: A list with the caller's only reference to the result.
+        row: The transform's argument.
+        large_copies: Those of earlier results. While a large value such as a cached attention mask
+            is unchanged, all results share one copy of it.
     """
-    if type(result) in _IMMUTABLE_TYPES:
-        return result
-    if type(result) in (list, dict) and _is_flat(result):
-        return result.copy()
-    copier = _ResultCopier()
-    result = copier.copy_value(result)
+    if type(holder[0]) in IMMUTABLE_TYPES:
+        return holder[0]
+    if type(holder[0]) in (list, dict) and is_flat(holder[0]):
+        return holder[0].copy()
+    copier = _ResultCopier(ResultReferences(holder, row), large_copies)
+    result = copier.copy_value(holder[0])
     while copier.unfilled_copies:
         copier.fill_copy(*copier.unfilled_copies.pop())
     return result
 
 
-def _is_flat(container: Any) -> bool:
-    values = dict.values(container) if isinstance(container, dict) else container
-    return _IMMUTABLE_TYPES.issuperset(map(type, values))
+def _is_tensor(value: object) -> bool:
+    return issubclass(type(value), getattr(sys.modules.get("torch"), "Tensor", ()))
 
 
-def _is_resource(value: Any) -> bool:
-    """Return whether a copy would not work, as for an open file or a future, or is no data."""
-    has_finalizer = hasattr(type(value), "__del__") and type(value) is not io.BytesIO
-    attribute_types = map(type, getattr(value, "__dict__", {}).values())
-    return callable(value) or has_finalizer or not _LOCK_TYPES.isdisjoint(attribute_types)
+def _is_large(value: Any) -> bool:
+    """Return whether `value` is a large array, tensor or container of immutable values."""
+    if type(value) in (list, dict):
+        return sys.getsizeof(value) >= _MIN_LARGE_VALUE_BYTES and is_flat(value)
+    is_array = type(value) is np.ndarray and not value.dtype.hasobject
+    is_dense = _is_tensor(value) and str(value.layout) == "torch.strided" and not value.is_nested
+    return (is_array or (is_dense and not vars(value))) and value.nbytes >= _MIN_LARGE_VALUE_BYTES
+
+
+def _is_unchanged(earlier: Any, value: Any) -> bool:
+    """Compare a large value with its copy. `==` would confuse 0.0 with -0.0, and reject NaN."""
+    if type(value) is dict and not all(map(is_, value.values(), earlier.values())):
+        return False
+    if type(value) in (list, dict):
+        return len(value) == len(earlier) and all(map(is_, value, earlier))
+    if (value.dtype, value.shape) != (earlier.dtype, earlier.shape):
+        return False
+    library = sys.modules["torch"] if _is_tensor(value) else np
+    return bool((value.ravel().view(library.uint8) == earlier.ravel().view(library.uint8)).all())
 
 
 def _list_slots(value: object) -> list[Any]:
@@ -59,57 +82,82 @@ def _list_slots(value: object) -> list[Any]:
 
 
 class _ResultCopier:
-    def __init__(self) -> None:
+    def __init__(self, references: ResultReferences, large_copies: Copies) -> None:
         self.unfilled_copies: list[tuple[Any, Any]] = []
-        self._copies: dict[int, tuple[Any, Any]] = {}  # With the original, to keep its ID in use.
+        self._references = references
+        self._large_copies = large_copies
+        self._copies: Copies = {}
 
     def copy_value(self, value: Any) -> Any:
-        """Return a copy that is shallow until `fill_copy`."""
-        if type(value) in _IMMUTABLE_TYPES:
+        """Return `value` if it is private, or else a copy. `fill_copy` replaces their parts."""
+        if type(value) in IMMUTABLE_TYPES:
             return value
         if (pair := self._copies.get(id(value))) is None:
-            pair = self._copies[id(value)] = (self._create_copy(value), value)
-            if pair[0] is not value:
-                self.unfilled_copies.append(pair)
+            pair = self._copies[id(value)] = self._find_large_copy(value) or self._add_copy(value)
         return pair[0]
 
     def fill_copy(self, result: Any, value: Any) -> None:
-        if isinstance(result, dict) and not _is_flat(result):
+        result_type = type(result)
+        if issubclass(result_type, dict) and not is_flat(result):
             dict.update(result, {key: self.copy_value(item) for key, item in dict.items(result)})
-        elif isinstance(result, list) and not _is_flat(result):
+        elif issubclass(result_type, list) and not is_flat(result):
             list.__setitem__(result, slice(None), list(map(self.copy_value, result)))
-        elif isinstance(result, np.ndarray) and result.dtype == object:
+        elif issubclass(result_type, deque) and not is_flat(result):
+            result.extend([self.copy_value(result.popleft()) for _ in range(len(result))])
+        elif issubclass(result_type, np.ndarray) and result.dtype == object:
             for index, item in np.ndenumerate(value):
                 result[index] = self.copy_value(item)
-        if getattr(result, "__dict__", None):
-            attributes, originals = vars(result), getattr(value, "__dict__", {})
-            if attributes is originals:  # Its `__setstate__` has adopted the original's dict.
+        if attributes := get_attributes(result):
+            originals = get_attributes(value) or {}
+            if attributes is originals and result is not value:  # `__setstate__` has adopted it.
                 object.__setattr__(result, "__dict__", attributes := attributes.copy())
-            for name, item in (originals | attributes).items():
+            for name, item in {**originals, **attributes}.items():
                 attributes[name] = self.copy_value(item)
         for slot in _list_slots(result):
             with suppress(AttributeError):  # The slot is unassigned.
                 slot.__set__(result, self.copy_value(slot.__get__(result)))
 
+    def _find_large_copy(self, value: Any) -> tuple[Any, Any] | None:
+        if pair := self._large_copies.pop(id(value), None):
+            with suppress(RuntimeError):  # A tensor has no view of bytes, or the copy is modified.
+                if _is_unchanged(*pair):
+                    return self._large_copies.setdefault(id(value), pair)
+        return None
+
+    def _add_copy(self, value: Any) -> tuple[Any, Any]:
+        is_private = self._references.is_private(value) and not isinstance(value, tuple)
+        pair = (value if is_private else self._create_copy(value), value)
+        if pair[0] is not value and self._references.is_shared(value) and _is_large(value):
+            self._large_copies[id(value)] = pair
+            if len(self._large_copies) > _MAX_LARGE_COPY_COUNT:
+                del self._large_copies[next(iter(self._large_copies))]
+        elif is_private or pair[0] is not value:
+            self.unfilled_copies.append(pair)
+        return pair
+
     def _create_copy(self, value: Any) -> Any:
         if is_image_file(value):
-            value.load()  # Invalid pixels fail the row here, and not the training loop.
+            if is_open_image(value):
+                value.load()  # Invalid pixels fail the row here, and not the training loop.
             return value
-        value_type = type(value)
+        value_type: Any = type(value)
         try:
             if value_type is tuple or (isinstance(value, tuple) and hasattr(value, "_fields")):
-                items = value if _is_flat(value) else map(self.copy_value, value)
+                items = value if is_flat(value) else map(self.copy_value, value)
                 return tuple.__new__(value_type, items)
             if value_type is memoryview:
                 return np.array(value).data
-            if issubclass(value_type, getattr(sys.modules.get("torch"), "Tensor", ())):
+            if _is_tensor(value):
                 return value.clone()
-            if _is_resource(value):
+            if is_resource(value) or id(value) in self._references.key_ids:
                 return value
-            has_attributes = getattr(value, "__dict__", None) or _list_slots(value)
-            if has_attributes or isinstance(value, dict | list | np.ndarray):
+            if value_type.__module__.startswith("polars.") and hasattr(value, "__array__"):
+                return pickle.loads(pickle.dumps(value))  # Its own copies share a wrapped array.
+            has_attributes = get_attributes(value) or _list_slots(value)
+            if has_attributes or isinstance(value, dict | list | deque | np.ndarray):
                 return copy.copy(value)
-            return copy.deepcopy(value)
+            is_sentinel = value_type.__new__ is object.__new__  # It has no state at all.
+            return value if is_sentinel else copy.deepcopy(value)
         except Exception as error:
             if isinstance(error, MemoryError) or find_memory_phrase(str(error)):
                 raise

@@ -1,0 +1,158 @@
+"""A result arrives as the transform returned it, although the loader copies its reusable parts."""
+
+import collections
+import tempfile
+import weakref
+from pathlib import Path
+from types import SimpleNamespace
+from xml.etree import ElementTree
+
+import numpy as np
+import pytest
+
+from exactstream import Loader, TransformFactory
+from tests.loader.test_pipeline_process import GOOD_IDS, read_rows
+
+
+class Node:
+    def __init__(self, **attributes):
+        vars(self).update(attributes)
+
+
+LABEL, MISSING = Node(name="label"), Node()
+
+
+def add_linked_objects(row):
+    node, root = Node(words=["a"]), ElementTree.fromstring("<a><b/></a>")
+    node.cycle, node.add_word = node, node.words.append
+    row.update(node=node, label=LABEL, scores={node: 1, LABEL: 2}, visited={node})
+    row.update(root=root, elements=list(root))
+    return row
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"process_count": 0}, {"process_count": 2}, {"batch_size": 4}], ids=str
+)
+def test_the_parts_of_a_result_refer_to_each_other(arguments, options):
+    def transform_rows(rows):
+        return list(map(add_linked_objects, rows))
+
+    transform = transform_rows if "batch_size" in options else add_linked_objects
+    rows = read_rows(arguments, transform, **options)
+    assert sorted(rows) == GOOD_IDS
+    for row in rows.values():
+        assert row["scores"] == {row["node"]: 1, row["label"]: 2}
+        assert (row["visited"], row["elements"]) == ({row["node"].cycle}, list(row["root"]))
+        row["node"].add_word("b")
+        assert row["node"].words == ["a", "b"]
+
+
+def test_the_views_of_a_graph_stay_current(arguments):
+    networkx = pytest.importorskip("networkx")
+
+    def create_graph(_):
+        graph = networkx.path_graph(2)
+        return graph.nodes and graph.edges and graph.degree and graph
+
+    for graph in read_rows(arguments, create_graph).values():
+        graph.add_edge(1, 2)
+        assert (len(graph.nodes), list(graph.edges), graph.degree[1]) == (3, [(0, 1), (1, 2)], 2)
+
+
+def test_objects_that_depend_on_their_identity_are_kept(arguments, tmp_path):
+    buffer = np.zeros(1)
+
+    def transform_row(row):
+        buffer[0] = row["id"]
+        parent = Node(buffer=buffer, label=MISSING, files=tempfile.TemporaryDirectory(dir=tmp_path))
+        parent.child = Node(get_parent=weakref.ref(parent))
+        return parent
+
+    with pytest.warns(ResourceWarning):  # The results of the sample rows are discarded.
+        rows = read_rows(arguments, transform_row, process_count=0)
+    for row_id, row in rows.items():
+        with row.files as directory:
+            assert Path(directory).is_dir()
+        assert (row.child.get_parent(), row.label, row.buffer[0]) == (row, MISSING, row_id)
+
+
+@pytest.mark.parametrize("process_count", [None, 0])
+def test_new_objects_may_hold_reused_ones(arguments, process_count):
+    def create_transform():
+        state = SimpleNamespace(lists=[[0] for _ in range(5)], array=np.zeros(1), attributes={})
+        state.node = Node(values=state.lists[4])
+
+        def transform_row(row):
+            assert state.node.values is state.lists[4]
+            for buffer in (*state.lists, state.array):
+                buffer[0] = state.attributes["id"] = row["id"]
+            row["list"], row["view"], row["shared"] = state.lists[0], state.array[:], state.node
+            row["node"] = Node(values=state.lists[1], pair=(state.lists[2], None))
+            row["queue"], row["alias"] = collections.deque([state.lists[3]]), Node()
+            row["alias"].__dict__ = state.attributes
+            return row
+
+        return transform_row
+
+    rows = read_rows(arguments, TransformFactory(create_transform), process_count=process_count)
+    assert sorted(rows) == GOOD_IDS
+    for row_id, row in rows.items():
+        buffers = [row["list"], row["view"], row["shared"].values, row["queue"][0]]
+        buffers += [row["node"].values, row["node"].pair[0], [row["alias"].id]]
+        assert [buffer[0] for buffer in buffers] == [row_id] * 7
+
+
+def create_large_values():
+    import torch
+
+    return [np.full(40_000, np.nan), torch.zeros(70_000), [0] * 40_000, dict.fromkeys(range(9000))]
+
+
+def create_nested_table():
+    return [{key: [key] for key in range(9000)}]
+
+
+IS_NOT_COMPARED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a nested value is not compared with its last copy"
+)
+
+
+@pytest.mark.parametrize(
+    "create_values", [create_large_values, pytest.param(create_nested_table, marks=IS_NOT_COMPARED)]
+)
+def test_the_rows_of_a_step_share_large_constants(index_location, create_values):
+    def create_transform():
+        values = create_values()
+        return lambda _: values
+
+    factory = TransformFactory(create_transform)
+    with Loader(index_location, global_batch_size=4, split_count=1, transform=factory) as loader:
+        for values in zip(*next(loader).rows, strict=True):
+            assert len(set(map(id, values))) == 1
+
+
+def test_large_buffers_may_change_in_some_calls(arguments):
+    def create_transform():
+        values = create_large_values()
+
+        def transform_row(row):
+            for value in values:
+                value[8999] = row["id"] % 3
+            return values
+
+        return transform_row
+
+    with Loader(**arguments, transform=TransformFactory(create_transform)) as loader:
+        for batch in loader:
+            for row_id, values in zip(batch.row_ids, batch.rows, strict=True):
+                assert [value[8999] for value in values] == [row_id % 3] * 4
+
+
+def test_a_polars_series_may_wrap_a_reused_array(arguments):
+    polars, buffer = pytest.importorskip("polars"), np.zeros(1)
+
+    def transform_row(row):
+        buffer[0] = row["id"]
+        return polars.Series(buffer)
+
+    assert sorted(row[0] for row in read_rows(arguments, transform_row).values()) == GOOD_IDS
