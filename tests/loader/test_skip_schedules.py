@@ -92,7 +92,7 @@ def test_a_new_entry_changes_no_earlier_step_while_skips_are_pending(arguments, 
     assert count_tokens(steps) == count_tokens(original, skipped_steps)
 
 
-@pytest.mark.parametrize("order_version", [2, 3])
+@pytest.mark.parametrize("order_version", [2, 3, 4])
 @pytest.mark.parametrize(("split_count", "entry_step"), [(16, 8), (32, 8), (48, 9), (80, 10)])
 def test_a_weight_after_the_round_of_the_skips_changes_no_earlier_step(
     tmp_path, arguments, monkeypatch, order_version, split_count, entry_step
@@ -110,7 +110,7 @@ def test_a_weight_after_the_round_of_the_skips_changes_no_earlier_step(
     assert list_row_ids(steps) == list_row_ids(original, range(4, 8))
 
 
-@pytest.mark.parametrize("order_version", [2, 3])
+@pytest.mark.parametrize("order_version", [2, 3, 4])
 @pytest.mark.parametrize("stop_step", [19, 20, 21])
 def test_a_batch_size_that_moves_a_weight_out_of_the_round_delivers_no_skipped_row(
     arguments, indexes, monkeypatch, order_version, stop_step
@@ -240,7 +240,7 @@ def test_drop_last_ignores_the_batch_size_of_omitted_steps(arguments, batch_size
     assert sorted(row_ids + last.dropped_row_ids) == expected
 
 
-@pytest.mark.parametrize("order_version", [2, 3])
+@pytest.mark.parametrize("order_version", [2, 3, 4])
 @pytest.mark.parametrize("has_omitted_steps", [False, True])
 def test_a_job_that_a_source_has_ended_stays_ended(
     arguments, indexes, monkeypatch, order_version, has_omitted_steps

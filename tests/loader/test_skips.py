@@ -12,7 +12,7 @@ from tests.support.skip_jobs import list_row_ids, roll_back_finished_job, run_st
 
 
 @pytest.mark.parametrize("unchanged_step_count", [None, 1])
-@pytest.mark.parametrize("order_version", [1, 2, 3])
+@pytest.mark.parametrize("order_version", [1, 2, 3, 4])
 def test_another_batch_size_withholds_the_same_rows(
     arguments, monkeypatch, order_version, unchanged_step_count
 ):

@@ -38,7 +38,7 @@ def read_tokens(arguments, field_names, step_count=None):
 
     def tokenize_row(row):
         token_ids = list(range(row["id"] * ROW_LENGTH, (row["id"] + 1) * ROW_LENGTH))
-        return {"input_ids": token_ids} | {name: [1] * ROW_LENGTH for name in field_names}
+        return {"input_ids": token_ids} | {name: [ord(name)] * ROW_LENGTH for name in field_names}
 
     with Loader(**arguments, transform=tokenize_row, transform_version=field_names) as loader:
         steps = {

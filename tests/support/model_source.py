@@ -197,11 +197,11 @@ class ModelSource:
             del split[:-remaining_count]
         return tokens
 
-    def find_prefix_length(self, split_id, token_count):
+    def find_prefix_length(self, split_id, token_count, has_lookahead=False):
         """Return how many positions hold the next `token_count` tokens; None if they all do not."""
         if index := self.find_first_break(split_id, token_count)[0]:
             return index + 1
-        token_count += self.get_token_offset(split_id)
+        token_count += self.get_token_offset(split_id) + has_lookahead
         for index, position in enumerate(self.splits[split_id]):
             token_count -= len(self.get_offsets(position))
             if token_count <= 0:
@@ -227,11 +227,11 @@ class ModelSource:
             del split[: max(stops, default=0)]
         return tuple((int(positions[index]), offset) for index, offset in tokens)
 
-    def summarize_splits(self, sequence_length):
+    def summarize_splits(self, sequence_length, has_lookahead=False):
         """Return how many positions of each split cannot move, and how many more it requests."""
         fixed, requests = [], []
         for split_id, split in enumerate(self.splits):
-            prefix_length = self.find_prefix_length(split_id, sequence_length or 1)
+            prefix_length = self.find_prefix_length(split_id, sequence_length or 1, has_lookahead)
             if prefix_length is None:
                 fixed.append(len(split))
             else:

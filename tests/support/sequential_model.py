@@ -1,11 +1,12 @@
 """The specification of the row order, one slot at a time and without workers.
 
-It shares only the hash function with the package. `SequentialModel` is order version 3.
+It shares only the hash function with the package. `SequentialModel` is order version 4.
 """
 
 import copy
 import itertools
 import math
+from collections import Counter
 from fractions import Fraction
 from typing import NamedTuple
 
@@ -176,12 +177,18 @@ class BaseModel:
             source.end_pass(self.split_count)
         return bool(ended)
 
+    def has_lookahead(self, name):
+        return self.order_version >= 4 and self.is_mixture and self.sources[name].ends_job
+
     def list_exhausted_sources(self, slots):
         names = {
             name
             for split_id, name in slots
             if not self.sources[name].is_in_tail
-            and self.sources[name].find_prefix_length(split_id, self.item_length) is None
+            and self.sources[name].find_prefix_length(
+                split_id, self.item_length, self.has_lookahead(name)
+            )
+            is None
         }
         return sorted(names)
 
@@ -191,7 +198,10 @@ class SequentialModel(BaseModel):
     period = 1
     settings = None
     weight_changes = ()  # (item, step) of each change that is still to come.
-    order_version = 3
+    order_version = 4
+    mix_first_item = 0
+    share_errors = {}  # noqa: RUF012  # By source name, its share of the items less its own.
+    mix_errors = {}  # noqa: RUF012  # Those at `mix_first_item`.
 
     def start_run(self, settings, step):
         """Apply the `JobSettings` of a run that starts with `step`."""
@@ -208,7 +218,9 @@ class SequentialModel(BaseModel):
         self.set_mix(step - 1)
         if mix[0] or self.get_shares():  # Otherwise the job has ended, and stays ended.
             self.set_mix(self.get_next_step(step))
-        if has_other_items or (self.get_shares(), self.period) != mix:
+        if (self.get_shares(), self.period) != mix:
+            self.start_mix()
+        elif has_other_items:
             self.reset_placement()
         if self.list_stop_items() != stop_items:
             self.remaining_slots = []
@@ -253,7 +265,53 @@ class SequentialModel(BaseModel):
     def take_item(self):
         item = super().take_item()
         self.next_item += item is not None
+        if item and self.order_version >= 4 and self.is_mixture:
+            column = self.list_columns()[item.split_id % self.period]
+            self.share_errors = errors = Counter(self.share_errors)
+            errors.update(column)
+            errors[item.source] -= sum(column.values())
         return item
+
+    def start_mix(self):
+        if self.order_version >= 4:
+            self.mix_first_item, self.mix_errors = self.next_item, self.share_errors
+        self.reset_placement()
+
+    def get_turn(self, item):
+        round_index, split_id = divmod(item, self.split_count)
+        turn_count = self.split_count // self.period
+        offset = (split_id // self.period + derive_key(0, round_index)) % turn_count
+        return round_index * turn_count + offset
+
+    def select_item_source(self, item, shares):
+        """Each division counts from the mix's first turn, starting with its left side's error."""
+        turn, width = self.get_turn(item), sum(share for _, share in shares)
+        if not self.mix_first_item:
+            return select_source(turn, shares)
+        turn -= self.get_turn(self.mix_first_item + (item - self.mix_first_item) % self.period)
+        low = high = 0
+        while len(shares) > 1:
+            left, right = shares[: len(shares) // 2], shares[len(shares) // 2 :]
+            total = sum(share for _, share in shares)
+            ratio = Fraction(sum(share for _, share in left), total)
+            error = Fraction(sum(e for n, e in self.mix_errors.items() if n < right[0][0]), width)
+            owed = math.floor((error - low - ratio * (high - low)) * total)
+            position = Fraction(max(0, min(total - 1, owed)), total) + turn * ratio
+            if math.floor(position + ratio) > (left_count := math.floor(position)):
+                turn, shares, high = left_count, left, error
+            else:
+                turn, shares, low = turn - left_count, right, error
+        return shares[0][0]
+
+    def ends_job_first(self):
+        """Return whether the job has had its last row, which precedes a change of the weights."""
+        return self.order_version >= 4 and any(
+            source.is_in_tail
+            and not source.has_tokens()
+            and source.count_later_positions() <= len(source.positions)
+            for source in self.sources.values()
+            if source.ends_job and source.weight
+        )
 
     def list_stop_items(self):
         return [item for item, _ in self.weight_changes[:1]]
@@ -283,12 +341,10 @@ class SequentialModel(BaseModel):
 
     def iterate_slots(self):
         """Yield the split ID and the source name of each next item, for the current mix."""
-        columns, turn_count = self.list_columns(), self.split_count // self.period
+        columns = self.list_columns()
         for item in itertools.count(self.next_item):
-            round_index, split_id = divmod(item, self.split_count)
-            offset = (split_id // self.period + derive_key(0, round_index)) % turn_count
-            shares = list(columns[split_id % self.period].items())
-            yield split_id, select_source(round_index * turn_count + offset, shares)
+            shares = list(columns[item % self.period].items())
+            yield item % self.split_count, self.select_item_source(item, shares)
 
     def start_passes(self):
         for name in self.get_shares():
@@ -299,7 +355,7 @@ class SequentialModel(BaseModel):
         """Change the weights, end passes, rebalance, or else fix the rest of the round."""
         self.start_passes()
         shares, period = self.get_shares(), self.period
-        if self.list_stop_items() == [self.next_item]:
+        if self.list_stop_items() == [self.next_item] and not self.ends_job_first():
             (_, step), *self.weight_changes = self.weight_changes
             self.set_mix(step)
             self.withhold_due_rows()
@@ -318,7 +374,7 @@ class SequentialModel(BaseModel):
         elif not self.sources["default"].positions.start:
             self.start_job_epoch()
         if (self.get_shares(), self.period) != (shares, period):
-            self.reset_placement()
+            self.start_mix()
         self.start_passes()
 
     def list_round_slots(self):
@@ -342,11 +398,13 @@ class SequentialModel(BaseModel):
             split_order = [(self.next_item + i) % self.split_count for i in rates]
             source.equalize_splits(None, split_order)
             return
-        fixed, requests = source.summarize_splits(self.sequence_length)
+        has_lookahead = self.has_lookahead(name)
+        length = self.item_length if has_lookahead else self.sequence_length
+        fixed, requests = source.summarize_splits(length, has_lookahead)
         split_ids = [*rates, *(i for i in range(self.split_count) if i not in rates)]
         movable = {i: len(source.splits[i]) - fixed[i] for i in split_ids}
         total = sum(movable.values())
-        round_length = sum(max(1, fixed[i]) if self.sequence_length else 1 for i in rates)
+        round_length = sum(max(1, fixed[i]) if length else 1 for i in rates)
         if source.was_in_tail or total <= 2 * round_length:
             slots = (split_id for split_id, other in self.iterate_slots() if other == name)
             source.distribute_tail(self.item_length, slots)
@@ -358,12 +416,16 @@ class SequentialModel(BaseModel):
                 lengths[i] = min(target, lengths[donor] // 2)
                 lengths[donor] -= lengths[i]
         if lengths == movable:
-            grants = {i: requests[i] if self.sequence_length else 1 for i in rates}
+            grants = {i: requests[i] if length else 1 for i in rates}
             parts = divide_total(total - sum(grants.values()), rates.values())
             lengths = dict.fromkeys(split_ids, 0)
             lengths |= {i: grants[i] + part for i, part in zip(rates, parts, strict=True)}
         source.resize_splits({i: fixed[i] + length for i, length in lengths.items()})
         source.is_remixed = False
+
+
+class SequentialModelV3(SequentialModel):
+    order_version = 3
 
 
 class SequentialModelV2(SequentialModel):
@@ -375,6 +437,7 @@ class SequentialModelV2(SequentialModel):
 
 
 class SequentialModelV1(BaseModel):
+    order_version = 1
     round_index = -1
 
     def start_run(self, settings, step):
@@ -450,4 +513,4 @@ class SequentialModelV1(BaseModel):
         return sorted((split_id, name) for split_id, name in names.items() if name is not None)
 
 
-MODELS = {1: SequentialModelV1, 2: SequentialModelV2, 3: SequentialModel}
+MODELS = {1: SequentialModelV1, 2: SequentialModelV2, 3: SequentialModelV3, 4: SequentialModel}

@@ -166,20 +166,27 @@ class ResultBuffer:
         self._unit_counts = offsets[starts + self._table.counts] - offsets[starts]
         return bad_rows, filtered_count
 
-    def summarize_queues(self, queue_ids: IntArray, needs_lengths: bool) -> list[SplitSummary]:
+    def summarize_queues(
+        self, queue_ids: IntArray, needs_lengths: bool, lookahead_counts: IntArray
+    ) -> list[SplitSummary]:
         """Describe queues that hold an item or all their rows; with `needs_lengths`, the latter.
 
         The rows before the next good one cannot move. With packing, those of the next sequence
-        cannot, and an incomplete sequence requests as many rows again.
+        cannot, and an incomplete sequence requests as many rows again. With a lookahead count, the
+        next item and that many further units are treated like such a sequence.
         """
         lengths, table = self._merge_rows()[:, LENGTH], self._table
         cursors, token_offsets, _, bad_counts = self._queues.cursors[queue_ids].T
         starts, counts = table.starts[queue_ids], table.counts[queue_ids]
         unit_offsets, bad_offsets = compute_offsets(lengths), self._count_bad_records()
         unit_counts = self.count_units()[queue_ids]
-        has_item, is_packed = unit_counts >= self.item_length, self._is_packed
-        stops = unit_offsets.searchsorted(unit_offsets[starts] + token_offsets + self.item_length)
-        fixed_counts = np.where(has_item, stops - starts - (not is_packed), counts)
+        required_counts = self.item_length + lookahead_counts
+        has_item, is_packed = (
+            unit_counts >= required_counts,
+            self._is_packed | (lookahead_counts > 0),
+        )
+        stops = unit_offsets.searchsorted(unit_offsets[starts] + token_offsets + required_counts)
+        fixed_counts = np.where(has_item, stops - starts - ~is_packed, counts)
         fields = [
             cursors + fixed_counts,
             bad_counts + bad_offsets[starts + fixed_counts] - bad_offsets[starts],

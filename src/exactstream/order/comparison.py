@@ -58,7 +58,8 @@ def can_apply_weights_early(settings: JobSettings, stop_step: int) -> bool:
 def _have_other_lane_counts(first: JobSettings, second: JobSettings, state: JobState) -> bool:
     """A new source keeps the lane count of the run that adds it, even while it is paused."""
     first_counts, second_counts = (
-        choose_lane_counts(s, state.split_count) for s in (first, second)
+        choose_lane_counts(s, state.split_count, state.phase.first_batch_sizes)
+        for s in (first, second)
     )
     names = (first_counts.keys() & second_counts.keys()) - state.phase.settings_by_name.keys()
     return any(first_counts[name] != second_counts[name] for name in names)
@@ -80,7 +81,8 @@ def _describe_order(
     """Return the values that may change at a resume and that affect the rows of `steps`."""
     requested = {source.name: source for source in settings.sources}
     saved = state.phase.settings_by_name
-    lane_counts, sources = choose_lane_counts(settings, state.split_count), {}
+    lane_counts = choose_lane_counts(settings, state.split_count, state.phase.first_batch_sizes)
+    sources = {}
     for name, source in (saved | requested).items():
         weights = _select_steps(source.weight, source.weight_changes, steps)
         values: list[object] = [source.fingerprint, source.subset, source.columns]

@@ -7,6 +7,8 @@ import math
 import operator
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from exactstream.order.changes import compute_period
 from exactstream.order.state import JobSettings, PackingSettings, SourceSettings
 
@@ -58,11 +60,16 @@ def choose_split_count(
     return next((n for n in range(limit, limit // 4, -1) if batch_size % n == 0), limit)
 
 
-def choose_lane_counts(settings: JobSettings, split_count: int) -> dict[str, int]:
+def choose_lane_counts(
+    settings: JobSettings, split_count: int, first_batch_sizes: Sequence[int] = ()
+) -> dict[str, int]:
     """Return each source's lane count by name: the most for which the open blocks fit.
 
     A shuffled copy needs only one lane, because each of its blocks holds rows of many files.
+    `first_batch_sizes` replace the scheduled changes, so that a new entry changes no lane count.
     """
+    if first_batch_sizes:
+        settings = replace(settings, batch_size_changes=tuple(enumerate(first_batch_sizes, 1)))
     byte_count = _compute_open_bytes(max(settings.batch_sizes), settings.sources, settings.packing)
     # Each boundary between two sources' shares puts both on the splits of one column.
     column_split_count = split_count // compute_period(settings, split_count)

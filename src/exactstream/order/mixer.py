@@ -4,9 +4,15 @@ Item `n` of the job comes from split `n % split_count` and lies in *column* `n %
 sources' shares are laid end to end over the columns. A column inside one share always has that
 source. A column that several shares overlap alternates among them in proportion. So a source
 lives on about `weight * split_count` splits, and every `period` items hold each source's share.
+
+From order version 4 on, the alternation after a change of the shares starts from the sources'
+errors so far. Frequent changes would otherwise add up their rounding errors.
 """
 
+from collections import Counter
 from functools import lru_cache
+from itertools import accumulate
+from operator import sub
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,13 +23,13 @@ _MAX_ITEM = 1 << 61
 
 
 def divide_turns(
-    turns: IntArray, left_share: int | IntArray, total: int | IntArray
+    turns: IntArray, left_share: int | IntArray, total: int | IntArray, offset: int | IntArray = 0
 ) -> tuple[NDArray[np.bool_], IntArray]:
     """Divide numbered turns between two sides as Bresenham's line does.
 
     Return whether each turn goes to the left side, and its number among that side's turns.
     """
-    products = turns % total * left_share
+    products = turns % total * left_share + offset
     left_counts = turns // total * left_share + products // total
     is_left = products % total + left_share >= total
     return is_left, np.where(is_left, left_counts, turns - left_counts)
@@ -32,11 +38,21 @@ def divide_turns(
 class Mixer:
     """Assigns slots to the sources of a mixture, in proportion to their shares.
 
-    A pure function of the shares, the split count and the period, which divides the latter.
+    A pure function of its arguments. The period divides the split count.
     """
 
-    def __init__(self, shares: tuple[tuple[int, int], ...], split_count: int, period: int) -> None:
-        """`shares` has a source index and a positive integer weight for each active source."""
+    def __init__(
+        self,
+        shares: tuple[tuple[int, int], ...],
+        split_count: int,
+        period: int,
+        first_item: int = 0,
+        errors: tuple[int, ...] = (),
+    ) -> None:
+        """`shares` has a source index and a positive integer weight for each active source.
+
+        The mix starts at `first_item`. `errors` has the `SourcePhase.share_error` of all sources.
+        """
         self._source_indices = np.array([index for index, _ in shares], np.int64)
         self._share_indices = {index: number for number, (index, _) in enumerate(shares)}
         self._split_count = split_count
@@ -47,6 +63,31 @@ class Mixer:
         column_starts = np.arange(period) * self._column_width
         self._first_shares = self._bounds.searchsorted(column_starts, "right") - 1
         self._stop_shares = self._bounds.searchsorted(column_starts + self._column_width)
+        self._first_item = first_item
+        self._shared_columns = np.flatnonzero(self._stop_shares - self._first_shares > 1)
+        self._offsets = np.zeros(len(shares), np.int64)  # For the division before each share.
+        if first_item:
+            self._set_offsets(list(accumulate(errors, initial=0)))
+
+    def compute_errors(self, stop_item: int) -> dict[int, int]:
+        """Return what the items from `first_item` to `stop_item` add to each source's error."""
+        errors: Counter[int] = Counter()
+        for column in self._shared_columns.tolist():
+            turns = self._list_turn_bounds(column, stop_item)
+            turns += reversed(self._list_turn_bounds(column, self._first_item))  # Negative ranges.
+            turn_count = sum(turns[1::2]) - sum(turns[::2])
+            pending = [(self._first_shares.item(column), self._stop_shares.item(column), turns)]
+            while pending:
+                first, stop, turns = pending.pop()
+                middle, left_share, total = self._divide_shares(column, first, stop)
+                if stop - first == 1:
+                    item_count = sum(turns[1::2]) - sum(turns[::2])
+                    error = turn_count * total - item_count * self._column_width
+                    errors[self._source_indices.item(first)] += error
+                    continue
+                left = [(turn * left_share + self._offsets.item(middle)) // total for turn in turns]
+                pending += [(first, middle, left), (middle, stop, list(map(sub, turns, left)))]
+        return errors
 
     def select_sources(self, items: IntArray) -> IntArray:
         """Return the source index for each item number of a one-dimensional array."""
@@ -61,7 +102,9 @@ class Mixer:
             start = np.maximum(self._bounds[first], column_starts)
             total = np.minimum(self._bounds[stop], column_starts + self._column_width) - start
             left_share = self._bounds[middle] - start
-            is_left, turns[shared] = divide_turns(turns[shared], left_share, total)
+            is_left, turns[shared] = divide_turns(
+                turns[shared], left_share, total, self._offsets[middle]
+            )
             firsts[shared] = np.where(is_left, first, middle)
             stops[shared] = np.where(is_left, middle, stop)
         sources: IntArray = self._source_indices[firsts]
@@ -89,6 +132,47 @@ class Mixer:
         items = np.concatenate(parts)
         return np.sort(items[items >= first_item])[:item_count]
 
+    def _divide_shares(self, column: int, first: int, stop: int) -> tuple[int, int, int]:
+        """Return the middle of some shares, and the widths in `column` before it and of all."""
+        column_start, middle = column * self._column_width, (first + stop) // 2
+        start = max(self._bounds.item(first), column_start)
+        total = min(self._bounds.item(stop), column_start + self._column_width) - start
+        return middle, self._bounds.item(middle) - start, total
+
+    def _set_offsets(self, error_sums: list[int]) -> None:
+        """Give each division, at its first turn, the remainder that its left side is owed.
+
+        `error_sums[i]` is the error of all sources before the source `i`.
+        """
+        columns, first_item = self._shared_columns, self._first_item
+        items = first_item + (columns - first_item) % self._period
+        rounds, split_ids = np.divmod(items, self._split_count)
+        turns = self._rotate_turns(rounds, split_ids // self._period, 1)
+        for column, turn in zip(columns.tolist(), turns.tolist(), strict=True):
+            pending = [
+                (self._first_shares.item(column), self._stop_shares.item(column), turn, 0, 0)
+            ]
+            while pending:
+                first, stop, turn, first_error, stop_error = pending.pop()
+                if stop - first == 1:
+                    continue
+                middle, left_share, total = self._divide_shares(column, first, stop)
+                error = error_sums[self._source_indices.item(middle)]
+                owed = (error - first_error) * total - (stop_error - first_error) * left_share
+                remainder = max(0, min(total - 1, owed // self._column_width))
+                self._offsets[middle] = offset = (remainder - turn * left_share) % total
+                left_count = (turn * left_share + offset) // total
+                pending.append((first, middle, left_count, first_error, error))
+                pending.append((middle, stop, turn - left_count, error, stop_error))
+
+    def _list_turn_bounds(self, column: int, stop_item: int) -> list[int]:
+        """Return the starts and stops of the turn ranges of a column's items before `stop_item`."""
+        turn_count = self._round_turn_count
+        round_index, count = divmod(-((column - stop_item) // self._period), turn_count)
+        start = self._rotate_turns(np.array([round_index]), np.array([0]), 1).item()
+        wrapped_count = max(0, start + count - (round_index + 1) * turn_count)
+        return [0, round_index * turn_count + wrapped_count, start, start + count - wrapped_count]
+
     def _get_columns(self, source_index: int) -> tuple[IntArray, IntArray]:
         """Return the columns that the source's share overlaps, and the width of each overlap."""
         share_index, width = self._share_indices[source_index], self._column_width
@@ -111,19 +195,17 @@ class Mixer:
         self, source_index: int, column: int, first_turn: int, turn_count: int
     ) -> IntArray:
         """Return the source's next turns in a shared column, by inverting `divide_turns`."""
-        column_start = column * self._column_width
         first, stop = self._first_shares.item(column), self._stop_shares.item(column)
         levels = []
         while stop - first > 1:
-            middle, start = (first + stop) // 2, max(self._bounds.item(first), column_start)
-            total = min(self._bounds.item(stop), column_start + self._column_width) - start
-            left_share = self._bounds.item(middle) - start
-            left_count = first_turn * left_share // total
+            middle, left_share, total = self._divide_shares(column, first, stop)
+            offset = self._offsets.item(middle)
+            left_count = (first_turn * left_share + offset) // total
             if self._share_indices[source_index] < middle:
-                levels.append((left_share, total, total - 1))
+                levels.append((left_share, total, total - 1 - offset))
                 first_turn, stop = left_count, middle
             else:
-                levels.append((total - left_share, total, 0))
+                levels.append((total - left_share, total, offset))
                 first_turn, first = first_turn - left_count, middle
         turns = first_turn + np.arange(turn_count)
         for share, total, rounding in reversed(levels):

@@ -1,5 +1,7 @@
 """Derives a run's first state from its settings and the checkpoint that it resumes."""
 
+import math
+
 from msgspec.structs import replace
 
 from exactstream.order.changes import (
@@ -23,14 +25,18 @@ from exactstream.order.state import (
     SourceCursors,
     SourcePhase,
     get_next_step,
+    needs_lookahead,
 )
-from exactstream.order.transitions_v2 import reset_placement, start_passes
+from exactstream.order.transitions_v2 import has_other_mix, reset_placement, start_mix, start_passes
 
 
 def create_initial_state(settings: JobSettings, order_version: int | None = None) -> JobState:
     """Return the state before step 0. A new job has the latest order version."""
     split_count = settings.split_count or settings.default_split_count
     phase = Phase(0, (), order_version or ORDER_VERSION)
+    if phase.order_version >= 4:
+        sizes = settings.batch_sizes
+        phase = replace(phase, first_batch_sizes=(max(sizes), math.gcd(*sizes)))
     return _apply_settings(settings, JobState(split_count, 0, 0, phase, [], [], []), False)
 
 
@@ -43,9 +49,20 @@ def create_resumed_state(settings: JobSettings, saved: JobSettings, state: JobSt
     # Checkpoint formats 1 and 2 do not record `has_ended`.
     state = replace(state, has_ended=state.has_ended or not compute_shares(state.phase.sources))
     state = apply_row_changes(settings, saved, state)
+    if state.phase.order_version >= 4 and _adds_lookahead(settings, saved, state):
+        state = state.start_phase(create_next_phase(state))
     if indices := list_shortened_sources(settings, state):
         state = _cancel_passes(state, indices)
     return _apply_settings(settings, state, settings.packing != saved.packing or bool(indices))
+
+
+def _adds_lookahead(settings: JobSettings, saved: JobSettings, state: JobState) -> bool:
+    """The checkpoint's round was confirmed without the rows that a new `ends_job` requires."""
+    phase = apply_weights(settings, state.phase, state.step)
+    return any(
+        needs_lookahead(settings, phase, index) and not needs_lookahead(saved, state.phase, index)
+        for index in range(len(phase.sources))
+    )
 
 
 def _cancel_passes(state: JobState, indices: list[int]) -> JobState:
@@ -97,8 +114,7 @@ def _resume_version_2(settings: JobSettings, state: JobState, has_other_items: b
         return replace(apply_weights(settings, phase, step), period=period)
 
     def keeps_placement(phase: Phase) -> bool:
-        mix = (compute_shares(phase.sources), phase.period)
-        return not has_other_items and mix == (schedule.shares, state.phase.period)
+        return not (has_other_items or has_other_mix(phase, schedule))
 
     if state.phase.stop_item == item and item in change_items:
         # The planner applies this step's mix, as it would have without the resume.
@@ -110,7 +126,9 @@ def _resume_version_2(settings: JobSettings, state: JobState, has_other_items: b
     if state.has_ended and not compute_shares(apply_mix(following, state.step - 1).sources):
         step = state.step - 1  # The last step's weights still end the job, so no later ones apply.
     phase = apply_mix(state.phase, step)
-    if not keeps_placement(phase):
+    if has_other_mix(phase, schedule):
+        following = start_mix(following, state.phase, state.split_count)
+    elif has_other_items:
         following = reset_placement(following)
     elif stop_item == phase.stop_item:
         return replace(state, phase=phase)
@@ -126,7 +144,7 @@ def _add_sources(settings: JobSettings, state: JobState) -> JobState:
     names = list(phase.settings_by_name)
     rows = zip(phase.sources, state.split_tables, state.cursors, state.bad_row_counts, strict=True)
     entries = dict(zip(names, rows, strict=True))
-    lane_counts = choose_lane_counts(settings, split_count)
+    lane_counts = choose_lane_counts(settings, split_count, phase.first_batch_sizes)
     for added in settings.sources:
         if added.name not in entries:
             source = SourcePhase(replace(added, weight=0.0), 0, phase.first_round)

@@ -17,7 +17,9 @@ from exactstream.order.state import Phase
 
 
 def get_phase_mixer(phase: Phase, split_count: int) -> Mixer:
-    return get_mixer(tuple(compute_shares(phase.sources).items()), split_count, phase.period)
+    shares = tuple(compute_shares(phase.sources).items())
+    errors = tuple(source.share_error for source in phase.sources)
+    return get_mixer(shares, split_count, phase.period, phase.mix_first_item, errors)
 
 
 class ScheduleV2(Schedule):

@@ -32,6 +32,7 @@ from exactstream.order.state import (
     JobState,
     TokenRanges,
     get_job_epoch,
+    needs_lookahead,
 )
 from exactstream.order.steps import AssembledRounds, CursorChanges, StepBoundary, StepBuilder
 from exactstream.order.token_buffer import TokenBuffer
@@ -146,6 +147,7 @@ class Sequencer:
         item_counts = self._slots.count_items(self._slots.get_assignments(stop_slot).queue_ids)
         if request := self._summary_request:
             item_counts[self._summarized_ids] = np.maximum(item_counts[self._summarized_ids], 1)
+        item_counts += self._lookahead_counts * (item_counts > 0)
         remaining_counts = self._count_remaining_positions()
         demands = np.minimum(self.buffer.estimate_missing_rows(item_counts), remaining_counts)
         if len(self._unchecked_ids):
@@ -231,6 +233,8 @@ class Sequencer:
         padding_counts = np.zeros(len(self.source_names), np.int64)
         padding_counts[list(schedule.tail_counts)] = self.buffer.item_length - 1
         self._padding_counts = padding_counts[self.queues.source_indices]
+        indices = [i for i in schedule.shares if needs_lookahead(self._settings, schedule.phase, i)]
+        self._lookahead_counts = np.isin(self.queues.source_indices, indices).astype(np.int64)
         sources = [schedule.phase.sources[index] for index in schedule.shares]
         self._has_later_pass = (
             self._settings.is_mixture
@@ -256,9 +260,10 @@ class Sequencer:
         return True
 
     def _count_items(self) -> IntArray:
+        unit_counts = self.buffer.count_units() - self._lookahead_counts
         if self._settings.packing is None:
-            return self.buffer.count_units()
-        return (self.buffer.count_units() + self._padding_counts) // self.buffer.item_length
+            return unit_counts
+        return (unit_counts + self._padding_counts) // self.buffer.item_length
 
     def _report_progress(self, stop_round: int) -> None:
         if self._progress and (self._progress.exhausted_sources or stop_round == self.ready_round):
@@ -347,10 +352,13 @@ class Sequencer:
         else:
             is_known = self._count_remaining_positions() == 0
             if not request.needs_lengths:
-                is_known |= self.buffer.count_units() >= self.buffer.item_length
+                required_counts = self.buffer.item_length + self._lookahead_counts
+                is_known |= self.buffer.count_units() >= required_counts
             if not is_known[queue_ids].all():
                 return
-            summaries = self.buffer.summarize_queues(queue_ids, request.needs_lengths)
+            summaries = self.buffer.summarize_queues(
+                queue_ids, request.needs_lengths, self._lookahead_counts[queue_ids]
+            )
         report = SummaryReport({index: [] for index in request.source_indices})
         sources = self.queues.source_indices[queue_ids].tolist()
         for index, summary in zip(sources, summaries, strict=True):

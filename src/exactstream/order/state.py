@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from exactstream.order.ownership import get_owned_splits, select_owned
 from exactstream.order.splits import Ranges
 
-ORDER_VERSION = 3  # Of new jobs. A job keeps the version of its first run.
+ORDER_VERSION = 4  # Of new jobs. A job keeps the version of its first run.
 DEFAULT_SOURCE_NAME = "default"
 DROPPED_STAGE = "dropped"
 WHOLE_SUBSET = (0.0, 1.0)
@@ -123,6 +123,8 @@ class SourcePhase(Struct, frozen=True, omit_defaults=True):
         tail_item_count: The items left at the phase's start, once they are in the right splits.
         is_remixed: Whether the mix or the rows have changed since the last rebalance; in order
             version 1, in this epoch.
+        share_error: The source's share of the items before `Phase.mix_first_item`, less those that
+            it got. An item counts as the sum of all shares. See `Mixer`.
     """
 
     settings: SourceSettings
@@ -135,6 +137,7 @@ class SourcePhase(Struct, frozen=True, omit_defaults=True):
     is_in_tail: bool = False
     tail_item_count: int | None = None
     is_remixed: bool = False
+    share_error: int = 0
 
     @property
     def pass_key(self) -> tuple[int, int]:
@@ -192,6 +195,9 @@ class Phase(Struct, frozen=True):
             withheld rows.
         period: Every run of this many items holds each source's share.
         deferred_skips: In ascending order. Each resume derives them again from its own settings.
+        mix_first_item: From order version 4 on, where the shares or the period last changed.
+        first_batch_sizes: From order version 4 on, the largest batch size of the job's first run
+            and the greatest common divisor of all. They select the lane counts of added sources.
     """
 
     first_round: int
@@ -201,6 +207,8 @@ class Phase(Struct, frozen=True):
     stop_item: int | None = None
     period: int = 1
     deferred_skips: tuple[DeferredSkip, ...] = ()
+    mix_first_item: int = 0
+    first_batch_sizes: tuple[int, ...] = ()
 
     @property
     def settings_by_name(self) -> dict[str, SourceSettings]:
@@ -408,6 +416,16 @@ def list_required_sources(settings: JobSettings, state: JobState) -> list[str]:
     used_names = {source.name for source in settings.sources if source.is_used}
     names = (source.settings.name for source in state.phase.sources if not source.is_finished)
     return [name for name in names if name in used_names]
+
+
+def needs_lookahead(settings: JobSettings, phase: Phase, source_index: int) -> bool:
+    """Return whether a split of the source needs a further row or token after each of its items.
+
+    The source's tail then starts before its last item, and so the job can end with that item.
+    """
+    source = phase.sources[source_index]
+    ends_job = settings.is_mixture and source.settings.ends_job
+    return ends_job and phase.order_version >= 4 and not source.is_in_tail
 
 
 def get_job_epoch(settings: JobSettings, phase: Phase) -> int:

@@ -1,4 +1,4 @@
-"""Rebalances, tails, the ends of passes and changes of the mix in order versions 2 and 3."""
+"""Rebalances, tails, the ends of passes and changes of the mix from order version 2 on."""
 
 import heapq
 from bisect import bisect_left, bisect_right
@@ -20,7 +20,7 @@ from exactstream.order.row_changes import withhold_deferred_rows
 from exactstream.order.schedule_base import Schedule, compute_shares
 from exactstream.order.schedule_v2 import get_phase_mixer
 from exactstream.order.splits import Ranges, divide_proportionally, move_suffixes
-from exactstream.order.state import JobSettings, JobState, Phase, SourcePhase
+from exactstream.order.state import JobSettings, JobState, Phase, SourcePhase, needs_lookahead
 from exactstream.order.tails import Tail
 from exactstream.order.transitions import (
     PhaseTables,
@@ -47,6 +47,22 @@ def reset_placement(phase: Phase) -> Phase:
             if source.stripes
         }
     )
+
+
+def has_other_mix(phase: Phase, schedule: Schedule) -> bool:
+    return (compute_shares(phase.sources), phase.period) != (schedule.shares, schedule.phase.period)
+
+
+def start_mix(phase: Phase, previous: Phase, split_count: int) -> Phase:
+    """Apply `reset_placement`. From order version 4 on, carry the errors of the previous mix."""
+    if phase.order_version >= 4:
+        errors = get_phase_mixer(previous, split_count).compute_errors(phase.first_item)
+        sources = (
+            replace(source, share_error=source.share_error + errors.get(index, 0))
+            for index, source in enumerate(phase.sources)
+        )
+        phase = replace(phase, sources=tuple(sources), mix_first_item=phase.first_item)
+    return reset_placement(phase)
 
 
 def start_passes(phase: Phase, split_count: int) -> Transition:
@@ -172,7 +188,7 @@ class RulesV2:
     def end_phase(self, schedule: Schedule, stop_slot: int) -> Transition:
         phase, split_count = schedule.create_next_phase(stop_slot), self._split_count
         ended: dict[int, SourcePhase] = {}
-        if phase.first_item == phase.stop_item:
+        if phase.first_item == phase.stop_item and not _ends_job_first(phase):
             # A pass that ends here too does so in the next phase, as it would after a resume.
             step = self._change_steps[phase.first_item]
             later_items = (item for item in self._change_steps if item > phase.first_item)
@@ -193,11 +209,8 @@ class RulesV2:
                 phase = self._apply_step(phase, step)
             if not self._settings.is_mixture and not phase.sources[0].first_position:
                 phase = self._start_job_epoch(phase)
-        if (compute_shares(phase.sources), phase.period) != (
-            schedule.shares,
-            schedule.phase.period,
-        ):
-            phase = reset_placement(phase)
+        if has_other_mix(phase, schedule):
+            phase = start_mix(phase, schedule.phase, split_count)
         phase, tables, _ = start_passes(phase, split_count)
         empty_table: list[Ranges] = [()] * split_count
         return Transition(phase, dict.fromkeys(ended, empty_table) | tables, {})
@@ -233,7 +246,8 @@ class RulesV2:
         self, tables: PhaseTables, index: int, summaries: SourceSummaries
     ) -> _SourceSplits:
         mixer = get_phase_mixer(tables.phase, self._split_count)
-        is_packed = self._settings.packing is not None
+        settings = self._settings  # See `ResultBuffer.summarize_queues`.
+        is_packed = settings.packing is not None or needs_lookahead(settings, tables.phase, index)
         return _SourceSplits(tables.split_tables[index], mixer, index, summaries, is_packed)
 
     def _equalize_only_source(self, tables: PhaseTables, summaries: SourceSummaries) -> Transition:
@@ -255,4 +269,14 @@ def _end_pass(source: SourcePhase, next_round: int) -> SourcePhase:
         lane_count=source.lane_count,
         first_position=position,
         stripes=(),
+        share_error=source.share_error,
+    )
+
+
+def _ends_job_first(phase: Phase) -> bool:
+    """From order version 4 on, no scheduled weight applies after the last row of the job."""
+    return phase.order_version >= 4 and any(
+        source.settings.ends_job and _end_pass(source, 0).is_finished
+        for source in phase.sources
+        if source.settings.weight and source.tail_item_count == 0
     )
