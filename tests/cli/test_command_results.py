@@ -61,3 +61,11 @@ def test_url_as_row_id_file_is_refused_without_its_credentials(job, cli):
     error = cli.get_error("compile-exclusions", job.index_locations["default"], url, job.directory)
     assert "local path" in error
     assert "secret" not in error
+
+
+def test_status_ignores_foreign_files(job, cli):
+    job.run_threads(1, "--stop-step 5")
+    (directory := job.checkpoint_location / "status").mkdir(exist_ok=True)
+    for name in ("desktop.ini", "000000000001.bak"):
+        (directory / name).write_text("no snapshot")
+    assert "Latest checkpoint" in cli.get_text("status", job.checkpoint_location)

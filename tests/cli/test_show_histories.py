@@ -1,5 +1,7 @@
 """`show --step` prints the rows that a step had, or refuses with the right cause."""
 
+from functools import partial
+from itertools import islice
 from unittest.mock import patch
 
 import pytest
@@ -7,7 +9,9 @@ from msgspec.structs import replace
 
 from exactstream import (
     Loader,
+    LoaderOptions,
     PackingOptions,
+    Source,
     compile_excluded_row_ids,
     list_checkpoints,
     remove_copies,
@@ -151,3 +155,40 @@ def test_source_that_release_0_1_added(tmp_path, cli):
     with patch.object(resume, "_resume_version_1", resume_as_release_0_1):
         job.run_threads(1, "--stop-step 10", {"added": 2, "first": 1})
     assert show_steps(cli, job, "0:10") == read_delivered_steps(job)
+
+
+@pytest.mark.parametrize("weights", [{0: 1, 500: 4}, {0: 1, 3: 4, 6: 0, 9: 2}])
+def test_only_retained_checkpoint_was_saved_directly_after_a_resume(tmp_path, cli, weights):
+    job = ConsumeJob(tmp_path).generate_source("code", 70).generate_source("web", 90)
+    locations, expected_steps = job.index_locations, {}
+    create_loader = partial(
+        Loader,
+        {"code": Source(locations["code"], weights), "web": Source(locations["web"])},
+        global_batch_size=13,
+        split_count=8,
+        checkpoint_location=job.checkpoint_location,
+        options=LoaderOptions(retained_checkpoint_count=1),
+    )
+    for step_count in (3, 0, 3, 0, 100, 0):
+        with create_loader() as loader:
+            for batch in islice(loader, step_count):
+                entries = zip(batch.split_ids, batch.source_names, batch.row_ids, strict=True)
+                expected_steps[batch.step] = sorted(entries)
+            loader.save_checkpoint()
+        assert show_steps(cli, job, f"0:{len(expected_steps)}", "--read-data") == expected_steps
+
+
+def test_skip_whose_checkpoint_has_expired(job, cli):
+    job.run_threads(1, "--stop-step 5 --global-batch-size 13")
+    job.run_threads(1, "--stop-step 9 --no-final-checkpoint --global-batch-size 0:13,6:7")
+    (checkpoint,) = list_checkpoints(location := job.checkpoint_location)
+    roll_back_to_checkpoint(location, checkpoint.checkpoint_id, skip_steps=range(6, 8))
+    for stop_step in (11, 100):
+        job.run_threads(
+            1, f"--stop-step {stop_step} --retained-checkpoint-count 1 --global-batch-size 13"
+        )
+        expected_steps = read_delivered_steps(job)
+        assert (
+            show_steps(cli, job, f"0:{max(expected_steps) + 1}", *get_data_options())
+            == expected_steps
+        )

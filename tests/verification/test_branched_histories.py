@@ -30,7 +30,8 @@ def assert_only_intact_logs_pass(job):
     assert job.verify_logs().violations == []
     path, events = max(job.read_logs().items(), key=lambda item: item[1][0]["time"])
     first, *_, last = (event for event in events if event["type"] == "batch" and event["row_ids"])
-    last["row_ids"][0] = first["row_ids"][0]
+    for name in first.keys() & {"row_ids", "token_offsets"}:
+        last[name][0] = first[name][0]
     path.write_text("".join(f"{json.dumps(event)}\n" for event in events))
     assert job.verify_logs().violations
 
@@ -123,4 +124,14 @@ def test_abandoned_partial_epoch_has_another_order(job):
     job.run_threads(1, "--epoch-count 0.5")
     roll_back_job(job, 5)
     job.run_threads(1, "--epoch-count 1.5")
+    assert_only_intact_logs_pass(job)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_unlogged_skip_in_a_packed_partial_epoch(tmp_path, seed):
+    job = ConsumeJob(tmp_path).generate_source(row_count=300, bad_row_fraction=0)
+    options = f"{PACKING} --epoch-count 0.5 --seed {seed} --global-batch-size 8"
+    job.run_threads(1, f"{options} --stop-step 5")
+    roll_back_job(job, 5, skip_steps=range(5, 20))
+    job.run_threads(1, options)
     assert_only_intact_logs_pass(job)

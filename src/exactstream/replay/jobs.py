@@ -4,6 +4,7 @@ import time
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from itertools import pairwise
 from operator import call
 from typing import NamedTuple
@@ -21,13 +22,13 @@ from exactstream.order.layout import LayoutCache
 from exactstream.order.layout_base import Layout
 from exactstream.order.planner import Planner
 from exactstream.order.queues import CURSOR
+from exactstream.order.resume import create_resumed_state
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.order.splits import count_positions
 from exactstream.order.state import BadRow, JobSettings, JobState, RowOutcome, list_required_sources
 from exactstream.order.steps import Step, StepBoundary
-from exactstream.order.transitions import PhaseTables
 from exactstream.pipeline.row_processor import RowProcessor
 from exactstream.pipeline.scheduler import Scheduler
 from exactstream.pipeline.settings import PipelineSettings
@@ -109,16 +110,20 @@ class SingleRankJob(ABC):
 
     def matches_state(self, boundary: StepBoundary, state: JobState) -> bool:
         phase_index = self._planner.find_phase_index(boundary.slot, boundary.phase_index)
-        if phase_index is None or (boundary.step, boundary.slot) != (state.step, state.slot):
+        if phase_index is None or boundary.step != state.step:
             return False
         # Checkpoints of format 1 have no token checksums.
         pairs = zip(boundary.cursors.list_cursors(), state.cursors, strict=True)
-        tables = PhaseTables(state.phase, state.split_tables, state.token_ranges)
-        found_tables = self._planner.get_phase(phase_index)
-        return _normalize_tables(found_tables) == _normalize_tables(tables) and all(
-            (found.cursors, found.token_offsets) == (saved.cursors, saved.token_offsets)
-            for found, saved in pairs
+        if any((a.cursors, a.token_offsets) != (b.cursors, b.token_offsets) for a, b in pairs):
+            return False
+        phase, tables, ranges = self._planner.get_phase(phase_index)
+        found = replace(
+            state, slot=boundary.slot, phase=phase, split_tables=tables, token_ranges=ranges
         )
+        if _describe_position(found) != _describe_position(state):
+            with suppress(ConfigurationError):  # A run may have saved it before its first step.
+                found = create_resumed_state(self._settings, self._settings, found)
+        return _describe_position(found) == _describe_position(state)
 
     def _send_event(self, event: SequencerEvent) -> None:
         self._planner.handle_event(0, event)
@@ -266,10 +271,13 @@ class RowIdJob(SingleRankJob):
         sequencer.advance_rounds(stop_slot)
 
 
-def _normalize_tables(tables: PhaseTables) -> PhaseTables:
-    """Release 0.1 gave an added source another `epoch_first_round`, which selects no row."""
-    sources = tuple(replace(source, epoch_first_round=0) for source in tables.phase.sources)
-    return tables._replace(phase=replace(tables.phase, sources=sources))
+def _describe_position(state: JobState) -> object:
+    """Omit the numbers of rounds, which a resume or release 0.1 can shift without moving a row."""
+    phase = state.phase
+    sources = tuple(replace(source, epoch_first_round=0) for source in phase.sources)
+    slot = state.slot - phase.first_round * state.split_count
+    phase = replace(phase, first_round=0, sources=sources)
+    return slot, phase, state.split_tables, state.token_ranges
 
 
 def _locate_row_ids(index: Index, layout: Layout, positions: IntArray) -> IntArray:

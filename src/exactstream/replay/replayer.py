@@ -134,14 +134,17 @@ class StepReplayer:
         if change.step > (previous.state.step if previous else 0):
             raise _create_expiry_error(steps.start, change.step)
         stop, exclusions = following.state, following.state.exclusions
-        skips = list_saved_skips(entry, stop)
+        # The interval can start before a resume that found the rows of a skip passed.
+        skips = tuple(
+            msgspec.structs.replace(s, is_passed=False) for s in list_saved_skips(entry, stop)
+        )
         if previous is None:
-            start = create_initial_state(change.settings, stop.phase.order_version)
-            start = msgspec.structs.replace(start, exclusions=exclusions)
+            saved_settings = change.settings
+            state = create_initial_state(change.settings, stop.phase.order_version)
         else:
-            run = RunOrder(previous.state.step, change.settings, exclusions, skips)
-            saved_settings = previous.settings
-            start = self._skip_store.resume_state(run, saved_settings, previous.state)
+            saved_settings, state = previous.settings, previous.state
+        run = RunOrder(state.step, change.settings, exclusions, skips)
+        start = self._skip_store.resume_state(run, saved_settings, state)
         first_index = self._lineage.index(self._retained[index - 1]) + 1 if index else 0
         entries = self._lineage[first_index : self._lineage.index(entry) + 1]
         steps = range(steps.start, min(steps.stop, stop.step))

@@ -148,9 +148,14 @@ class DeliveryCounter:
             missing_count = max(0, summary.min_bad_row_count - summary.bad_row_count)
             if has_foreign_ids:
                 min_count = summary.partial_row_count - other_count - summary.bad_row_count
-                dropped = dropped[: max(0, min_count)]
-            absent = np.concatenate([dropped, np.setdiff1d(absent, dropped)[:missing_count]])
+                dropped = self._select_shortest_rows(dropped, max(0, min_count))
+            others = self._select_shortest_rows(np.setdiff1d(absent, dropped), missing_count)
+            absent = np.concatenate([dropped, others])
         return np.union1d(absent, np.flatnonzero(is_short))
+
+    def _select_shortest_rows(self, row_ids: Column, row_count: int) -> Column:
+        """Their units are the fewest that any `row_count` of `row_ids` can lack."""
+        return row_ids[self.expected.unit_counts[row_ids].argsort(kind="stable")[:row_count]]
 
     def count_missing_units(self, row_ids: Column) -> int:
         """Return the total of undelivered units in `row_ids`, a subset of the missing rows."""
