@@ -128,7 +128,7 @@ def test_a_result_may_hold_an_image_without_its_file(tmp_path, method_name, proc
     assert run_epoch(tmp_path, location, transform_row, process_count=process_count)[1] == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replay has other bad rows")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="steps are omitted by their number")
 def test_a_skip_covers_its_rows_if_an_earlier_image_has_become_bad(tmp_path, values, monkeypatch):
     location, job_location = index_images(tmp_path, values), tmp_path / "job"
     arguments = {"global_batch_size": 4, "split_count": 1, "shuffle": False}
