@@ -12,4 +12,4 @@ repeats its work undisturbed. Reusing the earlier work was rejected: a start mus
 The record is new in checkpoint format 4. If the second attempt fails, as when the target has just expired, the run has ended
 all the same. The fence still needs one round trip between two commits, so a distant client cannot end a run that commits faster than that.
 
-**Test.** `tests/coordination/test_busy_runs.py`
+**Tests.** `tests/coordination/test_busy_runs.py`. `test_fence_races.py` shows the two open cases.
