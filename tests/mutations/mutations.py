@@ -59,7 +59,8 @@ MUTATIONS = [
         "                size, first = self._settings.world_size, reports[0]\n"
         "                cursors = self._planner.start.select_rank(worker % size, size).cursors\n"
         "                old = CursorReport(key, first.slot, first.phase_index, cursors, [])\n"
-        "                reports[worker] = old\n"
+        "                replicas = (r for w, r in reports.items() if w % size == worker % size)\n"
+        "                reports[worker] = next(replicas, old)\n"
         "            if len(reports) < self._settings.worker_count:\n",
         _SIMULATION_TEST,
         "the reporting workers|unconsumed positions|did not call save_checkpoint|listed bad rows",
