@@ -10,7 +10,7 @@ delivered.
 would still miss rewritten text.
 
 **Fix.** A build assumes a move from every lost file to every file with new rows (`index/lost_files.py`). Subsets,
-exclusions and takedowns follow it like a found move. A file is not lost if a present file has all its rows.
+exclusions and takedowns follow it like a found move. A file is not lost while a file that is not lost has all its rows.
 `confirm_deletions` removes only assumed moves. Its key hashes the lost files and the number of earlier confirmations.
 A fingerprint would not do: a refused build has none, and a confirming build keeps its fingerprint, so the same
 argument would also confirm the next deletion.

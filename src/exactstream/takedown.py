@@ -76,6 +76,7 @@ def remove_copies(
             format 2, and the error messages in the status of failed runs.
         fingerprint: The build to which `row_ids` refer, and to which `paths` are limited. By
             default, `paths` cover the latest build, all that it replaced, and those that failed.
+            If several files have had a path, this build's file is erased from every build.
         allow_unchecked_versions: Whether to only warn if earlier versions or incomplete uploads
             cannot be listed, as on GCS and Azure. The caller has then checked them by other means.
         supersede: Whether to proceed although another takedown has no end record. Its process must

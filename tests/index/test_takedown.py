@@ -303,9 +303,10 @@ def test_edited_file_is_refused_until_it_is_confirmed_as_cleaned(corpus, path, f
         assert corpus.find_markers() == "abc"
     corpus.data.write_object(path, encode_shard(first_marker, 200))
     key = corpus.build_index(cleaned_paths=[path]).confirmation_key
-    assert bool(key) == (path == "other.jsonl.zst")  # That has neither the path nor rows of PATH.
     corpus.data.write_object("d.jsonl.zst", encode_shard("d"))
-    corpus.build_index(confirm_deletions=key or None)  # Later builds need no cleaned_paths.
+    with pytest.raises(DataError, match=f"(?s)^1 edited.*d.jsonl.zst.*--confirm-deletions={key}"):
+        corpus.build_index()
+    corpus.build_index(confirm_deletions=key)  # Later builds need no cleaned_paths.
     assert corpus.find_markers() == "abcd"
     steps = corpus.read_steps(excluded_paths=())
     assert sum(len(rows) for _, rows in steps) == 3 * ROW_COUNT + 200

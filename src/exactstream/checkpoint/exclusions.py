@@ -112,7 +112,7 @@ def extend_exclusions(
     sources = list(settings.sources)
     pending_sources = [source for source in sources if source.name in corpora]
     try:
-        for is_last_pass in (False, True):
+        while pending_sources:
             # A source that shares a list location is refused until another has added its own list.
             retried_sources, pending_sources = pending_sources, []
             for source in retried_sources:
@@ -122,9 +122,9 @@ def extend_exclusions(
                         entry = corpora[name].extend_exclusions(source, exclusions, find_table)
                         exclusions[name] = entry
                 except ConfigurationError:
-                    if is_last_pass:
-                        raise
                     pending_sources.append(source)
+                    if pending_sources == retried_sources:
+                        raise
         requested, read_division = dict(exclusions), cache(partial(_read_division, store))
         for index, source in enumerate(sources):
             if (name := source.name) in corpora and requested:

@@ -36,7 +36,7 @@ from exactstream.index.scan import TaskInputs, compute_key
 from exactstream.index.selection import IgnoredFile, SelectionRequest
 from exactstream.index.shuffled.groups import find_kept_files
 from exactstream.index.sidecars import delete_incomplete_results
-from exactstream.index.takedown import inherit_tombstones
+from exactstream.index.takedown import inherit_tombstones, list_absent_ids
 from exactstream.index.tombstone_list import read_tombstones
 from exactstream.storage import Location, StorageOptions, open_store
 from exactstream.validation import (
@@ -218,14 +218,23 @@ def build_index(
         if rank == 0:
             restore_tables(index_store)
         if previous_index is not None and rank == 0:
-            builds = filter(None, [previous, previous and previous.other_build])
-            own_table = next((b.table for b in builds if b.location == index_store.location), None)
-            inherit_tombstones(index_store, own_table, previous_index, storage_options)
+            own_table = previous.find_table(index_store.location) if previous else None
+            inherit_tombstones(
+                index_store, own_table, previous_index, storage_options, list_absent_ids(own_table)
+            )
         # Unlike `previous`, this is the same before and after rank 0 publishes.
         imported_fingerprint = previous.imported_fingerprint if previous else ""
-        confirmations = filter(None, [*cleaned_paths, confirm_deletions])
+        optional_keys = [*cleaned_paths, confirm_deletions]
+        if previous_index is not None:  # After a takedown there, this index is not up to date.
+            with closing(open_store(previous_index, storage_options)) as previous_store:
+                optional_keys.append(read_index_log(previous_store).state.tombstone_checksum)
         key = compute_key(
-            data_store.location, files, options, allow_damaged, imported_fingerprint, *confirmations
+            data_store.location,
+            files,
+            options,
+            allow_damaged,
+            imported_fingerprint,
+            *filter(None, optional_keys),
         )
         digest_tasks = plan_digest_tasks(previous, data_store.location, files)
         own_build = previous if previous and previous.location == index_store.location else None

@@ -6,7 +6,6 @@ from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import partial
-from itertools import chain
 
 from exactstream.errors import CoordinationError, DataError, StorageError
 from exactstream.index import distributed
@@ -16,7 +15,7 @@ from exactstream.index.file_identity import PreviousFiles, mark_ambiguous_files,
 from exactstream.index.file_table import FileTable, IndexedFile, RowMove
 from exactstream.index.index_log import read_index_log
 from exactstream.index.layout import encode_object
-from exactstream.index.lost_files import apply_confirmation, list_assumed_moves, list_deleted_ids
+from exactstream.index.lost_files import apply_confirmation, find_successor_ids, list_assumed_moves
 from exactstream.index.moved_rows import MoveSearch, SearchTask
 from exactstream.index.previous_build import read_previous_files
 from exactstream.index.publish import publish_index
@@ -181,7 +180,8 @@ class RankBuilder:
             files,
             build.imported_fingerprint if build else "",
             previous.list_absent_files(files),
-            deleted_ids=list_deleted_ids(previous, files, set(chain(*prefix_digests))),
+            deleted_ids=sorted(previous.deleted_ids.difference(file.file_id for file in files)),
+            successor_ids=find_successor_ids(previous, files, prefix_digests),
             confirmation_count=previous.confirmation_count,
         )
         row_moves = self._find_moves(previous, files)

@@ -45,12 +45,11 @@ def list_finished_tasks(store: Store) -> set[str]:
 
 def read_published_key(store: Store) -> str:
     """Return the `BuildPlan.key` of the index in `store`, or "" if it has none."""
-    if key := read_index_log(store).state.plan_key:
-        return key
-    try:
-        return read_root(store).plan_key
-    except (ConfigurationError, DataError):
-        return ""
+    state = read_index_log(store).state
+    with suppress(ConfigurationError, DataError):
+        if not state.has_replaced(root := read_root(store)):
+            return root.plan_key
+    return state.plan_key
 
 
 def check_published_key(plan: BuildPlan, store: Store) -> bool:
@@ -69,9 +68,9 @@ def create_conflict_error(store: Store) -> CoordinationError:
 
 def is_root_current(store: Store) -> bool:
     """Return whether a job would open the build that the log has published."""
-    generation = read_index_log(store).state.generation
+    state = read_index_log(store).state
     try:
-        return read_root(store).generation >= generation
+        return not state.has_replaced(read_root(store))
     except (ConfigurationError, DataError):
         return False
 

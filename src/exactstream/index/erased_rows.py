@@ -37,9 +37,10 @@ def check_erased_rows(index: Index) -> None:
 
 
 def select_erased_aliases(index: Index, files: Sequence[IndexedFile], paths: set[str]) -> set[str]:
-    """Return those of `paths` that name an erased file only in other builds than `index`.
+    """Return those of `paths` that name an erased file only in builds other than that of `files`.
 
     A takedown reports every path that a file had. `check_erased_rows` demands the one in `files`.
+    `index` is the latest build.
     """
     paths = {path for path in paths if not path.startswith(f"{index.data_location}/")}
     paths.difference_update(file.path for file in files)

@@ -11,8 +11,15 @@ from xxhash import xxh3_128_hexdigest
 
 from exactstream.errors import ConfigurationError
 from exactstream.index.file_table import compute_file_offsets
+from exactstream.index.layout import ROOT_NAME, get_replaced_root_name
+from exactstream.index.optional_objects import allow_optional_objects
 from exactstream.index.reader import Index, open_index
-from exactstream.index.row_id_lists import find_list_header, read_list_header, write_row_id_list
+from exactstream.index.row_id_lists import (
+    find_list_header,
+    list_later_lists,
+    read_list_header,
+    write_row_id_list,
+)
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import CompiledRowIds, Exclusions
@@ -130,12 +137,17 @@ class ExclusionRequest(NamedTuple):
         return xxh3_128_hexdigest(msgspec.msgpack.encode(fields)) if any(fields) else ""
 
     def extend_exclusions(
-        self, index: Index, recorded: Exclusions | None, job_exclusions: Collection[Exclusions]
+        self,
+        index: Index,
+        recorded: Exclusions | None,
+        job_exclusions: Collection[Exclusions],
+        latest_index: Index | None = None,
     ) -> Exclusions:
         """Return the union of this request and `recorded`. Only a new path reads the file list.
 
-        The list location gives its latest list for `index`. A later one for another build must be
-        in `job_exclusions`, because its rows would otherwise be delivered.
+        The list location gives its latest list for `index`. Its very last list, and any later one
+        for a build in the location of `latest_index`, must be in `job_exclusions`, because their
+        rows would otherwise be delivered.
 
         Raises:
             ConfigurationError: A path, a row ID or the compiled list does not fit `index`.
@@ -153,7 +165,7 @@ class ExclusionRequest(NamedTuple):
                 self.row_ranges,
             ]
         )
-        new_headers = self._read_headers(index, job_exclusions)
+        new_headers = self._read_headers(index, job_exclusions, latest_index or index)
         headers = {h.checksum: h for h in (*recorded.compiled_lists, *new_headers)}
         return Exclusions(
             index.fingerprint,
@@ -164,20 +176,34 @@ class ExclusionRequest(NamedTuple):
         )
 
     def _read_headers(
-        self, index: Index, job_exclusions: Collection[Exclusions]
+        self, index: Index, job_exclusions: Collection[Exclusions], latest_index: Index
     ) -> list[CompiledRowIds]:
         if self.list_location is None:
             return []
         header = read_list_header(store := index.open_location(self.list_location))
         if header.fingerprint == index.fingerprint:
             return [header]
-        if all(h.checksum != header.checksum for e in job_exclusions for h in e.compiled_lists):
-            raise ConfigurationError(
-                f"excluded_row_ids: {header.location} was compiled for the index with fingerprint "
-                f"{header.fingerprint}, but the job reads {index.fingerprint}; compile that "
-                f"index's row IDs with fingerprint={index.fingerprint!r}"
-            )
+        job_checksums = {h.checksum for entry in job_exclusions for h in entry.compiled_lists}
+        for fingerprint, checksum in list_later_lists(store, index.fingerprint).items():
+            if checksum not in job_checksums and (
+                checksum == header.checksum or _has_build(latest_index, fingerprint)
+            ):
+                raise ConfigurationError(
+                    f"excluded_row_ids: {header.location} was compiled for the index with "
+                    f"fingerprint {fingerprint}, but the job reads {index.fingerprint}; compile "
+                    f"that index's row IDs with fingerprint={index.fingerprint!r}"
+                )
         return list(filter(None, [find_list_header(store, index.fingerprint)]))
+
+
+def _has_build(latest_index: Index, fingerprint: str) -> bool:
+    """Unlike `find_build`, this also works on a server that answers 403 for absent objects."""
+    store = allow_optional_objects(latest_index.index_store, ROOT_NAME)
+    try:
+        store.read_object(get_replaced_root_name(fingerprint))
+    except FileNotFoundError:
+        return fingerprint == latest_index.fingerprint
+    return True
 
 
 def _check_row_id_range(sorted_ids: IntArray, index: Index) -> None:

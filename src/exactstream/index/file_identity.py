@@ -17,7 +17,7 @@ from exactstream.index.subsets import extend_subset_parts, have_equal_subset_val
 
 @dataclass(frozen=True)
 class PreviousFiles:
-    """The history that a build continues. `moves` and `deleted_ids` are as in `FileTable`.
+    """The history that a build continues. Fields that `FileTable` also has are as there.
 
     Attributes:
         files: Those of all earlier builds, latest first. A digest is 0 if it could not be computed.
@@ -30,6 +30,7 @@ class PreviousFiles:
     latest_row_counts: Mapping[int, int] = field(default_factory=dict)
     moves: Sequence[RowMove] = ()
     deleted_ids: frozenset[int] = frozenset()
+    successor_ids: Mapping[int, int] = field(default_factory=dict)
     confirmation_count: int = 0
     histories: Sequence["PreviousFiles"] = ()
 

@@ -138,7 +138,8 @@ class FileTable(msgspec.Struct):
     # The files of earlier builds that this one lacks, latest first. They may return.
     absent_files: list[IndexedFile] = []
     moves: list[RowMove] = []  # Of this build and its ancestors, earliest first.
-    deleted_ids: list[int] = []  # The absent files that are not lost. See `index/lost_files.py`.
+    deleted_ids: list[int] = []  # The confirmed deletions. See `index/lost_files.py`.
+    successor_ids: dict[int, int] = {}  # By an absent file's ID, that of a file with all its rows.
     confirmation_count: int = 0
     data_location: str = ""  # Only in the copy that a checkpoint location has.
 

@@ -46,6 +46,8 @@ def merge_histories(first: PreviousFiles, second: PreviousFiles) -> PreviousFile
         is_separate = other and other.file_id not in second.files_by_id
         if other and is_separate and not have_equal_subset_values(file, other):
             files.update((f.file_id, replace(f, is_edited=True)) for f in (file, other))
+    # A file can have returned in one history after the other confirmed its deletion.
+    kept_ids = (history.files_by_id.keys() - history.deleted_ids for history in (first, second))
     return PreviousFiles(
         first.data_location,
         list(files.values()),
@@ -55,7 +57,8 @@ def merge_histories(first: PreviousFiles, second: PreviousFiles) -> PreviousFile
             if file_id in second.latest_row_counts
         },
         [*first.moves, *subtract_moves(second.moves, first.moves)],
-        first.deleted_ids | second.deleted_ids,
+        (first.deleted_ids | second.deleted_ids).difference(*kept_ids),
+        {**second.successor_ids, **first.successor_ids},
         max(first.confirmation_count, second.confirmation_count),
         (first, second),
     )

@@ -12,7 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from exactstream.errors import CoordinationError, StorageError
-from exactstream.index.layout import LOG_DIRECTORY
+from exactstream.index.layout import LOG_DIRECTORY, Root
 from exactstream.index.record_log import RecordLog
 from exactstream.storage import Store
 
@@ -32,6 +32,7 @@ class IndexState(Struct, frozen=True):
         generation: `Root.generation` of the latest build, or 0 if that is older than the log.
         backup_name: The immutable object with that build's root and file table.
         plan_key: `Root.plan_key` of that build.
+        fingerprints: Those of all builds that a record has published or replaced.
         deletion_count: Counts the deletions of sidecars. Each begins after its record.
         tombstone_checksum: Identifies the list of all erased rows, if there are any.
         erased_paths: The erased files that had no ID, because no build had finished their scan.
@@ -41,10 +42,15 @@ class IndexState(Struct, frozen=True):
     generation: int = 0
     backup_name: str = ""
     plan_key: str = ""
+    fingerprints: tuple[str, ...] = ()
     deletion_count: int = 0
     tombstone_checksum: str = ""
     erased_paths: tuple[str, ...] = ()
     takedown: Takedown | None = None
+
+    def has_replaced(self, root: Root) -> bool:
+        """Return whether `root` is outdated. That of an index copied over this one is not."""
+        return root.generation < self.generation and root.fingerprint in self.fingerprints
 
 
 IndexLog = RecordLog[IndexState]

@@ -1,10 +1,11 @@
 """Assumes that any new row comes from a lost file, until the operator confirms otherwise.
 
-An absent file is *lost* unless a present file has all its rows, or its deletion was confirmed. No
-search can rule out that its rows were rewritten into other files. See journal/lost-files.md.
+An absent file is *lost* unless its deletion was confirmed, or a file that is not lost has all its
+rows. No search can rule out that its rows were rewritten into other files. See
+journal/lost-files.md.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
@@ -13,24 +14,34 @@ from exactstream.index.file_table import FileTable, IndexedFile, RowMove
 from exactstream.index.scan import compute_key
 
 
-def list_deleted_ids(
-    previous: PreviousFiles, files: Sequence[IndexedFile], prefix_digests: Collection[int]
-) -> list[int]:
-    """Return `FileTable.deleted_ids`. `prefix_digests` are those of all `files`."""
-    origins = filter(None, map(previous.find_conversion_origin, files))
-    digests = {*prefix_digests, *(origin.digest for origin in origins)}
-    return [
-        file.file_id
+def find_successor_ids(
+    previous: PreviousFiles, files: Sequence[IndexedFile], prefix_digests: Sequence[Sequence[int]]
+) -> dict[int, int]:
+    """Return `FileTable.successor_ids`. `prefix_digests` has an entry for each of `files`."""
+    ids_by_digest: dict[int, int] = {}
+    for file, digests in zip(files, prefix_digests, strict=True):
+        ids_by_digest |= dict.fromkeys(digests, file.file_id)
+        if origin := previous.find_conversion_origin(file):
+            ids_by_digest[origin.digest] = file.file_id
+    return {
+        file.file_id: file_id
         for file in previous.list_absent_files(files)
-        if file.file_id in previous.deleted_ids or file.digest in digests
-    ]
+        if (file_id := ids_by_digest.get(file.digest) or previous.successor_ids.get(file.file_id))
+    }
+
+
+def _find_lost_ids(table: FileTable) -> set[int]:
+    lost_ids = {file.file_id for file in table.absent_files}.difference(table.deleted_ids)
+    while kept_ids := {i for i in lost_ids if table.successor_ids.get(i, i) not in lost_ids}:
+        lost_ids -= kept_ids
+    return lost_ids
 
 
 def list_assumed_moves(
     previous: PreviousFiles, table: FileTable, found_moves: Sequence[RowMove]
 ) -> list[RowMove]:
     """Return the move from all lost files to all files with new rows, less `found_moves`."""
-    lost_ids = {file.file_id for file in table.absent_files}.difference(table.deleted_ids)
+    lost_ids = _find_lost_ids(table)
     found_ids = {i for m in found_moves if lost_ids.issubset(m.origin_ids) for i in m.target_ids}
     files = [f for f in table.files if previous.count_new_rows(f) and f.file_id not in found_ids]
     # A file that returns keeps its subset values, but a lost file may have had some of its rows.
@@ -41,7 +52,7 @@ def list_assumed_moves(
 
 def list_unconfirmed_files(table: FileTable) -> list[IndexedFile]:
     """Return the files that are lost, or were when a move was assumed."""
-    file_ids = {file.file_id for file in table.absent_files}.difference(table.deleted_ids)
+    file_ids = _find_lost_ids(table)
     file_ids.update(*(move.origin_ids for move in table.moves if move.is_assumed))
     return [file for file in table.absent_files + table.files if file.file_id in file_ids]
 
@@ -61,7 +72,7 @@ def apply_confirmation(table: FileTable, key: str) -> FileTable:
         files=[replace(file, may_be_edited=False) for file in table.files],
         absent_files=[replace(file, may_be_edited=False) for file in table.absent_files],
         moves=[move for move in table.moves if not move.is_assumed],
-        deleted_ids=[file.file_id for file in table.absent_files],
+        deleted_ids=sorted(_find_lost_ids(table).union(table.deleted_ids)),
         confirmation_count=table.confirmation_count + 1,
     )
 

@@ -14,6 +14,7 @@ from exactstream.errors import DataError
 from exactstream.formats.registry import find_format_by_extension, remove_extension
 from exactstream.index.file_table import (
     IndexedFile,
+    RowMove,
     ScanOptions,
     compute_file_offsets,
     decode_file_table,
@@ -43,13 +44,25 @@ class BuildFiles:
         self.has_previous_index = bool(table.imported_fingerprint)
         self.row_offsets = compute_file_offsets(self.files).tolist()
         self.absent_files = {file.file_id: file for file in table.absent_files}
-        self.moves = table.moves
+        self.moves, self.confirmation_count = table.moves, table.confirmation_count
         self.has_digests = any(file.digest for file in self.files)
 
     def get_url(self, file: IndexedFile) -> str | None:
         """Return the URL without its extension, which a recompression or conversion changes."""
         location = self.data_location
         return f"{location}/{remove_extension(file.path)}" if location else None
+
+    def list_unshared_moves(self, other: "BuildFiles") -> list[RowMove]:
+        """Return the moves that `other` lacks, except assumed ones that it has cleared."""
+        moves = subtract_moves(self.moves, other.moves)
+        if other.confirmation_count <= self.confirmation_count:
+            return moves
+        file_ids = {file.file_id for file in other.files}.union(other.absent_files)
+        return [
+            m
+            for m in moves
+            if not (m.is_assumed and file_ids.issuperset(m.origin_ids + m.target_ids))
+        ]
 
     def has_uniform_head(self, file: IndexedFile) -> bool:
         """Return whether the file's sample shows that its first 16 rows are all equal."""
@@ -107,8 +120,7 @@ class FileMatcher:
 
     def __init__(self, old: BuildFiles, new: BuildFiles, *, is_same_corpus: bool = False) -> None:
         self.old, self.new, self._is_same_corpus = old, new, is_same_corpus
-        self.move_steps = reverse_moves(subtract_moves(old.moves, new.moves))
-        self.move_steps += subtract_moves(new.moves, old.moves)
+        self.move_steps = reverse_moves(old.list_unshared_moves(new)) + new.list_unshared_moves(old)
         self.matches: dict[int, int] = {}
         self._unmatched = {index: file for index, file in enumerate(new.files) if file.row_count}
         self._compared_indices: set[int] = set()

@@ -62,6 +62,20 @@ class PreviousBuild(NamedTuple):
         """Identify the digests that a scan looks for."""
         return compute_key(self.root.fingerprint, self.imported_fingerprint)
 
+    def compute_import_key(self) -> str:
+        """Return the `imported_fingerprint` of a build that continues this one."""
+        # A fingerprint omits the history, but it is what version 3 has recorded.
+        root = self.root
+        return compute_key(root.fingerprint, self.table) if root.generation else root.fingerprint
+
+    def has_imported(self, other: "PreviousBuild") -> bool:
+        return self.table.imported_fingerprint == other.compute_import_key()
+
+    def find_table(self, location: str) -> FileTable | None:
+        """Return the table of this build or of `other_build`, whichever is at `location`."""
+        builds = filter(None, [self, self.other_build])
+        return next((build.table for build in builds if build.location == location), None)
+
 
 def find_previous_build(
     index_store: Store,
@@ -83,10 +97,10 @@ def find_previous_build(
         return own_build
     with closing(open_store(previous_index, options)) as store:
         build = _read_build(store, allow_damaged_index)
-    key = compute_key(build.root.fingerprint, build.table)  # A fingerprint omits the history.
+    key = build.compute_import_key()
     if own_build is None:
         return build._replace(imported_fingerprint=key)
-    if build.location == own_build.location or key == own_build.imported_fingerprint:
+    if build.location == own_build.location or own_build.has_imported(build):
         return own_build
     # Only the first one gets the digests that it lacks.
     has_digests = any(file.digest for file in build.table.files)
@@ -213,9 +227,10 @@ def read_previous_files(
         return PreviousFiles()
     files = list(iterate_task_results(digest_tasks, index_store, list[IndexedFile]))
     history = _create_history(build, files or build.table.files)
-    if other := build.other_build:
-        return merge_histories(history, _create_history(other, other.table.files))
-    return history
+    if not (other := build.other_build):
+        return history
+    other_history = _create_history(other, other.table.files)
+    return other_history if other.has_imported(build) else merge_histories(history, other_history)
 
 
 def _create_history(build: PreviousBuild, files: list[IndexedFile]) -> PreviousFiles:
@@ -226,5 +241,6 @@ def _create_history(build: PreviousBuild, files: list[IndexedFile]) -> PreviousF
         {file.file_id: file.row_count for file in files},
         table.moves,
         frozenset(table.deleted_ids),
+        table.successor_ids,
         table.confirmation_count,
     )

@@ -101,8 +101,10 @@ def _append_publication(
         return layout.get_build_backup_prefix(root.fingerprint) + xxh3_64_hexdigest(data), data
 
     log, generation = read_index_log(store), plan.log_state.generation
+    fingerprints = {root.fingerprint, *plan.log_state.fingerprints}
     with suppress(ConfigurationError, DataError):  # The first build, or a damaged root.
-        generation = max(generation, read_root(store).generation)  # A copy may lack records.
+        fingerprints.add((stored_root := read_root(store)).fingerprint)
+        generation = max(generation, stored_root.generation)  # A copy may lack records.
     while True:
         state = log.state
         if state.generation != plan.log_state.generation:
@@ -121,6 +123,7 @@ def _append_publication(
         name, data = create_backup(generation + 1)
         store.write_object(name, data)
         state = add_tombstones(store, state, {})  # Those of an earlier release.
+        state = replace(state, fingerprints=tuple(sorted(fingerprints)))
         if log.append_state(
             replace(state, generation=root.generation, backup_name=name, plan_key=plan.key)
         ):

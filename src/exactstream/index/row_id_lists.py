@@ -4,7 +4,7 @@ import re
 import threading
 from collections import OrderedDict
 from contextlib import suppress
-from itertools import pairwise
+from itertools import pairwise, takewhile
 
 import numpy as np
 from msgspec import Struct
@@ -118,6 +118,12 @@ def _add_unlogged_list(store: Store, lists: _LatestLists) -> _LatestLists:
         if (header.fingerprint, header.checksum) not in lists.checksums:
             return lists.add_list(header.fingerprint, header.checksum)
     return lists
+
+
+def list_later_lists(store: Store, fingerprint: str) -> dict[str, str]:
+    """Return the latest checksum by fingerprint, of the lists after the last for `fingerprint`."""
+    pairs = takewhile(lambda pair: pair[0] != fingerprint, reversed(_read_latest_checksums(store)))
+    return dict(reversed(list(pairs)))
 
 
 def find_list_header(store: Store, fingerprint: str) -> CompiledRowIds | None:

@@ -19,6 +19,7 @@ from exactstream.index.tombstone_list import (
     Tombstones,
     add_tombstones,
     read_tombstones,
+    select_missing_tombstones,
     write_mirrors,
 )
 from exactstream.storage import Location, StorageOptions, Store, open_store
@@ -138,10 +139,21 @@ def erase_content(
     return {*(names & stored_names), *sidecar_names}, {*names, f"{layout.SIDECAR_DIRECTORY}/"}
 
 
+def list_absent_ids(table: FileTable | None) -> set[int]:
+    return {file.file_id for file in table.absent_files} if table else set()
+
+
 def inherit_tombstones(
-    store: Store, table: FileTable | None, location: Location, options: StorageOptions | None
+    store: Store,
+    table: FileTable | None,
+    location: Location,
+    options: StorageOptions | None,
+    deferred_ids: Collection[int],
 ) -> None:
     """Apply the takedowns of the index at `location` to `store`, whose files `table` describes.
+
+    The files of `deferred_ids` are left out. Their rows may have moved in earlier builds of
+    `store`, which `BuildCheck` checks only as long as `store` lacks their tombstones.
 
     Raises:
         DataError: A file ID has other rows in the two locations.
@@ -149,10 +161,9 @@ def inherit_tombstones(
     log = read_index_log(store)
     with closing(open_store(location, options)) as previous_store:
         state = read_index_log(previous_store).state
-        added, own = read_tombstones(previous_store, state), read_tombstones(store, log.state)
-        if set(state.erased_paths).issubset(log.state.erased_paths) and all(
-            file_id in own and rows.is_subset(own[file_id]) for file_id, rows in added.items()
-        ):
+        rows, own = read_tombstones(previous_store, state), read_tombstones(store, log.state)
+        added = select_missing_tombstones({i: rows[i] for i in rows.keys() - deferred_ids}, own)
+        if set(state.erased_paths).issubset(log.state.erased_paths) and not added:
             return
         if table:
             other = recover_build(previous_store, allow_damaged_index=True)[1]

@@ -3,12 +3,13 @@
 import shlex
 from collections.abc import Collection, Sequence
 from fnmatch import fnmatchcase
+from typing import NamedTuple
 
 from exactstream.errors import DataError
 from exactstream.formats.registry import remove_extension
 from exactstream.index.build_plan import BuildPlan
 from exactstream.index.file_identity import PreviousFiles
-from exactstream.index.file_table import FileTable, IndexedFile
+from exactstream.index.file_table import FileTable, IndexedFile, RowMove, subtract_moves
 from exactstream.index.index_log import read_index_log
 from exactstream.index.lost_files import describe_confirmation
 from exactstream.index.recovery import iterate_intact_files
@@ -20,6 +21,14 @@ from exactstream.storage import StorageOptions, Store
 _MAX_LISTED_FILES = 20
 
 
+class UncheckedTombstones(NamedTuple):
+    """Erased rows, with the files and moves that a takedown or a build has accounted for."""
+
+    tombstones: Tombstones
+    checked_ids: Collection[int]
+    checked_moves: Sequence[RowMove]
+
+
 def check_edited_files(
     plan: BuildPlan,
     previous: PreviousFiles,
@@ -27,20 +36,28 @@ def check_edited_files(
     summaries: Sequence[ScannedFile],
     store: Store,
     options: StorageOptions | None,
-) -> list[int]:
+    unshared_tombstones: Sequence[UncheckedTombstones],
+) -> None:
     """Raise `DataError` for a file outside `plan.cleaned_paths` that may hold erased rows.
 
-    Unpublished copies of such files are deleted first. Returns the IDs of the lost files that
-    `plan.cleaned_paths` accounts for.
+    Unpublished copies of such files are deleted first. `unshared_tombstones` are those that only
+    one of `store` and `plan.previous_index` has.
     """
     state = read_index_log(store).state
-    if not ((tombstones := read_tombstones(store, state)) or state.erased_paths):
-        return []
+    own = UncheckedTombstones(
+        read_tombstones(store, state), previous.latest_row_counts, previous.moves
+    )
+    entries = [own, *unshared_tombstones]
+    erased_ids = {file_id for entry in entries for file_id in entry.tombstones}
+    if not (erased_ids or state.erased_paths):
+        return
     old_files = list(previous.files)
-    if tombstones.keys() - {file.file_id for file in old_files}:
+    if erased_ids - previous.files_by_id.keys():
         # Those of failed builds, and of builds from before a file table kept absent files.
         old_files += iterate_intact_files(store)
-    all_origins = _find_erased_origins(previous, old_files, table, summaries, tombstones)
+    all_origins: dict[str, str] = {}
+    for entry in entries:
+        all_origins |= _find_erased_origins(entry, old_files, table, summaries)
     erased_paths = {remove_extension(path): path for path in state.erased_paths}
     for file in filter(previous.count_new_rows, table.files):
         if erased_path := erased_paths.get(remove_extension(file.path)):
@@ -51,9 +68,9 @@ def check_edited_files(
         if not any(path == glob or fnmatchcase(path, glob) for glob in plan.cleaned_paths)
     }
     if not origins:
-        return _list_cleaned_ids(table, all_origins.keys(), tombstones)
+        return
     delete_unpublished_groups(store, options, {f.file_id for f in table.files if f.path in origins})
-    paths = list(origins)[:_MAX_LISTED_FILES]
+    paths = sorted(origins)[:_MAX_LISTED_FILES]
     raise DataError(
         f"{len(origins)} edited or new file(s) under {plan.data_location} may hold rows that a "
         "takedown erased. Delete them, omit them with exclude (--exclude), or remove those rows "
@@ -82,50 +99,32 @@ def check_sidecars(
         )
 
 
-def _list_cleaned_ids(
-    table: FileTable, cleaned_paths: Collection[str], tombstones: Tombstones
-) -> list[int]:
-    """Return the lost files with tombstones whose rows or path a cleaned file has."""
-    cleaned_ids = {file.file_id for file in table.files if file.path in cleaned_paths}
-    moves = (m for m in table.moves if not (m.is_assumed or cleaned_ids.isdisjoint(m.target_ids)))
-    origin_ids = {file_id for move in moves for file_id in move.origin_ids if file_id in tombstones}
-    lost_ids = {file.file_id for file in table.absent_files}.difference(table.deleted_ids)
-    return sorted(origin_ids & lost_ids)
-
-
 def _list_match_keys(file: IndexedFile) -> list[str | int]:
     """These find a file's versions where no search ran: beside it, or after a failed build."""
     return [remove_extension(file.path), file.digest, file.sample_digest, *file.head_digests[1:2]]
 
 
 def _find_erased_origins(
-    previous: PreviousFiles,
+    unchecked: UncheckedTombstones,
     old_files: Sequence[IndexedFile],
     table: FileTable,
     summaries: Sequence[ScannedFile],
-    tombstones: Tombstones,
 ) -> dict[str, str]:
     """Map the path of each file that may derive from one with tombstones to that file's path."""
-    latest_ids = previous.latest_row_counts.keys()
     files_by_key: dict[str | int, list[IndexedFile]] = {}
     for file, summary in zip(table.files, summaries, strict=True):
-        if file.row_count and file.file_id not in latest_ids:
+        if file.row_count and file.file_id not in unchecked.checked_ids:
             for key in {*_list_match_keys(file), *summary.prefix_digests}:
                 files_by_key.setdefault(key, []).append(file)
-    first_move_index = _count_inherited_moves(previous, table)
-    files_by_id = {file.file_id: file for file in table.files}
-    for move in table.moves[first_move_index:]:
-        for origin_id in tombstones.keys() & move.origin_ids:
-            files_by_key.setdefault(origin_id, []).extend(files_by_id[i] for i in move.target_ids)
     origins: dict[str, str] = {}
-    for old in (file for file in old_files if file.file_id in tombstones):
-        keys = [*_list_match_keys(old), old.file_id]
-        matches = [file for key in keys for file in files_by_key.get(key, ())]
+    erased_paths: dict[int, str] = {}
+    for old in (file for file in old_files if file.file_id in unchecked.tombstones):
+        matches = [file for key in _list_match_keys(old) for file in files_by_key.get(key, ())]
         origins.update((file.path, old.path) for file in matches if file.file_id != old.file_id)
+        erased_paths[old.file_id] = old.path
+    paths = {file.file_id: file.path for file in table.files}
+    for move in subtract_moves(table.moves, unchecked.checked_moves):
+        if origin := next((erased_paths[i] for i in move.origin_ids if i in erased_paths), None):
+            erased_paths.update(dict.fromkeys(move.target_ids, origin))
+            origins.update((paths[i], origin) for i in move.target_ids if i in paths)
     return origins
-
-
-def _count_inherited_moves(previous: PreviousFiles, table: FileTable) -> int:
-    """A confirmation in this build has removed the assumed ones."""
-    is_confirmed = table.confirmation_count > previous.confirmation_count
-    return sum(not (is_confirmed and move.is_assumed) for move in previous.moves)

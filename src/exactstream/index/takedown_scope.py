@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cache
 from itertools import permutations
 
 import numpy as np
@@ -21,6 +22,7 @@ from exactstream.index.file_table import (
     reverse_moves,
 )
 from exactstream.index.index_log import Takedown, read_index_log
+from exactstream.index.overlap import BuildFiles, FileMatcher
 from exactstream.index.reader import Index
 from exactstream.index.scan import compute_key
 from exactstream.index.shuffled.objects import GroupManifest
@@ -175,6 +177,10 @@ def select_scope(
         for file in (file for file in all_files if file.file_id in rows):
             row_indices[file.path] |= rows[file.file_id]
         _check_no_published_sidecars(builds, row_indices, sidecars)
+    for file in files:
+        if file.path not in removed:  # `excluded_paths` would also name another file.
+            rows[file.file_id] = rows.get(file.file_id, set()).union(range(file.row_count))
+            row_indices[file.path] |= rows[file.file_id]
     single_rows = _convert_to_ranges(rows)
     for file_id, other_id in _iterate_equivalent_ids(builds, rows.keys() | whole_files):
         for tombstones in (t for t in (single_rows, whole_files) if file_id in t):
@@ -196,19 +202,30 @@ def select_scope(
 def _iterate_equivalent_ids(
     builds: Sequence[Index], file_ids: Collection[int]
 ) -> Iterator[tuple[int, int]]:
-    """Pair each of `file_ids` with the IDs of its file in builds with other scan options.
+    """Pair each of `file_ids` with the IDs of its file in other builds.
 
-    Before version 3, a file has no digest, and its ID depends on those options.
+    Before version 3, a file has no digest, and its ID changes with appends and scan options.
     """
     versions = defaultdict(list)
     for build in builds:
         table = read_file_table(build.index_store, build.fingerprint)
         for file in (file for file in table.files if not file.digest):
-            versions[file.path, file.size, file.row_count].append((file.file_id, table.options))
+            versions[file.path].append((file, table.options, build))
+    read_files = cache(lambda build: BuildFiles(build.encode_file_table(), build))
+    get_matcher = cache(lambda old, new: FileMatcher(read_files(old), read_files(new)))
     for entries in versions.values():
-        for (file_id, options), (other_id, other_options) in permutations(entries, 2):
-            if file_id in file_ids and options != other_options:
-                yield file_id, other_id
+        for (file, options, build), (other, other_options, other_build) in permutations(entries, 2):
+            if file.file_id not in file_ids:
+                continue
+            is_equivalent = False
+            if (file.size, file.row_count) == (other.size, other.row_count):
+                is_equivalent = options != other_options
+            elif other.file_id not in file_ids:
+                matcher = get_matcher(build, other_build)
+                index = matcher.find_match(matcher.old.files.index(file))
+                is_equivalent = index == matcher.new.files.index(other)
+            if is_equivalent:
+                yield file.file_id, other.file_id
 
 
 def _select_all_rows(files: Collection[IndexedFile]) -> dict[int, RowRanges]:
@@ -292,13 +309,25 @@ def _check_no_published_sidecars(
 def _select_published_files(
     builds: Sequence[Index], paths: set[str], fingerprint: str | None
 ) -> tuple[list[IndexedFile], dict[str, str]]:
-    """Return the files at `paths`, and the path of each of their sidecars by its name."""
+    """Return the files at `paths`, and the path of each of their sidecars by its name.
+
+    A path that several files have had cannot name one of them in all builds. If a file of the
+    build `fingerprint` has had such a path, its ID therefore selects it in the other builds.
+    """
     selected: list[IndexedFile] = []
     sidecars: dict[str, str] = {}
-    other_files: dict[Index, list[IndexedFile]] = {}
-    for build in builds:
-        build_paths = paths if fingerprint in (None, build.fingerprint) else set()
-        files = build.list_files()
+    other_files = {build: build.list_files() for build in builds}
+    named_ids, ids_by_path = set[int](), defaultdict(set)
+    for build, files in other_files.items():
+        for file in files:
+            ids_by_path[file.path].add(file.file_id)
+            if build.fingerprint == fingerprint and file.path in paths and file.row_count:
+                named_ids.add(file.file_id)
+    has_reused_path = any(len(ids) > 1 and ids & named_ids for ids in ids_by_path.values())
+    for build, files in other_files.items():
+        build_paths = paths
+        if fingerprint not in (None, build.fingerprint):
+            build_paths = {f.path for f in files if has_reused_path and f.file_id in named_ids}
         selected += [file for file in files if file.path in build_paths]
         other_files[build] = [file for file in files if file.path not in build_paths]
         sidecars |= {name: path for path, name in find_sidecar_names(build, build_paths).items()}

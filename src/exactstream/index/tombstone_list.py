@@ -40,6 +40,13 @@ def is_file_erased(file: IndexedFile, tombstones: Tombstones) -> bool:
     return rows is not None and rows.slice_rows(0, file.row_count).row_count == file.row_count
 
 
+def select_missing_tombstones(tombstones: Tombstones, others: Tombstones) -> Tombstones:
+    """Return the entries of `tombstones` with a row that `others` lacks."""
+    return {
+        i: rows for i, rows in tombstones.items() if not rows.is_subset(others.get(i, RowRanges()))
+    }
+
+
 def add_tombstones(
     store: Store, state: IndexState, added: Tombstones, erased_paths: Collection[str] = ()
 ) -> IndexState:

@@ -98,11 +98,11 @@ class _Corpus:
                 path for path in request.paths if path.removeprefix(prefix) not in earlier_paths
             ]
             request = request._replace(paths=tuple(paths))
-        recorded = exclusions.get(source.name)
+        recorded, latest = exclusions.get(source.name), self._latest_indexes[source.name]
         if new_paths := set(request.paths).difference(recorded.paths if recorded else ()):
-            ignored_paths = select_erased_aliases(index, self._read_files(index).files, new_paths)
+            ignored_paths = select_erased_aliases(latest, self._read_files(index).files, new_paths)
             request = request._replace(paths=tuple(sorted(set(request.paths) - ignored_paths)))
-        return request.extend_exclusions(index, recorded, exclusions.values())
+        return request.extend_exclusions(index, recorded, exclusions.values(), latest)
 
     def inherit_exclusions(
         self,

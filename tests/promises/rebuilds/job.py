@@ -4,6 +4,7 @@ import ast
 import random
 import re
 from collections import Counter
+from functools import partial
 
 import exactstream
 from exactstream.errors import ConfigurationError
@@ -12,13 +13,14 @@ from tests.promises.rebuilds.files import ChangingCorpus, get_key, serve_directo
 from tests.support.rebuilds import build_and_confirm
 
 SUBSETS = ((0, 0.5), (0.5, 1))
+LOSSLESS_CHANGES = {"add", "append", "rename", "convert", "restore"}
 
 
 class Job:
     """Confirms every deletion, unless it `has_hidden_moves`, which a build's samples can miss."""
 
     def __init__(self, seed, directory, url, has_hidden_moves=False):
-        self.has_hidden_moves = has_hidden_moves
+        self.has_hidden_moves, self.may_have_lost_files = has_hidden_moves, True
         self.generator, self.directory, self.counts = random.Random(seed), directory, Counter()
         self.corpus = ChangingCorpus(self.generator, directory / "data")
         self.data_location = url if seed % 5 == 0 else directory / "data"
@@ -55,10 +57,17 @@ class Job:
             options["columns"] = choose([None, ["text"]])
         print(options, [(f.path, f.keys[0], len(f.keys)) for f in sorted(self.corpus.files)])
         options["paths"] = [file.path for file in self.corpus.files]
-        build = exactstream.build_index if self.has_hidden_moves else build_and_confirm
+        build = self.build_and_check
+        build = build if self.has_hidden_moves else partial(build_and_confirm, build=build)
         summary = build(self.data_location, self.index_location, **options)
         self.fingerprint = summary.fingerprint
         self.counts["builds"] += 1
+
+    def build_and_check(self, *locations, **options):
+        """A confirmation must not hide the refusal of an addition, append, rename or conversion."""
+        summary = exactstream.build_index(*locations, **options)
+        assert self.may_have_lost_files or not summary.confirmation_key, "needless_confirmation"
+        return summary
 
     def read_keys(self, checkpoint_location=None, **keywords):
         """Return the delivered keys, and the files that the refusals said to exclude."""
@@ -153,8 +162,9 @@ class Job:
         print(names)
         self.counts.update(names)
         changed_files = set(data.files) - old_files
-        # New rows in a build with a move can hide moved ones.
-        if "revert" in names or any(file.may_be_refused for file in changed_files):
+        has_moves = "revert" in names or any(file.may_be_refused for file in changed_files)
+        self.may_have_lost_files = has_moves or not LOSSLESS_CHANGES.issuperset(names)
+        if has_moves:  # New rows in such a build can hide moved ones.
             self.refusable_keys.update(*(file.keys for file in changed_files))
 
 
