@@ -15,7 +15,7 @@ the tensors from the metadata, and calls the objects' own `load_state_dict`. It 
 process reads refuses the resume, unless `allow_state_loss` names it. Older checkpoints are rebuilt from the paths in their
 metadata. Those lost the types of keys, so a numeric key that the new object lacks is refused.
 
-**Cost.** One small item more for each weight and each parameter's optimizer state. During a load, extra state exists twice.
+**Cost.** One small item more for each weight and each parameter's optimizer state.
 `dcp_to_torch_save` exports tensors as before, but other values only as pickles.
 
 **Tests.** `tests/integrations/test_checkpointer_state.py`. They ran on CPUs only. PyTorch 2.13's `async_save` raises for FSDP 1

@@ -1,6 +1,7 @@
 """The loader."""
 
 import inspect
+import itertools
 import sys
 import threading
 import weakref
@@ -28,6 +29,7 @@ from exactstream.storage import Location
 from exactstream.validation import check_integer, check_number, check_optional_count
 
 _DEFAULT_OPTIONS = LoaderOptions()
+_exception_numbers = itertools.count()
 
 
 class Loader:
@@ -391,9 +393,14 @@ class Loader:
 _PARAMETER_NAMES = frozenset(inspect.signature(Loader).parameters)
 
 
-def _identify_active_exception() -> tuple[int, type]:
-    """A reference to the exception would keep its frames and their tensors alive."""
-    return id(sys.exception()), type(sys.exception())
+def _identify_active_exception() -> int | None:
+    """Give the exception a number. A reference would keep its frames and their tensors alive.
+
+    Built-in exceptions have no weak references, and a later one can get the same `id`.
+    """
+    if (error := sys.exception()) is None:
+        return None
+    return int(vars(error).setdefault("_exactstream_number", next(_exception_numbers)))
 
 
 def _close_resources(

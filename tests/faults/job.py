@@ -110,8 +110,13 @@ class FaultJob(ConsumeJob):
         return report
 
     def _check_fencing(self):
-        owner_id = None
+        owner_id, former_owner_ids = None, set()
         for record in self.read_log_records():
             if isinstance(record, StartRecord | RollbackRecord | FenceRecord):
+                former_owner_ids.add(owner_id)
+                assert record.writer_id not in former_owner_ids, f"a second takeover: {record}"
                 owner_id = record.writer_id
+            if isinstance(record, FenceRecord):
+                owner_id = None  # Its writer may commit only after a start record.
+                continue
             assert record.writer_id == owner_id, f"a superseded run appended {record}"

@@ -6,14 +6,16 @@ saves. Its states after the resume and at the save, or its refusal, go to DIRECT
 
 import copy
 import sys
+from collections import OrderedDict
 from itertools import islice
 from pathlib import Path
+from types import SimpleNamespace
 
 import torch
 import torch._dynamo  # Imported once, before the workers are forked.
 from torch import distributed, nn
 from torch.distributed.device_mesh import init_device_mesh
-from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
+from torch.distributed.fsdp import FullyShardedDataParallel, MixedPrecision, fully_shard
 from torch.distributed.tensor import DTensor
 from torch.utils._pytree import tree_map
 
@@ -106,6 +108,23 @@ class BatchNormJob(StateJob):
         self.extra_state["average"].update_parameters(self.model.module)
 
 
+class BufferCopyJob(BatchNormJob):
+    """Its extra objects hold buffers, but are no modules."""
+
+    def create_model(self):
+        model, layer = super().create_model(), nn.BatchNorm1d(1)
+        self.extra_state["best"] = Values(weights=None)
+        self.extra_state["normalizer"] = SimpleNamespace(
+            layer=layer, state_dict=layer.state_dict, load_state_dict=layer.load_state_dict
+        )
+        return model
+
+    def train_step(self, batch):
+        super().train_step(batch)
+        self.extra_state["best"].values["weights"] = copy.deepcopy(self.model.state_dict())
+        self.extra_state["normalizer"].layer(torch.tensor(batch.row_ids).float()[:, None])
+
+
 class ShardedJob(StateJob):
     """A second optimizer and a lazily created average of the shards are extra state."""
 
@@ -131,6 +150,15 @@ class FactoredJob(ShardedJob):
         state.update(row_sums=gradient.sum(1), column_sums=gradient.sum(0))
 
 
+class PartialSumJob(ShardedJob):
+    """Its new object has a tensor with a pending reduction."""
+
+    def create_model(self):
+        model = super().create_model()
+        self.extra_state["norm"] = Values(total=model[0].weight.detach().sum())
+        return model
+
+
 class FlatShardedJob(StateJob):
     """FSDP 1. Without a device mesh, `async_save` cannot copy its tensors."""
 
@@ -145,6 +173,28 @@ class FlatShardedJob(StateJob):
     def describe_state(self):
         optimizer_state = FullyShardedDataParallel.optim_state_dict(self.model, self.optimizer)
         return describe_value({"model": self.model.state_dict(), "optimizer": optimizer_state})
+
+
+class FlatBufferJob(FlatShardedJob):
+    """With `buffer_dtype`, the state dict has copies of the buffers."""
+
+    def create_model(self):
+        return FullyShardedDataParallel(
+            nn.BatchNorm1d(5),
+            device_id=torch.device("cpu"),
+            device_mesh=init_device_mesh("cpu", (distributed.get_world_size(),)),
+            mixed_precision=MixedPrecision(buffer_dtype=torch.float32),
+        )
+
+
+class CacheOrderJob(StateJob):
+    def create_model(self):
+        self.extra_state["cache"] = Values(entries=OrderedDict(a=1, b=1))
+        return nn.parallel.DistributedDataParallel(super().create_model())
+
+    def train_step(self, batch):
+        super().train_step(batch)
+        self.extra_state["cache"].values["entries"].move_to_end("ab"[distributed.get_rank()])
 
 
 class GeneratorJob(StateJob):

@@ -1,6 +1,6 @@
 """Whatever a `DistributedCheckpointer` saved comes back equal, or the resume is refused."""
 
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from itertools import islice
 
 import pytest
@@ -118,6 +118,69 @@ class ModuleStateJob(StateJob):
         self.model[2].counts = {batch.step: torch.tensor(batch.row_ids)}
 
 
+class TeacherJob(StateJob):
+    """Only a load in place reaches the modules whose tensors its extra state holds."""
+
+    def create_model(self):
+        self.teacher = nn.Sequential(nn.Linear(2, 2), nn.Linear(2, 2)).requires_grad_(False)
+        self.extra_state["teacher"] = Values(weights=list(self.teacher.parameters()))
+        return super().create_model()
+
+    def train_step(self, batch):
+        super().train_step(batch)
+        for weight in self.extra_state["teacher"].values["weights"]:
+            weight.add_(1)
+
+    def describe_state(self):
+        return super().describe_state(), describe_value(self.teacher.state_dict())
+
+
+class TiedTeacherJob(TeacherJob):
+    def create_model(self):
+        model = super().create_model()
+        self.teacher[1].weight = self.teacher[0].weight
+        self.extra_state["teacher"] = Values(weights=list(self.teacher.state_dict().values()))
+        return model
+
+
+class WeightAliasJob(StateJob):
+    """Its new extra state shares memory with other weights than the saved one does."""
+
+    def create_model(self):
+        model = nn.Sequential(nn.Linear(5, 5), nn.Linear(5, 5))
+        self.extra_state["search"] = Values(best=model.state_dict(), active=model[0].weight)
+        return model
+
+    def train_step(self, batch):
+        best = {name: weight.clone() for name, weight in self.model.state_dict().items()}
+        self.extra_state["search"].values = {"best": best, "active": self.model[1].weight}
+        super().train_step(batch)
+
+
+class LossSumJob(StateJob):
+    """Its sums are part of a graph, in dictionaries whose factories cannot be pickled."""
+
+    def create_model(self):
+        self.extra_state["losses"] = Values(
+            sums=defaultdict(lambda: defaultdict(lambda: torch.zeros(())))
+        )
+        return super().create_model()
+
+    def train_step(self, batch):
+        loss = self.compute_gradients(batch)
+        for key in ("total", batch.step):
+            self.extra_state["losses"].values["sums"]["web"][key] += loss
+        self.optimizer.step()
+
+
+class UnusualBufferJob(StateJob):
+    def create_model(self):
+        model = super().create_model()
+        model.register_buffer("phases", torch.tensor([1 + 2j]).conj())
+        model.register_buffer("adjacency", torch.eye(2).to_sparse())
+        return model
+
+
 @pytest.mark.parametrize(
     "create_job",
     [
@@ -130,6 +193,11 @@ class ModuleStateJob(StateJob):
         LazyJob,
         MixedPrecisionJob,
         ModuleStateJob,
+        TeacherJob,
+        TiedTeacherJob,
+        WeightAliasJob,
+        LossSumJob,
+        UnusualBufferJob,
     ],
 )
 def test_state_that_a_new_object_lacks_is_restored(small_corpus, tmp_path, create_job):
@@ -138,7 +206,7 @@ def test_state_that_a_new_object_lacks_is_restored(small_corpus, tmp_path, creat
     assert resumed_state == saved_state
 
 
-@pytest.mark.parametrize("create_job", [ExtraOptimizerJob, UnfreezingJob, ClosureJob])
+@pytest.mark.parametrize("create_job", [ExtraOptimizerJob, UnfreezingJob, ClosureJob, TeacherJob])
 def test_flattened_checkpoint_of_version_3_is_restored(small_corpus, tmp_path, create_job):
     job, location = create_job(), tmp_path / "data"
     job.extra_state["counts"] = Values(total=torch.ones(1), by_source={"web": 3}, by_length={7: 1})
@@ -219,12 +287,17 @@ def assert_restored(previous_results, results):
 
 def test_data_parallel_state_is_restored_at_any_world_size(run_jobs):
     job_names = ["BatchNormJob", "ShardedJob", "FactoredJob", "FlatShardedJob"]
+    job_names += ["BufferCopyJob", "FlatBufferJob", "PartialSumJob"]
     previous_results = run_jobs(2, job_names)
     assert previous_results["BatchNormJob"][0] != previous_results["BatchNormJob"][1]
     for world_size in (2, 3, 2):
         results = run_jobs(world_size, job_names)
         assert_restored(previous_results, results)
         previous_results = results
+
+
+def test_each_rank_keeps_the_order_of_its_ordered_dict(run_jobs):
+    assert_restored(run_jobs(2, ["CacheOrderJob"]), run_jobs(2, ["CacheOrderJob"]))
 
 
 def test_state_of_each_rank_is_restored_or_the_resize_is_refused(run_jobs):

@@ -1,7 +1,7 @@
 """A `DistributedCheckpointer` counts batches, also if the optimizer or a rollback skips some."""
 
 from functools import partial
-from itertools import islice
+from itertools import islice, pairwise
 
 import pytest
 import torch
@@ -58,6 +58,17 @@ class OptimizingWrapper(SchedulerWrapper):
                 reason="nothing has shown yet that the scheduler steps after a skipped step",
             ),
         ),
+        pytest.param(
+            "optimize save schedule_if_applied",
+            {5},
+            None,
+            id="first-skip-without-a-scheduler-step",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="nothing has shown yet that the scheduler omits a skipped step",
+            ),
+        ),
     ],
 )
 def test_scheduler_with_skipped_optimizer_steps(
@@ -85,6 +96,78 @@ def test_scheduler_with_skipped_optimizer_steps(
                     elif action == "schedule" or (action == "schedule_if_applied" and is_applied):
                         scheduler.step()
         expected_state = scheduler.state_dict()
+
+
+class PlainScheduler:
+    """It has no `last_epoch`, and with a float `increment` no integer at all."""
+
+    def __init__(self, optimizer, increment):
+        self.optimizer, self.state = optimizer, {"progress": 0 * increment, "increment": increment}
+
+    def step(self):
+        self.state["progress"] += self.state["increment"]
+
+    def state_dict(self):
+        return self.state
+
+    def load_state_dict(self, state):
+        self.state = state
+
+
+@pytest.fixture
+def check_resumed_scheduler(create_loader, tmp_path):
+    def check_scheduler(increment, order, overflow_steps, select_batches):
+        """Each of `select_batches(loader)` gets the steps in `order`, and the last is saved."""
+        expected_state = None
+        for _ in range(2):
+            model = torch.nn.Linear(1, 1)
+            optimizer = torch.optim.SGD(model.parameters())
+            if increment:
+                scheduler = PlainScheduler(optimizer, increment)
+            else:
+                scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
+            options = {"extra_state": {"scheduler": scheduler}, "check_optimizer_step": False}
+            with create_loader() as loader:
+                checkpointer = DistributedCheckpointer(
+                    loader, model, optimizer, tmp_path / "model", **options
+                )
+                assert expected_state in (None, scheduler.state_dict())
+                for batch in select_batches(loader):
+                    for action in order.split():
+                        if action == "schedule":
+                            scheduler.step()
+                        elif batch.step not in overflow_steps:
+                            optimizer.step()
+                checkpointer.save_checkpoint(batch)
+            expected_state = scheduler.state_dict()
+
+    return check_scheduler
+
+
+@pytest.mark.parametrize("increment", [None, 1, 64, 0.25])
+@pytest.mark.parametrize(
+    ("order", "overflow_steps", "reads_ahead"),
+    [
+        ("schedule optimize", {0, 1}, False),
+        ("schedule optimize", {1, 3, 5}, False),
+        ("schedule optimize", set(), True),
+        ("optimize schedule", {0, 6}, False),
+    ],
+)
+def test_scheduler_that_stepped_before_the_save_gets_no_further_step(
+    check_resumed_scheduler, increment, order, overflow_steps, reads_ahead
+):
+    def select_batches(loader):
+        return islice((batch for batch, _ in pairwise(loader)) if reads_ahead else loader, 7)
+
+    check_resumed_scheduler(increment, order, overflow_steps, select_batches)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="two accumulated batches look like a skipped step"
+)
+def test_scheduler_before_the_first_optimizer_step_of_two_batches(check_resumed_scheduler):
+    check_resumed_scheduler(None, "schedule optimize", set(), lambda loader: islice(loader, 1, 2))
 
 
 @pytest.mark.parametrize("skip_steps", [range(1, 4), range(2, 9)])

@@ -1,5 +1,6 @@
 """A job's last checkpoint is saved, with its bad rows and callbacks, however the job ends."""
 
+import gc
 import subprocess
 import sys
 import threading
@@ -9,7 +10,8 @@ from contextlib import closing
 
 import pytest
 
-from exactstream import Loader, iterate_bad_rows, list_checkpoints
+from exactstream import Loader, LoaderOptions, TimeoutOptions, iterate_bad_rows, list_checkpoints
+from exactstream.errors import CheckpointOutcomeUnknownError
 from tests.support.loader_jobs import create_corpus
 
 WORKER_PROGRAM = """
@@ -72,6 +74,22 @@ def test_handled_exception_does_not_shorten_the_wait(arguments, use):
             threading.Timer(6, (model_write := Future()).set_result, [None]).start()
             loader.save_checkpoint(commit_after=model_write)
     assert [c.step for c in list_checkpoints(arguments["checkpoint_location"])] == [1]
+
+
+def test_exception_at_the_address_of_a_handled_one_shortens_the_wait(arguments):
+    class TrainingError(Exception):
+        __slots__ = tuple(f"field_{index}" for index in range(42))  # Few objects have its size.
+
+    options = LoaderOptions(timeouts=TimeoutOptions(commit_after_seconds=60))
+    try:
+        raise TrainingError
+    except TrainingError as error:
+        address, loader = id(error), Loader(**arguments | {"options": options})
+    loader.save_checkpoint(commit_after=Future())
+    gc.collect()
+    errors = [TrainingError() for _ in range(10_000)]
+    with pytest.raises(CheckpointOutcomeUnknownError, match="an exception"), closing(loader):
+        raise max(errors, key=lambda error: id(error) == address)
 
 
 def test_close_waits_for_callbacks(arguments):

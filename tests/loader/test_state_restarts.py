@@ -2,6 +2,7 @@
 
 import shutil
 import threading
+from concurrent.futures import Future
 
 import pytest
 
@@ -19,6 +20,7 @@ from exactstream.errors import (
     DataError,
     RunSupersededError,
 )
+from exactstream.runtime.run import Run
 from tests.support.loader_jobs import create_corpus, run_ranks
 
 
@@ -56,6 +58,42 @@ def test_superseded_loader_cannot_restart(arguments, world_size, takeover):
     barrier = threading.Barrier(world_size, take_over)
     run_ranks(world_size, load_state, **arguments)
     assert read_log_names(arguments) == log_names
+
+
+@pytest.mark.parametrize("world_size", [1, 3])
+def test_loader_without_a_start_record_cannot_undo_a_newer_launch(arguments, world_size):
+    first, second = save_states(arguments, transform_version="a")
+    save_states(arguments, second, transform_version="b", accepted_transform_versions=["a"])
+    log_names = []
+
+    def take_over():
+        save_states(arguments, second, transform_version="a")
+        log_names.extend(read_log_names(arguments))
+
+    def load_state(loader):
+        barrier.wait(120)
+        with pytest.raises(RunSupersededError):
+            loader.load_state_dict(first)
+
+    barrier = threading.Barrier(world_size, take_over)
+    run_ranks(world_size, load_state, **arguments, transform_version="a")
+    assert read_log_names(arguments) == log_names
+
+
+def test_superseded_run_with_three_pending_checkpoints_raises_that_error(arguments, monkeypatch):
+    """The network thread is paused between the checkpoints' refusals and the run's failure."""
+    may_continue, finish_session = threading.Event(), Run.finish_session
+    with Loader(**arguments) as loader:
+        checkpoint = loader.save_checkpoint().result()
+        futures = [loader.save_checkpoint(commit_after=Future()) for _ in range(3)]
+        monkeypatch.setattr(
+            Run, "finish_session", lambda *values: (may_continue.wait(30), finish_session(*values))
+        )
+        roll_back_to_checkpoint(arguments["checkpoint_location"], checkpoint.checkpoint_id)
+        assert all(isinstance(future.exception(), RunSupersededError) for future in futures)
+        with pytest.raises(RunSupersededError):
+            next(loader)
+        may_continue.set()
 
 
 def test_loader_cannot_restart_in_a_deleted_location(arguments):

@@ -111,6 +111,7 @@ class RunLog:
         self._may_have_unused_manifests = True  # After an earlier run, or any failure in this one.
         self._location_error: CheckpointLocationLostError | None = None
         self._predecessor: LogRecord | None = None
+        self._refused_log: RunLog | None = None  # The loader's first, while none has started.
 
     def set_predecessor(self, previous: "RunLog") -> None:
         """Start only directly after the records of `previous`, the same loader's earlier run.
@@ -118,6 +119,7 @@ class RunLog:
         A superseded loader could otherwise take the location back by starting another run.
         """
         self._predecessor = previous._last if previous.run_number else previous._predecessor
+        self._refused_log = None if self._predecessor else previous._refused_log or previous
 
     def read_resume_point(self) -> ResumePoint:
         """Return where the run would start now. Raise if its settings contradict the checkpoint."""
@@ -126,6 +128,8 @@ class RunLog:
 
     def start_run(self, point: ResumePoint) -> ResumePoint:
         """Fence all earlier runs. Return `point`, or a newer one if the log has grown since."""
+        if self._refused_log and self._last:  # A restart does not make the launch a newer one.
+            self._refused_log._advance_to_record(self._last, is_starting=True)
         is_point_recent = False  # `point` was read before the wait for the other workers.
         while True:
             if self._run.requested_checkpoint_id is not None:

@@ -22,7 +22,15 @@ from exactstream.integrations.replica_keys import (
     add_suffix,
     get_tensor_path,
 )
-from exactstream.integrations.state_structure import Structure, TensorSpec, find_tensors, is_sharded
+from exactstream.integrations.state_structure import (
+    Structure,
+    TensorSpec,
+    find_tensors,
+    get_address,
+    is_partial,
+    is_sharded,
+    map_memory_owners,
+)
 
 _SUFFIX_PATTERN = re.compile(r"^ranks\.|@(?:replica|rank)-\d+-of-(?P<count>\d+)")
 
@@ -58,7 +66,9 @@ class ModelReader:
         self._processes = processes
         self._counts = processes.counts
         self._sharded_weights = [weight for weight in weights if is_sharded(weight)]
-        self._buffer_addresses = set(map(_get_address, buffers)) - {0}
+        self._buffer_addresses = set(map(get_address, buffers)) - {0}
+        self._buffer_suffixes: tuple[str, ...] = ()  # Of the model's buffers that differ.
+        self._memory_owners: dict[int, str] = {}
         self._metadata = storage.read_metadata()
         storage.set_up_storage_reader(self._metadata, is_coordinator=False)
         self._items = self._metadata.state_dict_metadata
@@ -73,6 +83,13 @@ class ModelReader:
 
     def read_values(self, requests: Mapping[StatePath, Request]) -> dict[StatePath, Any]:
         """Return the values of those paths that the checkpoint has."""
+        current_values = {path: request.current_value for path, request in requests.items()}
+        self._memory_owners = map_memory_owners(current_values)
+        self._buffer_suffixes = tuple(
+            f".{path[-1]}"
+            for path, value in current_values.items()
+            if path in self._variations and get_address(value) in self._buffer_addresses
+        )
         if self.is_flattened:
             return self._read_flattened_values(requests)
         keys = {path: ".".join(self._resolve_path((STRUCTURE_KEY, *path))) for path in requests}
@@ -89,11 +106,14 @@ class ModelReader:
                 peer = self._find_sharded_peer(spec, template, requests[path].parameter)
                 tensor_path = get_tensor_path(path, name)
                 key = ".".join(self._resolve_path(tensor_path, template if peer is None else peer))
-                is_weight = path[0] == "model" and not name
-                targets[key] = self._allocate_tensor(key, template, is_weight, peer, spec)
+                is_in_place = self._can_overwrite(path, name, template, spec)
+                targets[key] = self._allocate_tensor(key, template, is_in_place, peer, spec)
                 tensors[path][name] = targets[key]
         self._read_items(targets)
-        return {path: value.restore_value(tensors[path]) for path, value in structures.items()}
+        return {
+            path: value.restore_value(tensors[path], requests[path].current_value)
+            for path, value in structures.items()
+        }
 
     def list_unused_keys(self, used_keys: set[str], reassigned_keys: set[str]) -> list[str]:
         """Return the weights and optimizer states that no process has read, without suffixes."""
@@ -125,9 +145,9 @@ class ModelReader:
                     if default is None and (len(item.chunks) > 1 or leaf_path[:1] == ("state",)):
                         weights = (w for w in self._sharded_weights if w.size() == item.size)
                         default = next(weights, None)
-                    template = templates.get(".".join(map(str, leaf_path)), default)
-                    is_weight = path[0] == "model" and not leaf_path
-                    targets[key] = self._allocate_tensor(key, template, is_weight, template, None)
+                    template = templates.get(name := ".".join(map(str, leaf_path)), default)
+                    is_in_place = self._can_overwrite(path, name, template, None)
+                    targets[key] = self._allocate_tensor(key, template, is_in_place, template, None)
         items, values = self._read_items(targets), {}
         for path, keys in leaf_keys.items():
             leaves = {leaf_path: items[key] for leaf_path, key in keys.items()}
@@ -148,9 +168,11 @@ class ModelReader:
         if (variation := self._variations.get(path)) is None:
             return path
         counts, key = self._saved_counts, ".".join(path).removeprefix(f"{STRUCTURE_KEY}.")
+        # A copy of the model's state dict, such as a moving average, has its buffers' names.
+        is_buffer_copy = path[0].startswith("extra/") and key.endswith(self._buffer_suffixes)
         # DDP itself overwrites each rank's buffers. Earlier releases reassigned all extra state.
         is_reassignable = (
-            _get_address(template) in self._buffer_addresses,
+            is_buffer_copy or get_address(template) in self._buffer_addresses,
             self.is_flattened and len(path) == 1,
         )
         for axis, name in enumerate(("world_size", "replica_count")):
@@ -187,15 +209,32 @@ class ModelReader:
                 return candidate
         return next(filter(is_sharded, candidates), None)
 
+    def _can_overwrite(
+        self, path: StatePath, name: str, template: Any, spec: TensorSpec | None
+    ) -> bool:
+        """Return whether to read into `template`, as a `Stateful` may expect for its tensors.
+
+        Tensors that share memory in a new object must also have shared it at the save.
+        """
+        if len(path) > 1:
+            return path[0] == "model" and not name
+        if not (address := get_address(template)):
+            return isinstance(template, DTensor) and not template.to_local().numel()
+        if spec and spec["device_type"] != template.device.type:
+            return False
+        saved_owner = spec["memory_owner"] if spec else ".".join((*path, name))
+        is_writable = template.is_leaf and not template.is_inference() and all(template.stride())
+        return bool(is_writable) and self._memory_owners.get(address) == saved_owner
+
     def _allocate_tensor(
-        self, key: str, template: Any, is_weight: bool, peer: Any, spec: TensorSpec | None
+        self, key: str, template: Any, is_in_place: bool, peer: Any, spec: TensorSpec | None
     ) -> Any:
-        """Return a tensor of the saved shape and dtype. Only a weight is read in place."""
+        """Return a tensor of the saved shape and dtype."""
         item = self._items[key]
         assert isinstance(item, TensorStorageMetadata)
         size, dtype = item.size, item.properties.dtype
-        if template is not None and template.size() == size:
-            if is_weight and template.dtype == dtype:
+        if template is not None and template.size() == size and not is_partial(template):
+            if is_in_place and template.dtype == dtype:
                 return template
             if isinstance(template, DTensor):
                 return torch.empty_like(template, dtype=dtype)
@@ -227,8 +266,3 @@ class ModelReader:
         self._storage.read_data(plan, planner).wait()
         self.used_keys.update(targets)
         return targets
-
-
-def _get_address(value: Any) -> int:
-    """Identify a plain tensor, also after `state_dict` has detached it. Other values give 0."""
-    return value.data_ptr() if type(value) is torch.Tensor else 0

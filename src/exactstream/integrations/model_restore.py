@@ -5,7 +5,6 @@ from collections.abc import Collection
 from functools import partial
 from typing import Any, NamedTuple
 
-import torch
 from torch.distributed.checkpoint.storage import StorageReader
 
 from exactstream.errors import CheckpointError, ConfigurationError
@@ -43,13 +42,9 @@ def restore_model_state(
     requests: dict[StatePath, Request] = {
         (name,): Request(value.state_dict()) for name, value in state.extra_objects.items()
     }
-    objects = (state.model, *state.extra_objects.values())
-    buffers = [
-        b for value in objects if isinstance(value, torch.nn.Module) for b in value.buffers()
-    ]
     reader = None
     try:
-        reader = ModelReader(storage, processes, weights.values(), buffers)
+        reader = ModelReader(storage, processes, weights.values(), state.list_buffers(weights))
         keys = {n: n for n in weights} if reader.is_flattened else state.get_weight_keys(weights)
         requests |= {("model", keys[name]): Request(value) for name, value in weights.items()}
         required_paths = [path for path in requests if path[0].startswith(("model", "extra/"))]

@@ -25,7 +25,7 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.attributes import override_attribute
 from exactstream.integrations.replica_keys import StatePath
-from exactstream.integrations.state_structure import SplitValue, split_value
+from exactstream.integrations.state_structure import SplitValue, map_memory_owners, split_value
 
 
 class ModelState:
@@ -66,9 +66,22 @@ class ModelState:
             state["state"] = {k: v for k, v in state["state"].items() if k not in keys}
             if keys and state != {"state": {}}:
                 values["optimizer", "attributes", min(keys.values())] = split_value(state)
-        for name, extra_object in self.extra_objects.items():
-            values[name,] = split_value(extra_object.state_dict())
-        return values
+        extra_states: dict[StatePath, Any] = {
+            (name,): extra_object.state_dict() for name, extra_object in self.extra_objects.items()
+        }
+        owners = map_memory_owners(
+            extra_states | {("model", weight_keys[name]): value for name, value in weights.items()}
+        )
+        return values | {path: split_value(v, None, owners) for path, v in extra_states.items()}
+
+    def list_buffers(self, weights: Mapping[str, Any]) -> list[torch.Tensor]:
+        """Return the buffers of all modules, and any copies of them in `weights`."""
+        objects: list[object] = [self.model, *self.extra_objects.values()]
+        objects += [v for item in objects[1:] for v in getattr(item, "__dict__", {}).values()]
+        modules = (item for item in objects if isinstance(item, torch.nn.Module))
+        names = {self._get_name(key) for key, _ in self.model.named_buffers(remove_duplicate=False)}
+        buffers = [buffer for module in modules for buffer in module.buffers()]
+        return buffers + [weights[name] for name in names & weights.keys()]
 
     def get_weight_keys(self, names: Iterable[str]) -> dict[str, str]:
         """Return the checkpoint key of each name. It has a stage's list index only if needed."""

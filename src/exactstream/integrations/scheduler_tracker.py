@@ -8,6 +8,7 @@ from typing import Any
 
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
+from torch.utils._pytree import tree_leaves
 
 from exactstream.integrations.model_state import get_hyperparameters
 
@@ -32,6 +33,8 @@ class SchedulerTracker:
         self._first_step = 0, 0  # The batches and scheduler steps up to the first optimizer step.
         # How often each count of batches, and of scheduler steps, lay between two optimizer steps.
         self._gaps = Counter[tuple[int, int]]()
+        self._has_counter = True  # False once its state has changed without a larger integer.
+        self._read_ahead_count = 0  # The batches that the loop takes before it trains on them.
         self._steps_optimizer = False  # Its `step` calls the optimizer's, so none is ever pending.
         self._was_behind = False  # At the previous checkpoint.
         self._state_before_assumed_step: tuple[dict[str, Any], list[dict[str, Any]]] | None = None
@@ -57,6 +60,8 @@ class SchedulerTracker:
 
     def record_checkpoint(self, batch_count: int) -> None:
         """Call this before `state_dict`."""
+        read_ahead_count = self._observed_batch_count - batch_count
+        self._read_ahead_count = max(self._read_ahead_count, read_ahead_count)
         self._was_behind = not self._steps_optimizer and self._is_behind(batch_count)
 
     def state_dict(self) -> dict[str, Any]:
@@ -93,16 +98,18 @@ class SchedulerTracker:
         """Return whether a scheduler that follows the optimizer has yet to step for this batch."""
         interval, stride = self._estimate_period()
         first_batch_count, first_step_count = self._first_step
+        first_batch_count -= self._read_ahead_count
+        step_count = self._count_scheduler_steps()
+        can_count_skips = self._can_skip_steps and self._has_counter
         if first_step_count and (
-            not self._can_skip_steps or first_step_count // stride * interval >= first_batch_count
+            not can_count_skips or first_step_count * interval >= first_batch_count * stride
         ):
             return False  # The scheduler steps before the optimizer.
         applied_count = min(self._observed_batch_count, 1)
-        step_count = self._count_scheduler_steps()
         if applied_count and not step_count:
             return True
         skipped_count = (batch_count - self._observed_batch_count) // interval
-        if not self._can_skip_steps or skipped_count < 1:
+        if not can_count_skips or skipped_count < 1:
             return False
         if step_count != (applied_count + skipped_count - 1) * stride:
             return False
@@ -125,18 +132,22 @@ class SchedulerTracker:
     def _count_scheduler_steps(self) -> int:
         """Count those since `_observed_epoch`. Without a counter, the result is at most 1."""
         epoch, observed = self._get_epoch(), self._observed_epoch
-        if isinstance(epoch, int) and isinstance(observed, int) and epoch >= observed:
-            return epoch - observed
-        return int(epoch != observed)
+        increments = [
+            new - old
+            for old, new in zip(observed, epoch, strict=False)
+            if isinstance(old, int) and isinstance(new, int) and new > old
+        ]
+        self._has_counter &= bool(increments) or epoch == observed
+        return min(increments, default=int(epoch != observed))
 
-    def _get_epoch(self) -> object:
-        """Return a value that each `scheduler.step()` changes."""
+    def _get_epoch(self) -> list[int | str]:
+        """Return values of which each `scheduler.step()` changes at least one."""
         scheduler = _unwrap_scheduler(self._scheduler)
         # `ChainedScheduler` has no counter of its own.
-        for candidate in (scheduler, *getattr(scheduler, "_schedulers", ())):
-            if hasattr(candidate, "last_epoch"):
-                return candidate.last_epoch
-        return repr(self._scheduler.state_dict())
+        candidates = (scheduler, *getattr(scheduler, "_schedulers", ()))
+        values = [item.last_epoch for item in candidates if hasattr(item, "last_epoch")][:1]
+        values = values or tree_leaves(self._scheduler.state_dict())
+        return [value if type(value) is int else repr(value) for value in values]
 
 
 def create_tracker(value: Any, *, can_skip_steps: bool) -> SchedulerTracker | None:

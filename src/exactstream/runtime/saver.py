@@ -152,6 +152,8 @@ class CheckpointSaver:
         if self._report_error:
             raise self._report_error
         if len(failures := self._consecutive_failures) >= _MAX_CONSECUTIVE_FAILURES:
+            if not isinstance(failures[-1], CheckpointError):
+                raise failures[-1]  # It is about to fail the run, as `RunSupersededError` does.
             raise CheckpointError(
                 f"{_MAX_CONSECUTIVE_FAILURES} checkpoints in a row failed; the last: {failures[-1]}"
             )
