@@ -1,6 +1,7 @@
 import errno
 import os
 import re
+import shutil
 import signal
 import time
 from functools import partial
@@ -295,3 +296,28 @@ def test_sequence_parallelism_is_refused(create_trainer):
 
     with pytest.raises(ConfigurationError, match="sp_size=2"):
         create_trainer(ParallelTrainer)
+
+
+@pytest.mark.parametrize(("name", "step"), [("kept/checkpoint-1", 1), ("model/checkpoint-5", 5)])
+def test_named_model_is_loaded_although_no_sibling_has_a_higher_step(
+    create_trainer, small_corpus, tmp_path, name, step
+):
+    create_trainer(max_steps=5).train()
+    shutil.copytree(tmp_path / "model/checkpoint-1", tmp_path / "kept/checkpoint-1")
+    create_trainer(max_steps=3).train(tmp_path / "model/checkpoint-2")
+    (trainer := create_trainer()).train(str(tmp_path / name))
+    checkpoints = list_checkpoints(tmp_path / "data")
+    steps = [c.step for c in checkpoints if c.run_number == checkpoints[-1].run_number]
+    assert steps == list(range(step + 1, 15))
+    assert_trained_two_epochs(trainer, small_corpus)
+
+
+def test_upload_to_the_hub_follows_the_rotation(create_trainer, tmp_path):
+    class ListingTrainer(LoaderTrainer):
+        def _push_from_checkpoint(self, directory):
+            listings.append([path.name for path in (tmp_path / "model").iterdir()])
+
+    trainer, listings = create_trainer(ListingTrainer, max_steps=2, save_total_limit=1), []
+    trainer.args.push_to_hub = True  # The constructor would create a repository.
+    trainer.train()
+    assert listings == [["checkpoint-1"], ["checkpoint-2"]]

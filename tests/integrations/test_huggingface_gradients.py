@@ -27,11 +27,10 @@ def tokenize_row(row):
 
 def create_model(model_type):
     transformers.set_seed(0)
-    if model_type == "bert":
-        config = transformers.BertConfig(
-            **SIZES, hidden_dropout_prob=0.0, attention_probs_dropout_prob=0.0
-        )
-        return transformers.BertForMaskedLM(config)
+    if model_type in ("bert", "esm"):  # ESM sets `accepts_loss_kwargs = False`.
+        dropout = {"hidden_dropout_prob": 0.0, "attention_probs_dropout_prob": 0.0}
+        config = transformers.AutoConfig.for_model(model_type, **SIZES, **dropout, pad_token_id=0)
+        return transformers.AutoModelForMaskedLM.from_config(config)
     return transformers.LlamaForCausalLM(transformers.LlamaConfig(**SIZES, intermediate_size=16))
 
 
@@ -45,6 +44,7 @@ def compare_gradients(launch):
     inputs = transformers.default_data_collator([tokenize_row({"id": i}) for i in range(ROW_COUNT)])
     for model_type, size, is_static, compute_loss in [
         ("llama", 2, False, None),
+        ("esm", 2, False, None),
         ("bert", 1, False, None),
         ("bert", 2, True, None),
         ("bert", 3, False, divide_by_label_count),

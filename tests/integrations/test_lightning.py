@@ -11,9 +11,16 @@ import torch
 from lightning.pytorch.callbacks import LearningRateFinder, ModelCheckpoint, OnExceptionCheckpoint
 from lightning.pytorch.plugins import AsyncCheckpointIO
 from lightning.pytorch.plugins.environments import SLURMEnvironment
+from lightning.pytorch.tuner import Tuner
 
-from exactstream import CheckpointError, Loader, LoaderOptions, list_checkpoints
-from exactstream.errors import ConfigurationError
+from exactstream import (
+    CheckpointError,
+    Loader,
+    LoaderOptions,
+    list_checkpoints,
+    roll_back_to_checkpoint,
+)
+from exactstream.errors import ConfigurationError, RunSupersededError
 from exactstream.integrations.lightning import LoaderDataModule
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::FutureWarning")
@@ -248,15 +255,18 @@ def fit_until_failure(trainer, model, create_loader, **arguments):
         trainer.fit(model, LoaderDataModule(create_loader), **arguments)
 
 
-def test_last_checkpoint_on_an_object_store(
-    create_loader, create_trainer, expected_counts, bucket, monkeypatch
-):
+@pytest.fixture
+def model_url(bucket, monkeypatch):
     pytest.importorskip("s3fs").S3FileSystem.clear_instance_cache()
     configuration = pytest.importorskip("fsspec.config").conf
     monkeypatch.setitem(configuration, "s3", {"endpoint_url": bucket.endpoint})
-    create_callback = partial(
-        ModelCheckpoint, f"{bucket.url}/model", every_n_train_steps=2, save_last=True
-    )
+    return f"{bucket.url}/model"
+
+
+def test_last_checkpoint_on_an_object_store(
+    create_loader, create_trainer, expected_counts, model_url
+):
+    create_callback = partial(ModelCheckpoint, model_url, every_n_train_steps=2, save_last=True)
     fit_until_failure(create_trainer(callbacks=create_callback()), RowCounter(5), create_loader)
     trainer, model = create_trainer(callbacks=create_callback()), RowCounter(failing_step=3)
     trainer.fit(model, LoaderDataModule(create_loader), ckpt_path="last")
@@ -398,3 +408,102 @@ def test_training_stops_with_the_loader_below_a_minimum(create_loader, create_tr
     trainer = create_trainer(max_epochs=30, **limit)
     trainer.fit(RowCounter(), LoaderDataModule(create_loader))
     assert (trainer.global_step, trainer.current_epoch) == (8, 2)
+
+
+class ScheduledRowCounter(RowCounter):
+    def configure_optimizers(self):
+        optimizer, step_count = (
+            super().configure_optimizers(),
+            self.trainer.estimated_stepping_batches,
+        )
+        scheduler = torch.optim.lr_scheduler.ConstantLR(optimizer, 1, step_count)
+        return [optimizer], [{"scheduler": scheduler, "interval": "step"}]
+
+
+@pytest.mark.parametrize(("save_last", "is_named"), [(True, False), (False, False), (False, True)])
+def test_estimate_of_the_step_count_does_not_disturb_a_resume(
+    create_loader, create_trainer, expected_counts, tmp_path, save_last, is_named
+):
+    def create_limited_trainer():
+        callback = ModelCheckpoint(tmp_path, "{step}", every_n_train_steps=3, save_last=save_last)
+        return create_trainer(callbacks=callback, max_epochs=2, max_steps=8)
+
+    fit_until_failure(create_limited_trainer(), ScheduledRowCounter(5), create_loader)
+    model, path = ScheduledRowCounter(2), tmp_path / "step=3.ckpt" if is_named else "last"
+    create_limited_trainer().fit(model, LoaderDataModule(create_loader), ckpt_path=path)
+    assert model.counts.tolist() == expected_counts
+    assert (model.lr_schedulers().last_epoch, model.lr_schedulers().total_iters) == (8, 8)
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_script_with_a_tuner_can_be_restarted(
+    create_loader, create_trainer, expected_counts, tmp_path, is_rolled_back
+):
+    def run_script(model):
+        callback = ModelCheckpoint(tmp_path / "model", every_n_train_steps=2, save_last=True)
+        trainer, data_module = create_trainer(callbacks=callback), LoaderDataModule(create_loader)
+        Tuner(trainer).lr_find(model, datamodule=data_module, num_training=2, update_attr=False)
+        trainer.fit(model, data_module, ckpt_path="last")
+        return model.counts.tolist()
+
+    with pytest.raises(RuntimeError, match="injected failure"):
+        run_script(RowCounter(3))
+    if is_rolled_back:
+        roll_back_to_first_checkpoint(tmp_path / "data")
+    for _ in range(2):  # The second launch finds a finished job.
+        assert run_script(RowCounter()) == expected_counts
+
+
+def test_named_checkpoint_is_resumed_after_the_learning_rate_finder(
+    create_loader, create_trainer, expected_counts, tmp_path
+):
+    callback = ModelCheckpoint(tmp_path, "{step}", every_n_train_steps=2, save_top_k=-1)
+    fit_until_failure(create_trainer(callbacks=callback), RowCounter(5), create_loader)
+    trainer = create_trainer(callbacks=LearningRateFinder(num_training_steps=2, update_attr=False))
+    model = RowCounter(failing_step=1)
+    trainer.fit(model, LoaderDataModule(create_loader), ckpt_path=tmp_path / "step=2.ckpt")
+    assert (trainer.global_step, model.counts.tolist()) == (8, expected_counts)
+
+
+@pytest.mark.parametrize("failing_step", [0, 1, 3])
+def test_exception_shifts_no_optimizer_step_of_a_later_resume(
+    create_loader, create_trainer, tmp_path, failing_step
+):
+    create_loader = partial(create_loader, global_batch_size=4)
+    create_trainer = partial(create_trainer, accumulate_grad_batches=3, max_steps=4)
+    first, second = OnExceptionCheckpoint(tmp_path), ModelCheckpoint(every_n_train_steps=2)
+    fit_until_failure(create_trainer(callbacks=first), RowCounter(failing_step), create_loader)
+    trainer = create_trainer(callbacks=second)
+    fit_until_failure(trainer, RowCounter(7), create_loader, ckpt_path=first.ckpt_path)
+    model = RowCounter()
+    create_trainer().fit(model, LoaderDataModule(create_loader), ckpt_path=second.best_model_path)
+    assert model.counts.tolist().count(1) == 4 * 3 * 4
+
+
+def roll_back_to_first_checkpoint(location):
+    roll_back_to_checkpoint(location, list_checkpoints(location)[0].checkpoint_id)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an object store's write cannot be fenced by the log"
+)
+@pytest.mark.parametrize(
+    ("method_name", "file_name"), [("save_checkpoint", "model"), ("remove_checkpoint", "{step}")]
+)
+def test_superseded_run_changes_no_model_on_an_object_store(
+    create_loader, create_trainer, tmp_path, model_url, method_name, file_name
+):
+    def call_after_rollback(*arguments, **keywords):
+        if trainer.global_step == 4:  # The run has just checked that it is not superseded.
+            roll_back_to_first_checkpoint(tmp_path / "data")
+        method(*arguments, **keywords)
+
+    callback = ModelCheckpoint(model_url, file_name, every_n_train_steps=2)
+    trainer = create_trainer(callbacks=callback)
+    method = getattr(plugin := trainer.strategy.checkpoint_io, method_name)
+    setattr(plugin, method_name, call_after_rollback)
+    with pytest.raises(RunSupersededError):
+        trainer.fit(RowCounter(), LoaderDataModule(create_loader))
+    url = callback.format_checkpoint_name({"step": 2})
+    assert callback.file_exists(url, trainer)
+    assert plugin.load_checkpoint(url)["global_step"] == 2

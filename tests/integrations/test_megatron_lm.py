@@ -328,3 +328,20 @@ def test_batch_size_schedule_counts_skipped_steps(run_job, tmp_path, monkeypatch
     call_in_child(roll_back_to_first_checkpoint, tmp_path / "data", range(3, 5))
     assert run_job(flags) == {"steps": [2, 3]}  # Megatron exits at each change.
     assert_trained_once(run_job(flags), 4 * 4 + 3 * 12)
+
+
+def test_resume_with_the_arguments_of_the_checkpoint(run_job):
+    run_job(megatron_job.train_model, "--exit-interval=2", step_count=4)
+    records = run_job(megatron_job.train_model, "--use-checkpoint-args", step_count=4)
+    assert records["steps"] == [2, 3]
+    assert_trained_once(records, 4 * GLOBAL_BATCH_SIZE)
+
+
+def test_state_directory_is_set_in_the_run_configuration(run_job, tmp_path):
+    """Versions after 0.21 read it there, and not in the arguments."""
+
+    def get_state_directory(launch, flags):
+        megatron_job.train_model(launch, 1, flags=flags)
+        return np.array(get_run_config().data.dataloader.dataloader_save)
+
+    assert run_job(get_state_directory, "").get("counts") == [str(tmp_path / "model/exactstream")]

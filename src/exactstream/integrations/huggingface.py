@@ -20,6 +20,7 @@ from exactstream.integrations.attributes import override_attribute
 from exactstream.integrations.huggingface_boundaries import check_document_boundaries
 from exactstream.integrations.huggingface_checkpoints import (
     STATE_KEY,
+    LastCheckpointPath,
     find_last_checkpoint,
     list_surplus_names,
     list_trainer_checkpoints,
@@ -139,9 +140,9 @@ class LoaderTrainer(Trainer):
         """Train like `Trainer.train`. Every process calls this.
 
         Args:
-            resume_from_checkpoint: A checkpoint directory, or True for the last complete one. If
-                the job has abandoned the last one, as after a rollback, the model that it has
-                saved or selected since is loaded instead.
+            resume_from_checkpoint: A checkpoint directory, or True for `find_last_checkpoint`. If
+                the job has abandoned that function's result, as after a rollback, the model that
+                it has saved or selected since is loaded instead.
 
         Raises:
             RolledBackError: A rollback discarded the checkpoint, and it is not replaced.
@@ -180,7 +181,7 @@ class LoaderTrainer(Trainer):
         self._global_step_at_fetch = self.state.global_step
         microbatches = list(self._collate_microbatches(batch))
         counted = (inputs if weight else _ignore_labels(inputs) for inputs, weight in microbatches)
-        _, label_count = super().get_batch_samples(counted, len(microbatches), device)
+        label_count = self._count_labels(list(counted), device)
         counted_names = [getattr(self.model, "main_input_name", "input_ids"), "attention_mask"]
         return [_StepInputs(microbatches, counted_names)], label_count
 
@@ -209,6 +210,13 @@ class LoaderTrainer(Trainer):
                 self._loss_weight = None
         return torch.stack(losses).sum()
 
+    def _count_labels(self, microbatches: list[Any], device: torch.device) -> Any:
+        """Count as `Trainer` does, but also for models of transformers that decline the count."""
+        is_declined = getattr(self.model, "accepts_loss_kwargs", None) is False
+        is_counted = self.model_accepts_loss_kwargs or is_declined
+        with override_attribute(self, "model_accepts_loss_kwargs", is_counted):
+            return self._get_num_items_in_batch(microbatches, device)
+
     def _is_loss_normalized(self) -> bool | None:
         """Return whether the user's own loss is normalized over a whole step. None is unknown."""
         is_declared: bool | None = getattr(self, "loss_is_scaled_for_ga", None)
@@ -227,7 +235,7 @@ class LoaderTrainer(Trainer):
         if step_label_count is None:
             return row_weight, None
         with override_attribute(self.args, "average_tokens_across_devices", False):
-            count: Any = self._get_num_items_in_batch([inputs], torch.device("cpu"))
+            count = self._count_labels([inputs], torch.device("cpu"))
         share = float(count.sum()) / (float(step_label_count.max()) or 1) if row_weight else 0
         weight = row_weight if is_normalized is False else share * self.accelerator.num_processes
         return weight, (count * self.get_tp_size() + (count == 0)).to(step_label_count.device)
@@ -265,11 +273,11 @@ class LoaderTrainer(Trainer):
         self._publish_checkpoint(models, staging_directory, name)
         self._saved_directory = (models.path / name).resolve()
         run_in_first_process(partial(mark_model_saved, loader, state, models.path / name))
-        if self.args.push_to_hub:
-            self._push_from_checkpoint(str(models.path / name))
         if self.args.should_save:
             limit, best_directory = self.args.save_total_limit, self.state.best_model_checkpoint
             models.delete_entries(*list_surplus_names(models.path / name, limit, best_directory))
+        if self.args.push_to_hub:  # Its upload would include a directory that is being deleted.
+            self._push_from_checkpoint(str(models.path / name))
 
     def _publish_checkpoint(
         self, models: ModelDirectory, staging_directory: Path, name: str
@@ -317,7 +325,7 @@ class LoaderTrainer(Trainer):
         checkpoints = {c.directory: c for c in list_trainer_checkpoints(path.parent)}
         if (checkpoint := checkpoints.get(str(path))) is None:
             return str(requested)
-        is_explicit = str(path) != list(checkpoints)[-1]
+        is_explicit = not isinstance(requested, LastCheckpointPath)
         try:
             self._resume_loader(*checkpoint, is_explicit=is_explicit)
         except WrongModelError as error:
@@ -325,7 +333,7 @@ class LoaderTrainer(Trainer):
             if not (candidates := [by_id[key] for key in error.loadable_ids if key in by_id]):
                 raise
             directory = candidates[0].directory
-            if is_explicit:
+            if is_explicit and str(path) != list(checkpoints)[-1]:
                 raise type(error)(f"pass resume_from_checkpoint={directory!r}: {error}") from None
             logger.warning("The job does not continue %s. Resuming from %s", path, directory)
             self._resume_loader(*candidates[0], is_explicit=False)

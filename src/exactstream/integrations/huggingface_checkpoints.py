@@ -23,6 +23,10 @@ class TrainerCheckpoint(NamedTuple):
     state: SavedState | None
 
 
+class LastCheckpointPath(str):
+    """A directory that was selected by its step, and not named by the user."""
+
+
 def list_trainer_checkpoints(output_directory: str | os.PathLike[str]) -> list[TrainerCheckpoint]:
     """Return the complete checkpoints, by increasing step."""
     restore_replaced_models(output_directory)
@@ -41,10 +45,11 @@ def list_trainer_checkpoints(output_directory: str | os.PathLike[str]) -> list[T
 def find_last_checkpoint(output_directory: str | os.PathLike[str]) -> str | None:
     """Return the complete checkpoint with the highest step, or None if there is none.
 
-    Pass the result to `LoaderTrainer.train` as `resume_from_checkpoint`.
+    Pass the result itself to `LoaderTrainer.train` as `resume_from_checkpoint`. Unlike a named
+    directory, it is replaced if the job has saved another model since.
     """
     checkpoints = list_trainer_checkpoints(output_directory)
-    return checkpoints[-1].directory if checkpoints else None
+    return LastCheckpointPath(checkpoints[-1].directory) if checkpoints else None
 
 
 def list_zero_types() -> list[Any]:

@@ -14,6 +14,7 @@ from lightning.pytorch import LightningDataModule, Trainer
 from lightning.pytorch.plugins.environments import SLURMEnvironment  # type: ignore[attr-defined]
 from lightning.pytorch.trainer.connectors.signal_connector import _HandlersCompose
 from lightning.pytorch.trainer.states import TrainerFn
+from lightning.pytorch.tuner.lr_finder import _LRCallback
 
 from exactstream.batch import Batch
 from exactstream.errors import CheckpointError, ConfigurationError
@@ -281,6 +282,8 @@ class LoaderDataModule(LightningDataModule):
         self._close_loaders(exception)
 
     def _iterate_training_epoch(self) -> Iterator[Batch]:
+        if self._request.is_data_setup_early:
+            return iter(())
         if self._progress is None:
             loader = self._open_training_loader()
             self._training_cleanup.push(loader)
@@ -306,8 +309,12 @@ class LoaderDataModule(LightningDataModule):
             try:
                 self._resume_loader(loader)
             except WrongModelError as error:
-                self._restore_other_checkpoint(error)
-                self._resume_loader(loader)
+                if any(isinstance(c, _LRCallback) for c in cast(Any, trainer).callbacks):
+                    # The learning rate finder undoes its steps, so it needs no saved model.
+                    loader.load_state_dict(create_state_dict(loader.resumed_checkpoint))
+                else:
+                    self._restore_other_checkpoint(error)
+                    self._resume_loader(loader)
             cleanup.pop_all()
         return loader
 
@@ -319,13 +326,18 @@ class LoaderDataModule(LightningDataModule):
         # Without a file, a second `fit` continues the model in memory.
         is_explicit = self._request.is_explicit or not trainer.ckpt_path
         resume_loader(loader, state, is_explicit=is_explicit, option="ckpt_path")
-        if self._state and state and trainer.ckpt_path:
+        if state and trainer.ckpt_path:
             run_in_first_process(partial(mark_model_saved, loader, state, trainer.ckpt_path))
+        if self._state:
             _rewind_batch_progress(trainer, self._state.get("batch_count"))
 
     def _restore_other_checkpoint(self, error: WrongModelError) -> None:
         """Replace the file that Lightning has selected by its modification time, or raise."""
         trainer, request = self.trainer, self._request
+        is_forgotten = self._state and self._state["global_step"] and not trainer.global_step
+        if is_forgotten and request.is_explicit and request.path:  # By the learning rate finder.
+            trainer._checkpoint_connector.restore(request.path, request.weights_only)
+            return
         find_file = partial(find_checkpoint_file, trainer, error.loadable_ids, error.model_path)
         if (path := run_in_first_process(find_file)) is None:
             raise error
@@ -363,7 +375,7 @@ def _defer_requeue_signal(loader: Loader, trainer: Trainer) -> Callable[[], obje
 
 
 def _rewind_batch_progress(trainer: Trainer, applied_count: int | None) -> None:
-    """Uncount the batches of an unfinished accumulation, which the loader delivers again."""
+    """Uncount an interrupted batch and an unfinished accumulation, which the loader repeats."""
     progress: Any = trainer.fit_loop.epoch_loop.batch_progress
     if applied_count is not None:
         excess_count = progress.total.processed - applied_count
@@ -371,7 +383,7 @@ def _rewind_batch_progress(trainer: Trainer, applied_count: int | None) -> None:
         excess_count = 0
     else:
         excess_count = progress.current.processed % trainer.accumulate_grad_batches
-    if excess_count:
+    if excess_count or progress.total.ready != progress.total.processed:
         progress.is_last_batch &= excess_count < 0
         for counts in (progress.total, progress.current):
             count = max(0, counts.processed - excess_count)

@@ -29,19 +29,24 @@ class ResumeRequest:
 
     Attributes:
         is_explicit: Whether the user has named the file.
+        path: The argument `ckpt_path`.
         asks_for_last: Whether `ckpt_path` is "last".
         weights_only: The argument of that name.
+        is_data_setup_early: Whether Lightning is iterating the data before its fit loop, as for
+            `estimated_stepping_batches`. The loop and the optimizers are not restored yet.
     """
 
     def __init__(self, trainer: Trainer) -> None:
         self.is_explicit, self.asks_for_last = True, False
+        self.path: Any = None
         self.weights_only: bool | None = None
+        self.is_data_setup_early = False
         connector = trainer._checkpoint_connector
         select_path, run_trainer, overrides = connector._select_ckpt_path, trainer._run, ExitStack()
 
         def observe_selection(function: Any, path: Any, **kwargs: Any) -> Any:
             self.is_explicit = connector._user_managed or path not in (None, "last", "hpc")
-            self.asks_for_last = path == "last"
+            self.path, self.asks_for_last = path, path == "last"
             directories = _list_directories(trainer) if self.asks_for_last else []
             for directory in filter(None, map(_get_local_path, directories)):
                 restore_replaced_models(directory)
@@ -53,12 +58,32 @@ class ResumeRequest:
         def observe_run(*args: Any, **kwargs: Any) -> Any:
             overrides.close()
             self.weights_only = kwargs.get("weights_only")
-            return run_trainer(*args, **kwargs)
+            with self._observe_data_setup(trainer.fit_loop):
+                return run_trainer(*args, **kwargs)
 
         overrides.enter_context(
             override_attribute(connector, "_select_ckpt_path", observe_selection)
         )
         overrides.enter_context(override_attribute(trainer, "_run", observe_run))
+
+    @contextmanager
+    def _observe_data_setup(self, loop: Any) -> Iterator[None]:
+        set_up_data, run_loop = loop.setup_data, loop.run
+
+        def set_up_data_early() -> None:
+            with override_attribute(self, "is_data_setup_early", True):
+                set_up_data()
+
+        def run_with_new_iterator() -> None:
+            loop._combined_loader = None
+            with override_attribute(loop, "setup_data", set_up_data):
+                run_loop()
+
+        with (
+            override_attribute(loop, "setup_data", set_up_data_early),
+            override_attribute(loop, "run", run_with_new_iterator),
+        ):
+            yield
 
 
 class CheckpointWriter:

@@ -85,7 +85,7 @@ class MegatronCheckpoints:
     def _take_over_models(self, loader: Loader | None, state: State | None) -> None:
         assert loader
         self._loader, settings = loader, get_run_config().checkpoint
-        paths = _list_model_directories(settings.save)
+        paths = _list_model_directories(settings.save, settings)
         self._directories = {key: ModelDirectory(path, loader) for key, path in paths.items()}
         for directory in self._directories.values():
             directory.fence_earlier_runs()
@@ -99,7 +99,9 @@ class MegatronCheckpoints:
             loader.mark_state_saved(min(state, fallback_state, key=lambda entry: entry["step"]))
 
     def _observe_load(self, load: Any, load_dir: str | None, *args: Any, **kwargs: Any) -> Any:
-        for directory in _list_model_directories(load_dir).values():
+        # `--use-checkpoint-args` loads before the run's configuration exists.
+        settings = kwargs.get("checkpoint") or get_run_config().checkpoint
+        for directory in _list_model_directories(load_dir, settings).values():
             restore_replaced_models(directory)
         result = load(load_dir, *args, **kwargs)
         if state := getattr((result[0] or {}).get("args"), _STATE_ARGUMENT, None):
@@ -166,9 +168,9 @@ class MegatronCheckpoints:
             threading.Thread(target=shutil.rmtree, args=(trash_directory, True)).start()
 
 
-def _list_model_directories(root: str | None) -> dict[bool, Path]:
+def _list_model_directories(root: str | None, settings: Any) -> dict[bool, Path]:
     """Return the directories of `--save` or `--load`, by whether their models are persistent."""
-    settings, paths = get_run_config().checkpoint, {True: Path(root)} if root else {}
+    paths = {True: Path(root)} if root else {}
     if root and settings.non_persistent_ckpt_type == "global":
         default_path = Path(root, checkpointing._NON_PERSISTENT_CKPT_SUBDIR)
         paths[False] = Path(settings.non_persistent_global_ckpt_dir or default_path)

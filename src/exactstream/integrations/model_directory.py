@@ -2,7 +2,8 @@
 
 A run writes to a staging directory of its own, checks that it is not superseded, and renames the
 result. It deletes by renaming into such a directory. Its successor removes these directories when
-it starts, so a rename also fails if the run was paused after its check.
+it starts, so a rename also fails if the run was paused after its check. A rollback removes no
+directory, so the run checks again after its renames, and restores what they have displaced.
 """
 
 import errno
@@ -14,6 +15,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+from exactstream.checkpoint.log import read_last_record
 from exactstream.errors import CheckpointError
 from exactstream.integrations.model_files import (
     check_mounted,
@@ -22,13 +24,13 @@ from exactstream.integrations.model_files import (
     sync_entry,
     sync_tree,
 )
-from exactstream.integrations.saved_models import check_fence
+from exactstream.integrations.saved_models import check_fence, find_rollback_target
 from exactstream.integrations.trainer_state import get_checkpoint_store
 from exactstream.loader import Loader
 from exactstream.storage import open_store
 
 _STAGING_PREFIX = ".exactstream-staging-"
-_REPLACED_NAME = ".replaced"  # In a staging directory, it holds what the staged entries replace.
+_REPLACED_NAME = ".replaced"  # In a staging directory, it holds entries that may be restored.
 # FUSE clients of object stores report with these that they cannot rename a directory.
 _UNSUPPORTED_ERROR_NUMBERS = (errno.EXDEV, errno.ENOSYS, errno.ENOTSUP)
 
@@ -74,20 +76,23 @@ class ModelDirectory:
             self._check_writable()
             for name in names:
                 source, target = staging_directory / name, self.path / name
-                if os.path.lexists(target) and (source.is_dir() or target.is_dir()):
-                    (staging_directory / _REPLACED_NAME).mkdir(exist_ok=True)
-                    _move_path(target, staging_directory / _REPLACED_NAME / name)
+                if os.path.lexists(target):
+                    _keep_replaced_entry(source, target)
                 _move_path(source, target)
                 sync_entry(target)
         except FileNotFoundError as error:
             self._check_writable()
             raise CheckpointError(f"the trainer has not written {error.filename}") from error
+        if (staging_directory / _REPLACED_NAME).exists() and self._is_discarded(staging_directory):
+            _restore_entries(staging_directory, replaces_entries=True)
+            self._check_writable()
         shutil.rmtree(staging_directory, ignore_errors=True)  # Otherwise the next run does.
 
     def publish_node_entry(self, staging_directory: Path, name: str) -> None:
         """Publish what is left after process 0 has published, on a disk that it does not share."""
         if (staging_directory / name).exists():
-            claimed_directory = self._get_unique_path()  # Several nodes may share this disk.
+            # Several nodes may share this disk.
+            claimed_directory = Path(f"{self._get_unique_path()}{staging_directory.name}")
             with suppress(FileNotFoundError):
                 staging_directory.rename(claimed_directory)
                 self.publish_entries(claimed_directory, name)
@@ -99,13 +104,20 @@ class ModelDirectory:
             RunSupersededError: A newer run or a rollback has taken over the job.
         """
         trash_directory = self._get_unique_path()
-        trash_directory.mkdir()
-        self._check_writable()
-        for name in names:
-            try:
-                _move_path(self.path / name, trash_directory / name)
-            except FileNotFoundError:
-                self._check_writable()
+        (restorable_directory := trash_directory / _REPLACED_NAME).mkdir(parents=True)
+        try:
+            self._check_writable()
+            for name in names:
+                with suppress(FileNotFoundError):
+                    _move_path(self.path / name, restorable_directory / name)
+            self._check_writable()
+        except BaseException:
+            _restore_entries(trash_directory)
+            raise
+        try:
+            _move_path(restorable_directory, trash_directory / "deleted")
+        except FileNotFoundError:
+            self._check_writable()
         return trash_directory
 
     def delete_entries(self, *names: str) -> None:
@@ -114,6 +126,12 @@ class ModelDirectory:
 
     def _get_unique_path(self) -> Path:
         return self.path / f"{self._prefix}{self._run_number}-{os.urandom(8).hex()}"
+
+    def _is_discarded(self, staging_directory: Path) -> bool:
+        """Return whether a rollback has selected another model than the staged one."""
+        store = self._checkpoint_store
+        target = find_rollback_target(store, read_last_record(store), self._run_number)
+        return target is not None and not staging_directory.name.endswith(target.checkpoint_id)
 
     def _check_writable(self) -> None:
         check_mounted(self._store)
@@ -127,12 +145,26 @@ def restore_replaced_models(directory: str | os.PathLike[str]) -> None:
             _restore_entries(path)
 
 
-def _restore_entries(staging_directory: Path) -> None:
+def _keep_replaced_entry(source: Path, target: Path) -> None:
+    """A file gets a hard link where possible, so that its replacement stays atomic."""
+    kept_path = source.parent / _REPLACED_NAME / target.name
+    kept_path.parent.mkdir(exist_ok=True)
+    if not (source.is_dir() or target.is_dir()):
+        with suppress(OSError):
+            os.link(target, kept_path, follow_symlinks=False)
+            return
+    _move_path(target, kept_path)
+
+
+def _restore_entries(staging_directory: Path, *, replaces_entries: bool = False) -> None:
     for path in list_directory(staging_directory / _REPLACED_NAME):
-        if not os.path.lexists(target := staging_directory.parent / path.name):
-            with suppress(FileNotFoundError):  # Another process has restored it.
+        target = staging_directory.parent / path.name
+        with suppress(FileNotFoundError):  # Another process has restored or removed it.
+            if replaces_entries:
+                _move_path(target, staging_directory / path.name)
+            if not os.path.lexists(target):
                 _move_path(path, target)
-            sync_entry(target)
+                sync_entry(target)
 
 
 def _move_path(source: Path, target: Path) -> None:

@@ -50,6 +50,14 @@ def check_fence(store: Store, run_number: int) -> None:
             )
 
 
+def find_rollback_target(
+    store: Store, last: LogRecord | None, run_number: int
+) -> CheckpointEntry | None:
+    """Return the target of the newest rollback after the start of `run_number`."""
+    records = iterate_takeovers(store, last, run_number)
+    return next((r.latest for r in records if isinstance(r, RollbackRecord) and r.latest), None)
+
+
 def record_saved_model(store: Store, run_number: int, checkpoint_id: str, path: str) -> None:
     store.write_object(_get_name(run_number), encode_object(_ModelRecord(checkpoint_id, path)))
 
@@ -57,9 +65,8 @@ def record_saved_model(store: Store, run_number: int, checkpoint_id: str, path: 
 def find_saved_model(store: Store, last: LogRecord) -> SavedModel | None:
     """Return the model that the job last saved, resumed, or was rolled back to or forked from."""
     run_number, model = _read_newest_record(store, last)
-    for record in iterate_takeovers(store, last, run_number):
-        if isinstance(record, RollbackRecord) and record.latest:
-            return SavedModel(record.latest.step, record.latest)
+    if target := find_rollback_target(store, last, run_number):
+        return SavedModel(target.step, target)
     return model or (_infer_saved_model(last.latest) if last.latest else None)
 
 
@@ -89,7 +96,6 @@ def _infer_saved_model(latest: CheckpointEntry) -> SavedModel | None:
     is_fork = (latest.run_number, latest.root_run_number, latest.parent_id) == (1, 0, None)
     if is_fork or not is_state_dict_metadata(metadata):
         return SavedModel(latest.step, latest)
-    if SAVED_MODEL_STEP_KEY in metadata:
-        return SavedModel(metadata[SAVED_MODEL_STEP_KEY])
-    has_resumed_model = latest.root_run_number != latest.run_number
-    return SavedModel(0) if has_resumed_model else None
+    # Up to 4c9f779, a run marked no step before its first save, which may have been completed.
+    saved_step = metadata.get(SAVED_MODEL_STEP_KEY)
+    return None if saved_step == 0 else SavedModel(saved_step or 0)

@@ -25,7 +25,7 @@ from exactstream.errors import (
 )
 from exactstream.integrations.saved_models import SavedModel, find_saved_model, record_saved_model
 from exactstream.loader import Loader
-from exactstream.runtime.state_dict import get_checkpoint_id
+from exactstream.runtime.state_dict import create_state_dict, get_checkpoint_id
 from exactstream.storage import Store
 
 Result = TypeVar("Result")
@@ -134,6 +134,8 @@ def resume_loader(
     run_in_first_process(check_model)
     if loader and (state or loader._resources.checkpoint_store):
         loader.load_state_dict(state)
+        if not state:  # Lets the next start tell an interrupted first save from a lost model.
+            loader.mark_state_saved(create_state_dict(None))
 
 
 def mark_model_saved(loader: Loader, state: Mapping[str, Any], path: object) -> None:

@@ -1,0 +1,120 @@
+"""The rules that all adapters share, with a rollback or a restart at an exact point."""
+
+import sys
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from exactstream import Loader, roll_back_to_checkpoint
+from exactstream.errors import CheckpointError, RunSupersededError
+
+pytest.importorskip("torch")
+
+from exactstream.integrations.model_directory import ModelDirectory, restore_replaced_models
+from exactstream.integrations.trainer_state import resume_loader
+
+
+@pytest.fixture
+def create_loader(small_corpus, tmp_path):
+    location = tmp_path / "data"
+    return partial(
+        Loader, small_corpus.index_location, global_batch_size=4, checkpoint_location=location
+    )
+
+
+@pytest.fixture
+def saved_run(create_loader, tmp_path):
+    """A run's model directory, and its states after the first two steps."""
+    with suppress(RunSupersededError), create_loader() as loader:
+        states = [loader.state_dict(after_batch=next(loader)) for _ in range(2)]
+        yield ModelDirectory(tmp_path / "model", loader), states
+
+
+def call_before_rename(monkeypatch, source, function):
+    """`function` stands for what happens while the run is paused after its check."""
+
+    def rename_path(path, target, rename=Path.rename):
+        if path == source:
+            monkeypatch.undo()
+            function()
+        return rename(path, target)
+
+    monkeypatch.setattr(Path, "rename", rename_path)
+
+
+def write_model(path, state):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text(state["checkpoint_id"])
+
+
+@pytest.mark.parametrize("name", ["first", "first/weights"])
+def test_deletion_spares_the_target_of_a_rollback(saved_run, tmp_path, monkeypatch, name):
+    models, (state, _) = saved_run
+    write_model(models.path / name, state)
+    roll_back = partial(roll_back_to_checkpoint, tmp_path / "data", state["checkpoint_id"])
+    call_before_rename(monkeypatch, models.path / "first", roll_back)
+    with pytest.raises(RunSupersededError):
+        models.delete_entries("first")
+    assert (models.path / name).read_text() == state["checkpoint_id"]
+
+
+def test_partly_deleted_model_is_not_restored(saved_run):
+    models, (state, _) = saved_run
+    write_model(models.path / "first/weights", state)
+    next(models.move_to_trash(["first"]).rglob("weights")).unlink()
+    restore_replaced_models(models.path)
+    assert not (models.path / "first").exists()
+
+
+@pytest.mark.parametrize("name", ["last", "last/weights"])
+@pytest.mark.parametrize("target_index", [0, 1])
+def test_replacement_keeps_the_target_of_a_rollback(
+    saved_run, tmp_path, monkeypatch, name, target_index
+):
+    models, states = saved_run
+    staging_directory = models.get_staging_directory(states[1])
+    write_model(models.path / name, states[0])
+    write_model(staging_directory / name, states[1])
+    target_id = states[target_index]["checkpoint_id"]
+    roll_back = partial(roll_back_to_checkpoint, tmp_path / "data", target_id)
+    call_before_rename(monkeypatch, staging_directory / "last", roll_back)
+    with suppress(RunSupersededError):
+        models.publish_entries(staging_directory, "last")
+    assert (models.path / name).read_text() == target_id
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the superseded run undoes its replacement"
+)
+def test_interrupted_replacement_keeps_the_target_of_a_rollback(saved_run, tmp_path, monkeypatch):
+    def roll_back_and_exit_after_rename():
+        roll_back_to_checkpoint(tmp_path / "data", states[0]["checkpoint_id"])
+        monkeypatch.setattr(f"{ModelDirectory.__module__}.sync_entry", sys.exit)
+
+    models, states = saved_run
+    staging_directory = models.get_staging_directory(states[1])
+    write_model(models.path / "last", states[0])
+    write_model(staging_directory / "last", states[1])
+    call_before_rename(monkeypatch, staging_directory / "last", roll_back_and_exit_after_rename)
+    with pytest.raises(SystemExit):
+        models.publish_entries(staging_directory, "last")
+    monkeypatch.undo()
+    restore_replaced_models(models.path)
+    assert (models.path / "last").read_text() == states[0]["checkpoint_id"]
+
+
+@pytest.mark.parametrize("is_earlier_release", [False, True])
+def test_restart_without_a_model_after_one_commit(create_loader, is_earlier_release):
+    """This release records a complete model. With 4c9f779, the model may have been lost."""
+    start_new_model = partial(resume_loader, state=None, is_explicit=True, option="path")
+    with create_loader() as loader:
+        loader.load_state_dict(None) if is_earlier_release else start_new_model(loader)
+        state = loader.state_dict(after_batch=next(loader))
+    with create_loader() as loader:
+        if is_earlier_release:
+            with pytest.raises(CheckpointError, match="has loaded no model"):
+                start_new_model(loader)
+        start_new_model(loader, state=state if is_earlier_release else None)
+        assert next(loader).step == is_earlier_release
