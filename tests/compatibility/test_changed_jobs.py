@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from exactstream import Loader, list_checkpoints, roll_back_to_checkpoint
+from exactstream import Loader, fork_checkpoint, list_checkpoints, roll_back_to_checkpoint
 from exactstream.errors import ConfigurationError, DamagedCheckpointError
 from tests.compatibility.generate_changed_jobs import ROW_COUNT, SKIPPED_STEPS, get_arguments
 
@@ -41,6 +41,21 @@ def check_remaining_rows(job_name, location, skipped_steps, **changes):
 @pytest.mark.parametrize(("version", "job_name"), JOBS)
 def test_a_pending_skip_withholds_the_rows_that_its_steps_had(job_name, changes):
     check_remaining_rows(job_name, f"{job_name}-skipped", SKIPPED_STEPS, **changes)
+
+
+@pytest.mark.parametrize(("version", "job_name"), JOBS)
+def test_a_fork_keeps_the_rows_of_a_pending_skip(job_name):
+    location = Path(f"{job_name}-skipped")
+    paths = set(location.rglob("*"))
+    fork_checkpoint(location, list_checkpoints(location)[0].checkpoint_id, "fork")
+    assert set(location.rglob("*")) == paths
+    check_remaining_rows(job_name, "fork", SKIPPED_STEPS)
+
+
+@pytest.mark.parametrize("version", [2])
+def test_a_fork_keeps_the_description_of_a_run_without_a_checkpoint(version):
+    fork_checkpoint("unsaved-skipped", list_checkpoints("unsaved-skipped")[0].checkpoint_id, "fork")
+    check_remaining_rows("unsaved", "fork", SKIPPED_STEPS)
 
 
 @pytest.mark.parametrize(("version", "job_name"), JOBS)

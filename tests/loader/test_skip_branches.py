@@ -107,17 +107,17 @@ def test_a_repeated_skip_adds_its_rows_to_those_of_another_branch(branches, step
 
 @pytest.mark.parametrize("repeated_steps", [range(5, 8), range(6, 7)])
 def test_repeating_a_skip_of_two_branches_stores_no_definition(branches, tmp_path, repeated_steps):
-    job, base, *_ = branches
+    job, base, child, *_ = branches
     for steps in (range(5, 8), repeated_steps):
-        skip_steps(job, base, steps)
+        skip_steps(job, base, steps, run_number=child.run_number)
         assert len(list((tmp_path / "skips").iterdir())) == 2
     check_remaining_steps(branches, range(5, 8))
 
 
 def test_omitted_steps_count_the_rows_of_both_branches(branches, tmp_path):
     """The count bounds the steps that a rank may release without the planner's confirmation."""
-    job, base, *_ = branches
-    skip_steps(job, base, range(5, 8))
+    job, base, child, *_ = branches
+    skip_steps(job, base, range(5, 8), run_number=child.run_number)
     run_steps(job, 1)
     store = open_store(tmp_path)
     *_, record = read_records(store)
@@ -140,8 +140,8 @@ def test_a_branch_that_applied_part_of_a_skip_has_other_rows_in_the_rest(branche
 
 
 def test_a_replayed_step_has_the_skipped_rows_of_both_branches(branches, index_location, tmp_path):
-    job, base, _, restored_steps, other_steps = branches
-    skip_steps(job, base, range(6, 7))
+    job, base, child, restored_steps, other_steps = branches
+    skip_steps(job, base, range(6, 7), run_number=child.run_number)
     run_steps(job, 5)
     with open_index(index_location) as index:
         (step,) = StepReplayer(open_store(tmp_path)).replay_steps(range(6, 7), {"default": index})

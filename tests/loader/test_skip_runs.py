@@ -7,7 +7,7 @@ from itertools import islice
 
 import pytest
 
-from exactstream import Loader, roll_back_to_checkpoint
+from exactstream import Loader, Source, roll_back_to_checkpoint
 from exactstream.cli import main
 from exactstream.errors import (
     ConfigurationError,
@@ -15,7 +15,7 @@ from exactstream.errors import (
     RolledBackError,
     TooManyBadRowsError,
 )
-from tests.support.loader_jobs import run_ranks
+from tests.support.loader_jobs import create_corpus, run_ranks
 from tests.support.skip_jobs import list_row_ids, run_steps, skip_steps
 
 KILLED_PROGRAM = """
@@ -117,6 +117,80 @@ def test_steps_that_two_runs_delivered_last_are_refused_together(arguments):
     run_without_saving(arguments, 5, global_batch_size=10)
     with pytest.raises(ConfigurationError, match="ambiguous"):
         skip_steps(arguments, checkpoint, range(6, 9))
+
+
+@pytest.mark.parametrize("step_count", [None, 0, 2])
+def test_a_return_to_a_checkpoint_before_the_steps_needs_a_run_number(arguments, step_count):
+    consumed, checkpoint = run_steps(arguments, 2)
+    _, abandoned = run_steps(arguments, 2)
+    run_without_saving(arguments, 6)
+    skip_steps(arguments, checkpoint, None)
+    original, last = run_steps(arguments, 8, global_batch_size=10)
+    skip_steps(arguments, abandoned, None)
+    if step_count is not None:
+        run_without_saving(arguments, step_count)
+    with pytest.raises(ConfigurationError, match=f"ambiguous.*run {last.run_number} "):
+        skip_steps(arguments, checkpoint, range(6, 9))
+    skip_steps(arguments, checkpoint, range(6, 9), run_number=last.run_number)
+    check_withheld_rows(arguments, consumed, original, range(6, 9))
+
+
+@pytest.fixture(scope="module")
+def create_mixture(tmp_path_factory):
+    indexes = {
+        name: create_corpus(tmp_path_factory.mktemp(name), 300, create_row=lambda i, n=name: {n: i})
+        for name in "abc"
+    }
+    return lambda **weights: {
+        n: Source(indexes[n], w, epoch_count=None) for n, w in weights.items()
+    }
+
+
+@pytest.mark.parametrize(("weight", "batch_size"), [(9, 16), (1, 5)])
+def test_a_run_that_saved_without_a_step_has_another_order(
+    arguments, create_mixture, weight, batch_size
+):
+    arguments["index_location"] = create_mixture(a=1, b=2, c=4)
+    _, checkpoint = run_steps(arguments, 2)
+    first = run_without_saving(arguments, 8)
+    sources = create_mixture(a=weight, b=2, c=4)
+    run_steps(arguments, 0, index_location=sources, global_batch_size=batch_size)
+    second = run_without_saving(arguments, 6)
+    assert any(sorted(first[step]) != sorted(second[step]) for step in range(3, 8))
+    with pytest.raises(ConfigurationError, match="ambiguous"):
+        skip_steps(arguments, checkpoint, range(3, 9))
+
+
+def test_a_resume_that_dropped_other_rows_than_a_schedule_has_another_order(arguments):
+    arguments |= {"global_batch_size": 100, "drop_last": True, "epoch_count": 2}
+    _, checkpoint = run_steps(arguments, 2)
+    first = run_without_saving(arguments, 6, global_batch_size={0: 100, 5: 10})
+    run_steps(arguments, 3)
+    assert run_without_saving(arguments, 1, global_batch_size=10)[5] != first[5]
+    with pytest.raises(ConfigurationError, match="ambiguous"):
+        skip_steps(arguments, checkpoint, range(5, 7))
+
+
+def test_the_replay_needs_no_source_that_the_last_run_had_removed(arguments, create_mixture):
+    arguments["index_location"] = create_mixture(a=1, b=2)
+    sources = create_mixture(a=1, b=2, c={0: 0, 90: 1})
+    _, checkpoint = run_steps(arguments, 2, index_location=sources)
+    original = run_without_saving(arguments, 9, index_location=sources)
+    run_without_saving(arguments, 5)
+    skip_steps(arguments, checkpoint, range(6, 9))
+    assert list_row_ids(run_steps(arguments, 6)[0]) == list_row_ids(original, range(6, 9))
+
+
+@pytest.mark.parametrize("batch_size", [16, 10])
+def test_the_replay_uses_a_raised_bad_row_limit(tmp_path, arguments, batch_size):
+    bad_ids = range(300, 400, 2)
+    arguments |= {"shuffle": False, "split_count": 1, "prefetch_rows": 0}
+    arguments["index_location"] = create_corpus(tmp_path, 600, bad_ids)
+    _, checkpoint = run_steps(arguments, 2, max_bad_row_fraction=0.02)
+    skip_steps(arguments, checkpoint, range(18, 24))
+    steps, _ = run_steps(arguments, global_batch_size=batch_size)
+    good_ids = [i for i in range(600) if i not in bad_ids]
+    assert list_row_ids(steps) == good_ids[2 * 16 : 18 * 16] + good_ids[24 * 16 :]
 
 
 def test_a_skip_may_extend_past_the_last_delivered_step(arguments):

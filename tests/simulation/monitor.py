@@ -4,16 +4,20 @@ The monitor derives the latest checkpoint from the order in which records are st
 from a record's own `latest` field. The promise numbers are those of docs/guarantees.md.
 """
 
+import math
 from collections import defaultdict
+from types import SimpleNamespace
 from typing import NamedTuple
 
 from exactstream.checkpoint.bad_rows import iterate_segments
+from exactstream.checkpoint.encoding import read_object
 from exactstream.checkpoint.history import CheckpointHistory, read_retained
 from exactstream.checkpoint.log import read_record, read_records
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.records import CommitRecord, FenceRecord, RollbackRecord, StartRecord
 from exactstream.checkpoint.skip_selection import select_skips
 from exactstream.checkpoint.skips import SkipStore
+from exactstream.checkpoint.status import RunStatus, get_status_name
 from exactstream.errors import CheckpointOutcomeUnknownError
 from exactstream.order.splits import count_positions, slice_ranges
 from tests.simulation.expected_run import ExpectedRun, ExpectedState
@@ -46,6 +50,14 @@ def _has_checkpoint(run, saved):
     while run and run is not saved.run and run.resumed.state.step >= saved.state.step:
         run = run.resumed.run
     return run is saved.run
+
+
+def _find_common_step(run, lineage):
+    """Return the step up to which `run` has the history of the checkpoints `lineage`."""
+    step, steps = math.inf, {saved.run: saved.state.step for saved in lineage}
+    while run not in steps:
+        step, run = run.resumed.state.step, run.resumed.run
+    return min(step, steps[run])
 
 
 class SavedCheckpoint(NamedTuple):
@@ -289,16 +301,78 @@ class Monitor:
                 self._simulation.statistics["skipped steps: compared with their delivery"] += 1
         return rows
 
-    def _list_run_rows(self, saved, step, origin):
+    def _check_selected_run(self, rollback, saved, rows, object_names):
+        """Check `rows` of every step, also if it was skipped, delivered in part or never reached.
+
+        They are those of the most recent run that is not known to have ended before the step.
+        """
+        steps = rollback.skip_steps
+        stop_steps = {
+            run: self._read_stop_step(rollback, run, object_names)
+            for run in self._list_recent_runs(saved, object_names)
+        }
+        for step in steps:
+            runs = [
+                run
+                for run, stop_step in stop_steps.items()
+                if max(stop_step, run.resumed.state.step) > step
+                or run.resumed.skipped_rows.keys() >= {k for k in steps if k >= stop_step}
+            ]
+            runs += [run for run, stop in stop_steps.items() if stop > steps.start]
+            runs += [
+                run
+                for run, stop in stop_steps.items()
+                if stop > run.resumed.state.step or run is saved.run
+            ]
+            expected = self._list_run_rows(saved, step, runs[0], is_replayed=False)
+            check_equal(
+                rows[step], expected, f"the rows of step {step} in run {runs[0].run_number}"
+            )
+
+    def _list_recent_runs(self, saved, object_names):
+        """Return the runs from `saved` that have replayed their skips, the current branch first."""
+        runs = [saved.run]
+        for target, run in self._takeovers:
+            if not _has_checkpoint(target.run, saved) or target.state.step < saved.state.step:
+                continue
+            lineage = [target]
+            while lineage[-1].run is not saved.run:
+                lineage.append(lineage[-1].run.resumed)
+            runs.sort(key=lambda other: _find_common_step(other, lineage), reverse=True)
+            runs[:0] = [run] if run else []
+        return [
+            run
+            for run in runs
+            if run is saved.run
+            or {f"skipped-rows/{s.key}" for s in run.record.latest.list_pending_skips()}
+            <= object_names
+        ]
+
+    def _read_stop_step(self, rollback, run, object_names):
+        """Return the first step that `run` did not train, by the snapshot that `rollback` saw."""
+        if (name := get_status_name(run.run_number)) not in object_names:
+            return math.inf
+        objects = self.objects | rollback.store.read_results
+        store = SimpleNamespace(location=self.location, read_object=objects.get)
+        if (step := read_object(store, name, RunStatus).stop_step) is None:
+            return math.inf
+        worker_count = run.launch.settings.worker_count
+        later = [
+            k for k, ranks in run.receivers.items() if k >= step and len(ranks) == worker_count
+        ]
+        check_equal(set(later) - run.resumed.skipped_rows.keys(), set(), "steps from stop_step on")
+        return step
+
+    def _list_run_rows(self, saved, step, origin, *, is_replayed=True):
         while origin.resumed.state.step > step:
             origin = origin.resumed.run
         if step in origin.resumed.skipped_rows:
             return origin.resumed.skipped_rows[step]
-        run = origin
-        self.replayed_jobs[step].append(run.job)
+        run, jobs = origin, self.replayed_jobs[step] if is_replayed else []
+        jobs.append(run.job)
         while run is not saved.run and run.resumed.state.step > saved.state.step:
             run = run.resumed.run
-            self.replayed_jobs[step].append(run.job)
+            jobs.append(run.job)
         if origin.expected is None:  # No worker has shown which steps it omits.
             skips = select_skips(SkipStore(self), origin.record.latest, origin.record.settings)
             withheld = (skip for skip in skips if skip.is_withheld)
@@ -368,6 +442,8 @@ class Monitor:
                 (rollback.run_number, None) if rollback.run_number else (selected_number, names)
             )
             rows = {step: self._list_skipped_rows(saved, step, *selection) for step in steps}
+            if steps and not rollback.run_number:
+                self._check_selected_run(rollback, saved, rows, names)
             for step, saved_rows in saved.skipped_rows.items():
                 if steps or step < saved.state.step or step in saved.state.model.omitted_steps:
                     added_rows = [row for row in rows.get(step, ()) if row not in saved_rows]

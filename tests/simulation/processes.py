@@ -3,8 +3,10 @@
 import math
 from functools import partial
 
+from exactstream.checkpoint.encoding import encode_object
 from exactstream.checkpoint.history import append_rollback
 from exactstream.checkpoint.run_log import RunLog, RunLogSettings
+from exactstream.checkpoint.status import get_status_name
 from exactstream.coordination.channel import decode_frame, get_idle_timeout_seconds
 from exactstream.coordination.close_reasons import UNREACHABLE_REASON, UNREACHABLE_SECONDS
 from exactstream.coordination.coordinator import Coordinator
@@ -83,6 +85,12 @@ class CoordinatorHost:
         is_idle = not membership.connection_count and not self.process.has_tasks
         return (is_idle and not self.coordinator.awaits_late_workers) or now > self._linger_deadline
 
+    def store_last_status(self):
+        """Store the snapshot that the real server publishes when it closes."""
+        if status := self.coordinator._create_status(self.process.get_time()):
+            name = get_status_name(status.run_number)
+            self.process.simulation.monitor.store_object(name, encode_object(status))
+
     def _is_lost(self, member, now):
         launch = self.run.launch
         silence_seconds = now - member.receive_time
@@ -156,6 +164,8 @@ class WorkerProcess(Process):
             self.session.finish_session(None)
             check_condition(not self.consumer.unresolved_keys, "a checkpoint got no outcome")
             self.simulation.record_event(self, "EXIT")
+            if self.host:
+                self.host.store_last_status()
             for endpoint in list(self.endpoints):
                 endpoint.close()
             self.terminate()

@@ -19,11 +19,13 @@ class SimulatedStore:
         self._process = process
         self._monitor = simulation.monitor
         self.missing_names = set()  # The objects that did not exist at their latest read.
+        self.read_results = {}  # By name, the data of the latest successful read.
 
     def read_object(self, name):
         self.missing_names.add(name)
         data = self._perform_operation("read", name, lambda _: self._monitor.read_object(name))
         self.missing_names.discard(name)
+        self.read_results[name] = data
         return data
 
     def read_range(self, name, start, stop):

@@ -16,9 +16,9 @@ def run_steps(arguments, step_count=None, **changes):
         return steps, loader.save_checkpoint().result()
 
 
-def skip_steps(arguments, checkpoint, steps):
+def skip_steps(arguments, checkpoint, steps, **keywords):
     location = arguments["checkpoint_location"]
-    roll_back_to_checkpoint(location, checkpoint.checkpoint_id, skip_steps=steps)
+    roll_back_to_checkpoint(location, checkpoint.checkpoint_id, skip_steps=steps, **keywords)
 
 
 def list_row_ids(steps, omitted_steps=()):

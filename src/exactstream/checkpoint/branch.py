@@ -1,7 +1,7 @@
 """One sequence of runs from a checkpoint, whose order gives skipped steps their rows."""
 
 from collections.abc import Iterable
-from itertools import pairwise
+from itertools import pairwise, takewhile
 
 from msgspec.structs import replace
 
@@ -56,15 +56,17 @@ class Branch:
     def has_same_order(self, other: "Branch", stop_step: int) -> bool:
         """Return whether both branches are certain to have the same rows before `stop_step`."""
         bounds = sorted({run.step for run in (*self.runs, *other.runs)} | {stop_step})
+        pairs = zip(self.runs, other.runs, strict=False)
+        common_count = len(list(takewhile(lambda pair: pair[0] == pair[1], pairs)))
         for start, stop in pairwise(bounds):
-            runs = [_select_runs(branch.runs, stop)[-1] for branch in (self, other)]
-            own_skips, other_skips = (
-                {skip.to_deferred(start) for skip in run.withheld_skips} for run in runs
-            )
-            if any(skip.withheld_step < stop for skip in own_skips ^ other_skips):
-                return False
-            state, steps = self._manifest.state, range(start, stop)
-            if not have_same_rows(runs[0].settings, runs[1].settings, state, steps):
+            own, *runs = (_select_runs(branch.runs, stop)[-1] for branch in (self, other))
+            compared_stop = stop
+            for run in (*self.runs[common_count:], *other.runs[common_count:]):
+                if run.step == start:  # Even a run that saved without a step can have moved rows.
+                    runs.append(run)
+                elif run.step == stop:
+                    compared_stop = max(compared_stop, run.previous_stop_step or stop_step)
+            if not all(self._have_same_rows(own, r, range(start, compared_stop)) for r in runs):
                 return False
         return True
 
@@ -96,6 +98,15 @@ class Branch:
         return SkipDefinition(
             start, stop, checkpoint_id, runs, first_run_index, state, origin.settings, added_names
         )
+
+    def _have_same_rows(self, first: RunOrder, second: RunOrder, steps: range) -> bool:
+        first_skips, second_skips = (
+            {skip.to_deferred(steps.start) for skip in run.withheld_skips}
+            for run in (first, second)
+        )
+        if any(skip.withheld_step < steps.stop for skip in first_skips ^ second_skips):
+            return False
+        return have_same_rows(first.settings, second.settings, self._manifest.state, steps)
 
     def _find_stop_step(self, entry: CheckpointEntry) -> int | None:
         """Return the `previous_stop_step` of a run that resumes `entry` after `runs[-1]`."""

@@ -10,6 +10,7 @@ from exactstream.checkpoint.past_runs import (
     find_delivered_step,
     find_unskipped_step,
     list_past_runs,
+    list_recent_runs,
     read_progress,
 )
 from exactstream.checkpoint.records import CheckpointEntry, LogRecord
@@ -34,7 +35,8 @@ class BranchSelector:
         loader_settings: JobSettings | None = None,
     ) -> None:
         self._skip_store, self._entry, self._manifest = skip_store, entry, manifest
-        self._runs = list_past_runs(skip_store.store, last, entry)
+        self._past_runs = list_past_runs(skip_store.store, last, entry)
+        self._runs = list_recent_runs(self._past_runs, entry.step)
         self._orders = RunOrderReader(skip_store, last, self._runs, manifest, loader_settings)
         self._read_progress = cache(partial(read_progress, skip_store))
 
@@ -47,9 +49,12 @@ class BranchSelector:
         if run_number is not None:
             return self._create_branch(self._get_run(run_number), steps)
         runs = self.list_candidates(steps) or [self._select_default_run()]
-        *other_branches, branch = (self._create_branch(run, steps) for run in runs)
-        if all(branch.has_same_order(other, steps.stop) for other in other_branches):
-            return branch  # Only the oldest candidate can be known to have reached all steps.
+        branches = {run: self._create_branch(run, steps) for run in runs}
+        # The replay needs the selected run's arguments, so prefer the newest that have worked.
+        trained = (run for run in runs if self._read_progress(run).consumed_step > run.resumed.step)
+        branch = branches.pop(next(trained, runs[-1]))
+        if all(branch.has_same_order(other, steps.stop) for other in branches.values()):
+            return branch
         raise ConfigurationError(
             f"skip_steps {steps.start}:{steps.stop} is ambiguous: runs with different settings may "
             f"each have been the last to deliver one of those steps ({self._describe_runs(runs)}). "
@@ -59,10 +64,18 @@ class BranchSelector:
         )
 
     def list_candidates(self, steps: range) -> list[PastRun]:
-        """Return the runs that may have been the last to deliver one of `steps`, newest first."""
+        """Return the runs that may have been the last to deliver one of `steps`, newest first.
+
+        After a return to an abandoned checkpoint before `steps`, the caller may mean their last
+        delivery on that branch, or a later one on another. The result then has both.
+        """
+        orders = (list_recent_runs(self._past_runs, steps.start), self._runs)
+        return list({run: None for runs in orders for run in self._filter_candidates(runs, steps)})
+
+    def _filter_candidates(self, runs: list[PastRun], steps: range) -> list[PastRun]:
         candidates: list[PastRun] = []
         first_step = steps.start  # The first that no candidate is known to have.
-        for run in self._runs:
+        for run in runs:
             progress = self._read_progress(run)
             # A run that started with a skip of these steps has given them the rows of that skip.
             skips = run.record.latest.skips if run.record.latest else ()

@@ -24,6 +24,7 @@ from exactstream.checkpoint.log import (
 )
 from exactstream.checkpoint.manifest import add_manifest, read_settings_changes
 from exactstream.checkpoint.records import Checkpoint, ForkRecord
+from exactstream.checkpoint.skip_definition import upgrade_skips
 from exactstream.checkpoint.skips import SkipStore, list_saved_skips
 from exactstream.errors import ConfigurationError
 from exactstream.storage import Location, StorageOptions, Store, open_store
@@ -51,7 +52,8 @@ def fork_checkpoint(
 
     Raises:
         CheckpointError: The checkpoint is unknown, expired or damaged.
-        ConfigurationError: `new_location` holds another job.
+        ConfigurationError: `new_location` holds another job, or the rows of a pending skip of
+            exactstream 0.1 are unknown.
 
     Example:
         checkpoint = list_checkpoints("runs/base")[-1]
@@ -86,6 +88,12 @@ def _copy_checkpoint(source: Store, checkpoint_id: str, target: Store) -> ForkRe
     """Write the checkpoint's objects to `target`, and return the record that commits them."""
     last = read_last_record(source)
     entry, manifest = read_checkpoint(source, last, checkpoint_id)
+    skip_store = SkipStore(source)
+    try:  # The fork lacks the runs that give a pending skip of format 1 or 2 its rows.
+        entry = upgrade_skips(skip_store, entry, manifest, last)
+    except ConfigurationError:
+        if not entry.skip_settings:  # The fork's first run can have the described settings.
+            raise
     writer_id = secrets.token_hex(16)
     object_id = names.create_checkpoint_id(entry.step, 0, 0, writer_id)
     objects, segment = PendingObjects(), None
@@ -101,8 +109,8 @@ def _copy_checkpoint(source: Store, checkpoint_id: str, target: Store) -> ForkRe
     exclusions = read_exclusions(source, last, manifest.state.exclusions)
     fingerprints.update(excluded.fingerprint for excluded in exclusions.values())
     skips = {*entry.skips, *list_saved_skips(entry, manifest.state)}
-    for name in {*SkipStore(source).iterate_object_names(skips), *list_format_2_exclusions(source)}:
-        target.write_object(name, source.read_object(name))
+    for name in {*skip_store.iterate_object_names(skips), *list_format_2_exclusions(source)}:
+        target.write_object(name, skip_store.read_object(name))
     for name in map(names.get_file_table_name, fingerprints):
         with suppress(FileNotFoundError):  # A killed run may have stored none. A resume decides.
             target.write_object(name, source.read_object(name))

@@ -17,7 +17,7 @@ from exactstream.storage import Store
 class PastRun:
     """A run that saved a given checkpoint, or that descends from it."""
 
-    record: LogRecord  # Its start record, or the record of a fork.
+    record: LogRecord  # Its start record, or that of a fork or a rollback, which has no steps.
     resumed: CheckpointEntry  # For the run without a `parent`, the given checkpoint.
     parent: "PastRun | None" = field(repr=False)  # The run that saved `resumed`.
     saved_step: int  # That of its last checkpoint, or else of `resumed`.
@@ -39,10 +39,7 @@ class RunProgress:
 
 
 def list_past_runs(store: Store, last: LogRecord, entry: CheckpointEntry) -> list[PastRun]:
-    """Return the run that saved `entry` and all that descend from it, the most recent first.
-
-    A start or a rollback that returns to an abandoned branch makes its runs the most recent.
-    """
+    """Return the run that saved `entry`, then the runs and rollbacks that descend from it."""
     runs = [PastRun(read_record(store, entry.run_number), entry, None, entry.step)]
     runs_by_number = {entry.run_number: runs[0]}
     for record in reversed(list(iterate_takeovers(store, last, entry.run_number))):
@@ -52,11 +49,26 @@ def list_past_runs(store: Store, last: LogRecord, entry: CheckpointEntry) -> lis
         parent = runs_by_number[target.run_number]
         parent.saved_step = max(parent.saved_step, target.step)
         run = PastRun(record, target, parent, target.step)
-        if isinstance(record, StartRecord | RollbackRecord) and parent is not runs[-1]:
-            _sort_by_common_history(runs, runs_by_number.values(), run)
-        if isinstance(record, StartRecord):
+        if isinstance(record, StartRecord | RollbackRecord):
             runs.append(run)
             runs_by_number[record.number] = run
+    return runs
+
+
+def list_recent_runs(past_runs: Iterable[PastRun], step: int) -> list[PastRun]:
+    """Return the result of `list_past_runs` without the rollbacks, the most recent run first.
+
+    A start or a rollback that returns to an abandoned branch makes its runs the most recent, if
+    its checkpoint has consumed `step`. An earlier checkpoint does not restore that step's rows.
+    """
+    runs: list[PastRun] = []
+    runs_in_log_order: list[PastRun] = []
+    for run in past_runs:
+        if runs and run.parent is not runs[-1] and run.resumed.step > step:
+            _sort_by_common_history(runs, runs_in_log_order, run)
+        if not isinstance(run.record, RollbackRecord):
+            runs.append(run)
+            runs_in_log_order.append(run)
     return runs[::-1]
 
 

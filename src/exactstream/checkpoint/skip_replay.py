@@ -62,7 +62,10 @@ class SkipResolver:
         """
         (run, *later_runs), start, stop = self._runs, self._definition.start, self._definition.stop
         state = self._skip_store.resume_state(run, self._saved_settings, self._state)
-        task = ReplayTask(None if run.settings == settings else run.settings, start, stop)
+        # The limit moves no row, and may be what stopped that run.
+        fraction = max(run.settings.max_bad_row_fraction, settings.max_bad_row_fraction)
+        replayed = replace(run.settings, max_bad_row_fraction=fraction)
+        task = ReplayTask(None if replayed == settings else replayed, start, stop)
         if later_runs:
             next_run = later_runs[0]
             task = replace(task, stop_step=next_run.step, stop_epoch=next_run.previous_stop_epoch)

@@ -117,6 +117,10 @@ class SkipStore:
         while self._unwritten:
             self.store.create_object(*self._unwritten.popitem())
 
+    def read_object(self, name: str) -> bytes:
+        """Return an object of the location, or one that was added and is not written yet."""
+        return self._unwritten.get(name) or self.store.read_object(name)
+
     def read_definition(self, skip: Skip) -> SkipDefinition:
         if (key := skip.key) not in self._definitions:
             reference = encoding.ObjectReference(f"{SKIP_DIRECTORY}/{key}", key)
