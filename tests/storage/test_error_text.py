@@ -153,9 +153,9 @@ def test_key_that_cannot_be_listed_is_named_with_the_remedy(key):
 def test_errors_for_single_keys_of_a_deletion_are_classified():
     fields = "<Key>a</Key><Code>{}</Code><Message>failed</Message>"
     template = f"<DeleteResult><Error>{fields}</Error></DeleteResult>"
-    codes = ["InternalError", "SlowDown", "AccessDenied"]
+    codes = ["InternalError", "SlowDown", "SlowDownWrite", "XMinioBackendDown", "AccessDenied"]
     with run_scripted_server(*((200, {}, template.format(c).encode()) for c in codes)) as endpoint:
         store = open_store("s3://bucket", create_options("s3", endpoint, retry_timeout_seconds=20))
         with pytest.raises(StorageError, match=r"cannot delete .*AccessDenied"):
             store.delete_objects(["a"])
-    assert store.statistics.retry_count == 2
+    assert store.statistics.retry_count == 4

@@ -85,6 +85,8 @@ class Client:
         """Return whether a request that raised `error` should be retried."""
         if client_errors.is_transient_error(error):
             return True
+        if client_errors.is_error_page(error, self._url.service):
+            return True
         if self.s3_settings and client_errors.is_expired_credential_error(error):
             return not self.s3_settings.has_fixed_keys
         return self.has_succeeded and (

@@ -11,9 +11,9 @@ from obstore.exceptions import GenericError, InvalidPathError
 
 _ABSENT_OBJECT_CODES = ("NoSuchKey", "BlobNotFound", "PathNotFound")
 _TRANSIENT_CODE_PATTERN = (
-    r"\w*Throttl\w*|SlowDown|TooManyRequests\w*|(Request|Bandwidth)LimitExceeded"
+    r"\w*Throttl\w*|SlowDown\w*|TooManyRequests\w*|(Request|Bandwidth)LimitExceeded"
     r"|RequestTimeout\w*|PriorRequestNotComplete|IncompleteBody|IDPCommunicationError"
-    r"|InternalError|ServiceUnavailable|OperationAborted"
+    r"|InternalError|ServiceUnavailable|OperationAborted|XMinio(ServerNotInitialized|BackendDown)"
     # The response to an upload's completion was lost, or a gateway answered for one of its parts.
     r"|NoSuchUpload|InvalidPart|InvalidBlockList"
 )
@@ -99,6 +99,15 @@ def is_gateway_error(error: Exception) -> bool:
     if (status := get_http_status(error)) is None:
         return bool(re.search(_TLS_FAILURE_PATTERN, str(error)))
     return status in (400, 403, 404, 421) and get_error_code(error) is None
+
+
+def is_error_page(error: Exception, service: str) -> bool:
+    """Return whether a response with status 200 lacked what `service` always sends."""
+    patterns = dict.fromkeys(
+        ["s3", "azure"], r"Missing(ContentLength|Etag|LastModified)|NotPartial"
+    )
+    patterns["gcs"] = r"Missing(Etag|LastModified)"  # See `explain_gcs_error` for the others.
+    return service in patterns and bool(re.search(patterns[service], str(error)))
 
 
 def is_transient_error(error: Exception) -> bool:

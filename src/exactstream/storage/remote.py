@@ -30,7 +30,7 @@ from exactstream.storage.write_check import confirm_write
 if TYPE_CHECKING:
     from pathlib import Path
 
-    from obstore import GetResult
+    from obstore import GetResult, ObjectMeta
 
 _SMALL_OBJECT_BYTES = 1 << 20
 _MIN_READ_PART_BYTES = 4 << 20
@@ -74,7 +74,7 @@ class RemoteStore(RetryingStore):
 
         def start_read() -> "bytes | GetResult":
             response = self._backend.get(key)
-            is_small = response.meta["size"] <= _SMALL_OBJECT_BYTES
+            is_small = self._get_size(response.meta) <= _SMALL_OBJECT_BYTES
             return self._read_body(response) if is_small else response
 
         def run_attempt() -> bytes:
@@ -178,7 +178,14 @@ class RemoteStore(RetryingStore):
             if client_errors.get_http_status(error) not in (400, 403, 404):
                 raise
             metadata = self._backend.get(key).meta  # Only the body of a GET has the error code.
-        return ObjectVersion(key, metadata["size"], metadata["e_tag"] or "")
+        return ObjectVersion(key, self._get_size(metadata), metadata["e_tag"] or "")
+
+    def _get_size(self, metadata: "ObjectMeta") -> int:
+        """Raise `TransientError` for a gateway's error page, which obstore takes for the object."""
+        is_bucket = self.url.service != "http"
+        if is_bucket and not metadata["e_tag"] and not metadata["last_modified"].timestamp():
+            raise TransientError("the response has no ETag or Last-Modified, unlike the store's")
+        return metadata["size"]
 
     def _read_part(
         self, name: str, start: int, stop: int, object_size: int | None, object_version: str
@@ -196,7 +203,7 @@ class RemoteStore(RetryingStore):
                 # HTTP allows status 200, which obstore rejects even for a whole object's range.
                 if (response := self._backend.get(key)).meta["size"] > stop:
                     raise
-            check_object_size(path, response.meta["size"], stop, object_size)
+            check_object_size(path, self._get_size(response.meta), stop, object_size)
             _check_etag(path, response.meta["e_tag"], object_version)
             return self._read_body(response)
 

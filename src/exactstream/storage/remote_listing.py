@@ -4,7 +4,6 @@ obstore takes any XML or HTML body with status 200, such as a gateway's error pa
 last page. Only a page with entries, or an error with the store's code, is known to be the store's.
 """
 
-import heapq
 from collections.abc import Callable
 
 from exactstream.storage import client_errors
@@ -35,20 +34,27 @@ def confirm_listing(
     count_request: Callable[[], None],
 ) -> list[ObjectVersion]:
     """Return `entries` with those that they lack, or raise `TransientError`."""
+    error = TransientError("a page of the listing was not the store's answer")
+    if not entries:
+        # This read lies between two listings, so an outage that covers both also covers it.
+        count_request()
+        if not _is_store_answering(backend, directory_key + _ABSENT_NAME):
+            raise error
     while True:
         keys = {entry.name for entry in entries}
-        last_keys = heapq.nlargest(2, keys)
         count_request()
-        tail = list_keys(backend, directory_key, last_keys[1] if len(last_keys) == 2 else None)
+        tail = list_keys(backend, directory_key, _find_offset(entries))
+        if entries and not tail:
+            raise error
         entries = entries + [entry for entry in tail if entry.name not in keys]
         # After whole pages with new keys, the next page may again have been an error.
         if len(tail) % _PAGE_SIZE or keys.issuperset(entry.name for entry in tail):
-            break
-    if not tail:
-        count_request()
-        if entries or not _is_store_answering(backend, directory_key + _ABSENT_NAME):
-            raise TransientError("a page of the listing was not the store's answer")
-    return entries
+            return entries
+
+
+def _find_offset(entries: list[ObjectVersion]) -> str | None:
+    """Return a key that precedes the last one both in the store's order and lexicographically."""
+    return next((e.name for e in reversed(entries) if e.name < entries[-1].name), None)
 
 
 def _is_store_answering(backend: Backend, absent_key: str) -> bool:

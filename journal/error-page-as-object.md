@@ -1,0 +1,20 @@
+# An error page was taken for an object
+
+**Found by** the model that tested the storage fixes.
+
+**Symptom.** After three pages with status 200 in front of MinIO, a resume raised `DamagedCheckpointError` for an
+intact log. Writes and range reads raised `StorageError` without a retry.
+
+**Cause.** obstore returns any body with status 200 as the object. A write's missing ETag and an ignored `Range`
+counted as permanent.
+
+**Fix.** A bucket's response with neither `ETag` nor `Last-Modified` is retried, as are those two errors. Both headers
+must be absent, because a proxy can remove the ETag. An endpoint that names a web server by mistake now gives warnings
+for `retry_timeout_seconds` before it fails.
+
+A page with one of those headers is still taken for the object. Its `Content-Type` proves nothing, since data can be
+uploaded with any. On GCS, a page also passes for a deletion's success. A check with a retry could delete an object
+that another process has created meanwhile.
+
+**Test.** `tests/storage/test_error_pages.py::test_outage_of_any_length_is_retried`.
+`test_page_with_an_etag_is_no_object` and the GCS case of `test_page_confirms_no_deletion` are expected to fail.

@@ -1,0 +1,102 @@
+"""A gateway's page with status 200 is neither an object nor the answer to a write or a listing."""
+
+from contextlib import suppress
+from urllib.parse import parse_qs, urlsplit
+
+import pytest
+
+from exactstream.errors import StorageError
+from exactstream.storage import open_store
+from tests.storage.test_error_text import OBJECT_HEADERS, create_options, run_scripted_server
+from tests.storage.test_redirects import PAGE, create_redirector, run_gateway
+from tests.support.credential_server import run_http_server
+
+DATA = bytes(range(100))
+
+
+@pytest.mark.parametrize("failure_count", [1, 2, 3, 4])
+def test_outage_of_any_length_is_retried(bucket, fault_proxy, failure_count):
+    store = open_store(bucket.url)
+    for operation, arguments, expected in [
+        (store.write_object, ("a", DATA), None),
+        (store.create_object, ("b", DATA), True),
+        (store.create_object, ("b", PAGE), False),
+        (store.list_objects, (), [("a", 100), ("b", 100)]),
+        (store.read_object, ("a",), DATA),
+        (store.get_object_size, ("a",), 100),
+        (store.read_range, ("a", 0, len(PAGE)), DATA[: len(PAGE)]),
+        (store.read_range, ("a", 0, 100), DATA),
+        (store.read_range, ("a", 5, 9), DATA[5:9]),
+    ]:
+        fault_proxy.set_faults(failure="maintenance_page", failure_count=failure_count)
+        assert operation(*arguments) == expected
+
+
+def test_outage_that_ends_during_a_listing_omits_no_object(bucket, fault_proxy):
+    (store := open_store(bucket.url)).write_object("a", DATA)
+    for failure_count in range(1, 6):
+        fault_proxy.set_faults(failure="maintenance_page", failure_count=failure_count)
+        assert store.list_objects() == [("a", 100)]
+
+
+@pytest.mark.parametrize("scheme", ["s3", "gs", "az"])
+def test_page_is_no_object_of_any_service(scheme):
+    with run_scripted_server((200, {}, PAGE), (200, OBJECT_HEADERS, DATA)) as endpoint:
+        store = open_store(f"{scheme}://bucket", create_options(scheme, endpoint))
+        assert store.read_object("a") == DATA
+
+
+def test_proxy_may_remove_the_etag_of_a_read():
+    headers = {"Last-Modified": "Thu, 01 Jan 2026 00:00:00 GMT"}
+    with run_scripted_server((200, headers, DATA)) as endpoint:
+        options = create_options("s3", endpoint, retry_timeout_seconds=0)
+        assert open_store("s3://bucket", options).read_object("a") == DATA
+
+
+def test_listing_in_the_order_of_a_directory_tree_is_confirmed():
+    """A hierarchical store lists a directory's files before a sibling with a longer name."""
+    keys = ["0.jsonl", "a/1.jsonl", "a.jsonl"]
+
+    def respond(request, body):
+        offset = parse_qs(urlsplit(request.path).query).get("start-after")
+        entries = "".join(
+            f"<Contents><Key>{key}</Key><Size>1</Size>"
+            "<LastModified>2026-01-01T00:00:00Z</LastModified></Contents>"
+            for key in keys[keys.index(*offset) + 1 if offset else 0 :]
+        )
+        return 200, {}, f"<ListBucketResult>{entries}</ListBucketResult>".encode()
+
+    with run_http_server(respond) as endpoint:
+        store = open_store("s3://bucket", create_options("s3", endpoint, retry_timeout_seconds=0))
+        assert [info.name for info in store.list_objects()] == sorted(keys)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="obstore hides a listing's body")
+def test_gateway_that_forwards_only_reads_makes_no_prefix_empty(bucket):
+    def intercept_request(request):
+        return (200, {}, PAGE) if "list-type" in request.path else None
+
+    open_store(bucket.url).write_object("data/a", DATA)
+    with run_gateway(bucket, intercept_request) as options, suppress(StorageError):
+        options = bucket.get_options(config=dict(options.config), retry_timeout_seconds=1)
+        assert open_store(bucket.url, options).list_objects("data") == [("data/a", 100)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its headers are an object's")
+def test_page_with_an_etag_is_no_object(bucket):
+    open_store(bucket.url).write_object("a", DATA)
+    with run_gateway(bucket, create_redirector(1, ["GET"])) as options:
+        assert open_store(bucket.url, options).read_object("a") == DATA
+
+
+IGNORES_BODY = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="obstore accepts any status 2xx for DELETE"
+)
+
+
+@pytest.mark.parametrize("scheme", ["s3", "az", pytest.param("gs", marks=IGNORES_BODY)])
+def test_page_confirms_no_deletion(scheme):
+    with run_http_server(lambda request, body: (200, {}, PAGE)) as endpoint:
+        options = create_options(scheme, endpoint, retry_timeout_seconds=0)
+        with pytest.raises(StorageError, match="cannot delete"):
+            open_store(f"{scheme}://bucket", options).delete_objects(["a"])
