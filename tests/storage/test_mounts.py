@@ -93,10 +93,41 @@ def test_unmounted_mount_point_is_not_an_empty_location(mount_point, write_table
     assert list(mount_point.iterdir()) == []
 
 
-def test_location_with_files_is_a_plain_directory(mount_point, write_table):
+@pytest.mark.parametrize("name", ["", "run"])
+def test_location_with_files_is_a_plain_directory(mount_point, write_table, monkeypatch, name):
+    open_store(mount_point / name).write_object("notes", b"")
     write_table("fstab", "nfs")
-    (mount_point / "notes").touch()
-    assert open_store(mount_point, NO_RETRIES).create_object("a", b"")
+    assert open_store(mount_point / name, NO_RETRIES).create_object("a", b"")
+    with pytest.raises(StorageError, match="EXACTSTREAM_IGNORE_FSTAB=1"):
+        open_store(mount_point / "new", NO_RETRIES).create_object("a", b"")
+    monkeypatch.setenv("EXACTSTREAM_IGNORE_FSTAB", "1")
+    assert open_store(mount_point / "new", NO_RETRIES).create_object("a", b"")
+
+
+@pytest.mark.parametrize("entry", ["parent/volume", "absolute", "chain", "real//volume/."])
+def test_fstab_may_name_the_mount_point_through_links(write_table, tmp_path, entry):
+    (volume := tmp_path / "real/volume").mkdir(parents=True)
+    links = {"parent": "real", "absolute": volume, "chain": "parent/../absolute", "loop": "loop"}
+    for name, target in links.items():
+        (tmp_path / name).symlink_to(target)
+    (tmp_path / "fstab").write_text(f"a:/ {tmp_path}/loop nfs\nb:/ {tmp_path}/{entry} nfs\n")
+    for path in volume, tmp_path / entry:
+        with pytest.raises(StorageError, match=f"no file system is mounted at {volume};"):
+            open_store(path / "job", NO_RETRIES).list_objects()
+    assert open_store(tmp_path / "parent/job", NO_RETRIES).list_objects() == []
+    (tmp_path / "mounts").write_text(f"/dev/root / ext4\nb:/ {volume} nfs\n")
+    assert open_store(volume / "job", NO_RETRIES).list_objects() == []
+
+
+def test_other_mounts_are_not_accessed(write_table, tmp_path, monkeypatch):
+    """Any of them may hang."""
+    (tmp_path / "link").symlink_to("other")
+    (tmp_path / "mounts").write_text(f"/dev/root / ext4\na:/ {tmp_path}/other nfs\n")
+    (tmp_path / "fstab").write_text(f"a:/ {tmp_path}/link nfs\nb:/ {tmp_path}/link/nested nfs\n")
+    paths, read_link = [], os.readlink
+    monkeypatch.setattr(os, "readlink", lambda path: paths.append(path) or read_link(path))
+    assert open_store(tmp_path / "job", NO_RETRIES).list_objects() == []
+    assert {path for path in paths if f"{tmp_path}/" in path} == {f"{tmp_path}/link"}
 
 
 @pytest.mark.parametrize("log_directory", [None, "logs", "run/logs", "run/job", "run/job/logs"])

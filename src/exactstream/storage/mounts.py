@@ -12,6 +12,7 @@ _NETWORK_TYPE_PATTERN = (
     r"nfs4?|lustre|gpfs|beegfs|wekafs|panfs|ceph|cifs|smb3|afs|9p|virtiofs|fuse(\..*)?"
 )
 _UNSTABLE_INODE_TYPE_PATTERN = r"cifs|smb3|9p|virtiofs|vfat|exfat|fuse.*"
+_MAX_LINK_COUNT = 40  # The limit of Linux for one path.
 # A read is slow if it takes longer than a local SSD would.
 _LOCAL_LATENCY_SECONDS = 0.001
 _LOCAL_BYTES_PER_SECOND = 200e6
@@ -50,23 +51,18 @@ class Mount:
         types = self._read_mounted_types()
         if not types or os.environ.get(IGNORE_FSTAB_VARIABLE) == "1":
             return ""
-        path = max([*types, *self._read_table(FSTAB_PATH)], key=len)
+        other_mount_paths = _read_table(MOUNT_TABLE_PATH).keys() - types
+        fstab_paths = (_resolve_links(path, other_mount_paths) for path in _read_table(FSTAB_PATH))
+        path = max([*types, *filter(self._is_ancestor, fstab_paths)], key=len)
         return "" if path in types else path
 
     def _read_mounted_types(self) -> dict[str, str]:
         os.path.exists(f"{self._directory}/.")  # Triggers an automount.
-        return self._read_table(MOUNT_TABLE_PATH)
+        types = _read_table(MOUNT_TABLE_PATH)
+        return {path: types[path] for path in filter(self._is_ancestor, types)}
 
-    def _read_table(self, table_path: str) -> dict[str, str]:
-        """Return the file system type of each mount point at or above the directory."""
-        types = {}
-        with suppress(OSError), open(table_path, "rb") as table:
-            for fields in map(bytes.split, table):
-                if len(fields) >= 3 and fields[0][:1] != b"#" and fields[1][:1] == b"/":
-                    path = os.fsdecode(_decode_octal_escapes(fields[1])).rstrip("/")
-                    if f"{self._directory}/".startswith(f"{path}/"):
-                        types[path or "/"] = os.fsdecode(fields[2])
-        return types
+    def _is_ancestor(self, path: str) -> bool:
+        return f"{self._directory}/".startswith(f"{path.rstrip('/')}/")
 
 
 class ReadLatencyMonitor:
@@ -85,6 +81,30 @@ class ReadLatencyMonitor:
         self._mismatch_count = 0 if is_slow == self.is_slow else self._mismatch_count + 1
         if self._mismatch_count >= (SLOW_READ_COUNT if is_slow else FAST_READ_COUNT):
             self.is_slow, self._mismatch_count = is_slow, 0
+
+
+def _read_table(table_path: str) -> dict[str, str]:
+    """Return the file system type of each mount point."""
+    types = {}
+    with suppress(OSError), open(table_path, "rb") as table:
+        for fields in map(bytes.split, table):
+            if len(fields) >= 3 and fields[0][:1] != b"#" and fields[1][:1] == b"/":
+                path = os.fsdecode(_decode_octal_escapes(fields[1]))
+                types[os.path.normpath(path)] = os.fsdecode(fields[2])
+    return types
+
+
+def _resolve_links(path: str, other_mount_paths: set[str]) -> str:
+    """Like `realpath`, but stop at any of `other_mount_paths`, whose file system may hang."""
+    resolved_path, names, link_count = "/", path.split("/"), 0
+    while names and resolved_path not in other_mount_paths and link_count < _MAX_LINK_COUNT:
+        parent = resolved_path
+        resolved_path = os.path.normpath(os.path.join(parent, names.pop(0)))
+        if resolved_path not in other_mount_paths:
+            with suppress(OSError):
+                target = os.path.join(parent, os.readlink(resolved_path))
+                resolved_path, names, link_count = "/", target.split("/") + names, link_count + 1
+    return os.path.join(resolved_path, *names)
 
 
 def _decode_octal_escapes(field: bytes) -> bytes:
