@@ -6,8 +6,14 @@
 
 **Cause.** A subdirectory that had vanished counted as deleted.
 
-**Fix.** If its inode is in the parent under another name, the listing is repeated. Treating every vanished directory
-as a fault was rejected, since deleting an object removes its empty directories. No listing of a file system is
-atomic, so a move between two parents during one can still be missed.
+**Fix.** A listing walks the tree twice. It has the files of the second walk, and those of the first whose name and
+inode the second lacks. One move can hide a file from only one walk. If that is the second, the file is listed under
+its old name, and a build raises. A file that moves during both walks can still be missed. A listing takes twice the
+system calls, except when a worker polls for rank 0's address.
 
-**Test.** `tests/storage/test_listings.py::test_renamed_directory_is_listed`
+Treating every vanished directory as a fault was rejected, since deleting an object removes its empty directories.
+Repeating until two walks agree was rejected, since a live checkpoint location always changes. The first fix looked for
+the directory's inode in its parent, and missed renamed files and moves between two parents.
+
+**Test.** `tests/storage/test_listings.py::test_renamed_directory_is_listed` and
+`test_move_between_two_directories_omits_no_file`

@@ -59,6 +59,25 @@ def test_renamed_directory_is_listed(tmp_path, monkeypatch, renamed_name, call_i
     assert sorted(name[-1] for name in list_names(store)) == ["1", "2", "3"]
 
 
+@pytest.mark.parametrize("moved_name", ["", "c", "c/1"])
+@pytest.mark.parametrize("walk_index", [0, 1])
+def test_move_between_two_directories_omits_no_file(tmp_path, monkeypatch, moved_name, walk_index):
+    """The file's size identifies it. Its old name is acceptable, since reading that raises."""
+    store, walk_directory, parents = open_store(tmp_path), posix._walk_directory, []
+    for size, name in enumerate(["a/c/1", "b/c/1"]):
+        store.write_object(name, bytes(size))
+
+    def move_and_walk(directory, *arguments):
+        if Path(directory).parent == tmp_path:
+            parents.append(Path(directory))
+            if len(parents) == 2 * walk_index + 2:
+                (parents[-1] / moved_name).rename(parents[-2] / "moved")
+        return walk_directory(directory, *arguments)
+
+    monkeypatch.setattr(posix, "_walk_directory", move_and_walk)
+    assert sorted(info.size for info in store.list_objects()) == [0, 1]
+
+
 def test_deletion_syncs_each_remaining_directory(tmp_path, monkeypatch):
     store, synced = open_store(tmp_path), {}
     for name in ("a/1", "a/2", "b/c/3"):

@@ -14,7 +14,7 @@ import pytest
 
 from exactstream import Loader, LoaderOptions, StorageOptions, build_index
 from exactstream.errors import StorageError
-from exactstream.storage import open_store
+from exactstream.storage import mounts, open_store
 from exactstream.threads import DaemonThreadPool
 from tests.storage.test_moved_corpus import copy_objects
 from tests.support.jsonl_files import encode_rows
@@ -59,6 +59,54 @@ def test_blocked_read_fails_the_build(tmp_path, block_file, name):
     block_file(tmp_path / "data" / name)
     with pytest.raises(StorageError, match=f"{name}: the file system did not answer"):
         build_index(tmp_path / "data", tmp_path / "index", storage_options=SHORT_TIMEOUTS)
+
+
+def test_hung_mount_fails_only_the_job_that_reads_it(tmp_path, monkeypatch):
+    def count_steps(index):
+        options = LoaderOptions(storage=SHORT_TIMEOUTS)
+        with Loader(index, global_batch_size=9, options=options) as loader:
+            return len(list(loader))
+
+    def block_lookup(mount, directory):
+        if directory == str(tmp_path / "hung/data"):
+            is_released.wait()
+        initialize_mount(mount, directory)
+
+    def block_open(path, *arguments, **options):
+        if str(path).startswith(str(tmp_path / "hung/data")):
+            is_released.wait()
+        return open_file(path, *arguments, **options)
+
+    hung_index, index = (create_corpus(tmp_path / name, 90) for name in ("hung", "healthy"))
+    initialize_mount, open_file = mounts.Mount.__init__, os.open
+    is_released, pool = threading.Event(), DaemonThreadPool(None, "job")
+    monkeypatch.setattr(mounts.Mount, "__init__", block_lookup)
+    monkeypatch.setattr(os, "open", block_open)
+    try:
+        with pytest.raises(StorageError, match=r"hung/data/.*did not answer"):
+            pool.submit_task(partial(count_steps, hung_index)).result(60)
+        assert pool.submit_task(partial(count_steps, index)).result(60) == 10
+    finally:
+        is_released.set()
+
+
+FINALIZER_SCRIPT = """
+import sys
+from exactstream.storage import open_store
+
+def list_at_exit(store):
+    try:
+        yield store.list_objects()
+    finally:
+        print(store.list_objects())
+
+next(generator := list_at_exit(open_store(sys.argv[1])))
+"""
+
+
+def test_read_during_interpreter_finalization_returns(tmp_path):
+    command = [sys.executable, "-c", FINALIZER_SCRIPT, tmp_path]
+    assert subprocess.check_output(command, timeout=60) == b"[]\n"
 
 
 def test_slow_transform_is_no_hung_read(tmp_path):

@@ -7,8 +7,8 @@ import stat
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from functools import cached_property, partial
-from typing import BinaryIO
+from functools import partial
+from typing import BinaryIO, NamedTuple
 
 from exactstream.errors import StorageError
 from exactstream.storage.base import (
@@ -53,6 +53,11 @@ _TRANSIENT_ERROR_NUMBERS = frozenset(
 )
 
 
+class _ListedFile(NamedTuple):
+    entry: ObjectVersion
+    inode: tuple[int, int]  # The device and the inode number.
+
+
 class PosixStore(RetryingStore):
     """Implements `Store` with one file per object. See also `SequentialReader`."""
 
@@ -62,6 +67,7 @@ class PosixStore(RetryingStore):
     def __init__(self, directory: str, options: StorageOptions) -> None:
         super().__init__(directory, options)
         self._is_location_durable = False
+        self._mount: Mount | None = None
         self._latency_monitor = ReadLatencyMonitor()
         self.watchdog = Watchdog(options, self._closed)
 
@@ -72,11 +78,17 @@ class PosixStore(RetryingStore):
 
     @property
     def has_high_latency(self) -> bool:
-        return self._mount.is_network or self._latency_monitor.is_slow
+        if not self._mount and not self._latency_monitor.is_slow:
+            try:
+                self.watchdog.run_read(self._find_mount, (), self._options.request_timeout_seconds)
+            except TransientError:  # A read that is needed will report the hung file system.
+                self._latency_monitor.is_slow = True
+        return self._latency_monitor.is_slow or self._find_mount().is_network
 
-    @cached_property
-    def _mount(self) -> Mount:
-        return Mount(self.location)
+    def _find_mount(self) -> Mount:
+        # In Python 3.11, a hung `cached_property` would block that of every other store.
+        self._mount = self._mount or Mount(self.location)
+        return self._mount
 
     def read_object(self, name: str) -> bytes:
         def read_file(path: str) -> bytes:
@@ -116,19 +128,32 @@ class PosixStore(RetryingStore):
             self._publish_object(name, copy_content, replace=True)
 
     def list_object_versions(self, prefix: str = "") -> list[ObjectVersion]:
+        # One walk misses a file that moves into a directory that it has already read.
+        return self._list_directory(prefix, walk_count=2)
+
+    def poll_objects(self, prefix: str) -> list[ObjectVersion]:
+        return self._list_directory(prefix, walk_count=1)
+
+    def _list_directory(self, prefix: str, *, walk_count: int) -> list[ObjectVersion]:
         prefix = prefix.removesuffix("/")
         directory = self._get_path(prefix) if prefix else self.location
 
-        def add_files(files: list[ObjectVersion]) -> None:
-            self._count_request()
-            mount = self._mount
+        def add_files(files: list[_ListedFile]) -> None:
+            mount = self._find_mount()
             files.extend(_walk_directory(directory, f"{prefix}/" if prefix else "", ()))
             _check_mounted(mount)
 
         def list_files() -> list[ObjectVersion]:
-            files: list[ObjectVersion] = []
-            self.watchdog.run_read(partial(add_files, files), files)
-            return sorted(files)
+            self._count_request()
+            files: list[_ListedFile] = []
+            for _ in range(walk_count):
+                earlier_files, files = files, []
+                self.watchdog.run_read(partial(add_files, files), files)
+                names, inodes = {f.entry.name for f in files}, {f.inode for f in files}
+                files += [
+                    f for f in earlier_files if f.entry.name not in names and f.inode not in inodes
+                ]
+            return sorted(file.entry for file in files)
 
         return self._run_with_retries("list", prefix, list_files)
 
@@ -176,7 +201,7 @@ class PosixStore(RetryingStore):
 
     def _sync_deletion(self, path: str) -> None:
         """Sync the innermost directory of the location that still exists above `path`."""
-        _check_mounted(self._mount)  # Below a bare mount point, every object seems to be absent.
+        _check_mounted(self._find_mount())  # Below a bare mount point, every object seems absent.
         while path != self.location:
             with suppress(FileNotFoundError):
                 return sync_directory(path := os.path.dirname(path))
@@ -186,7 +211,7 @@ class PosixStore(RetryingStore):
     ) -> bool:
         def write_file(path: str) -> bool:
             directory = os.path.dirname(path)
-            _check_mounted(self._mount)
+            _check_mounted(self._find_mount())
             try:
                 os.makedirs(directory, exist_ok=True)
                 is_published = publish_file(path, write_content, replace=replace)
@@ -213,7 +238,7 @@ class PosixStore(RetryingStore):
 
         def run_attempt() -> Result:
             self._count_request()
-            mount = self._mount  # Found at the first operation, so that a later unmount is noticed.
+            mount = self._find_mount()  # Before the operation, so that a later unmount is noticed.
             try:
                 return operation(path)
             except FileNotFoundError:
@@ -298,7 +323,7 @@ def check_new_location(store: Store) -> None:
 
     Other files in the location, such as a launch script's logs, pass the store's own check.
     """
-    if isinstance(store, PosixStore) and (path := store._mount.find_unmounted_path()):
+    if isinstance(store, PosixStore) and (path := store._find_mount().find_unmounted_path()):
         raise StorageError(f"{store.location} has no job, and {_describe_missing_mount(path)}")
 
 
@@ -351,12 +376,11 @@ def _has_broken_link(path: str) -> bool:
 
 def _walk_directory(
     directory: str, name_prefix: str, ancestors: tuple[tuple[int, int], ...]
-) -> Iterator[ObjectVersion]:
+) -> Iterator[_ListedFile]:
     """Yield the regular files under `directory`. `ancestors` detects symbolic link cycles."""
     try:
         status = os.stat(directory)
         entries = list(os.scandir(directory))
-        subdirectories = [entry for entry in entries if entry.is_dir(follow_symlinks=False)]
     except FileNotFoundError:
         if _has_broken_link(directory):
             raise
@@ -376,12 +400,7 @@ def _walk_directory(
             continue
         name = name_prefix + entry.name
         if stat.S_ISREG(status.st_mode):
-            yield ObjectVersion(name, status.st_size, str(status.st_mtime_ns))
+            version = ObjectVersion(name, status.st_size, str(status.st_mtime_ns))
+            yield _ListedFile(version, (status.st_dev, status.st_ino))
         elif stat.S_ISDIR(status.st_mode):
             yield from _walk_directory(entry.path, f"{name}/", (*ancestors, identity))
-    # A deleted directory has no objects, but those of a renamed one would be omitted.
-    if missing_inodes := {e.inode() for e in subdirectories if not os.path.lexists(e.path)}:
-        with suppress(FileNotFoundError):
-            for entry in list(os.scandir(directory)):
-                if entry.inode() in missing_inodes and entry.is_dir():
-                    raise TransientError(f"a directory was renamed to {entry.path} meanwhile")

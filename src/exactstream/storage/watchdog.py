@@ -1,5 +1,6 @@
 """Times out the system calls of a hung file system, such as a hard NFS mount without its server."""
 
+import sys
 import threading
 from collections.abc import Callable, Sized
 
@@ -22,8 +23,12 @@ class Watchdog:
     def close(self) -> None:
         self._pool.close()
 
-    def run_read(self, read: Callable[[], Result], results: Sized = ()) -> Result:
+    def run_read(
+        self, read: Callable[[], Result], results: Sized = (), timeout_seconds: float | None = None
+    ) -> Result:
         """Return `read()`, or raise `TransientError`. The timeout restarts when `results` grows."""
+        if sys.is_finalizing():  # No other thread runs anymore.
+            return read()
         try:
             future = self._pool.submit_task(read)
         except RuntimeError:  # Python 3.12 starts no thread in an `atexit` handler.
@@ -34,7 +39,7 @@ class Watchdog:
                 raise TransientError("the store is closed")
             if len(results) > result_count:
                 result_count, start_seconds = len(results), read_wait_clock()
-            if read_wait_clock() - start_seconds > self.timeout_seconds:
+            if read_wait_clock() - start_seconds > (timeout_seconds or self.timeout_seconds):
                 raise TransientError(self.timeout_message)
         try:
             return future.result()
