@@ -3,19 +3,23 @@
 import re
 
 # In each pattern, group 1 is the text before the secret. All match in linear time.
-_SECRET_PATTERNS = (
+_LOCATION_SECRET_PATTERNS = (
     # An Azure URL has its container before the "@".
     re.compile(r"(://)(?![\w$-]+@\w+\.(?:dfs|blob)\.core\.windows\.net)[^\s/]+(?=@)"),
     re.compile(r"(://)[^\s/:@]+:(?!\d+/)[^\s:@]+(?=@)"),  # A password with a slash.
+    re.compile(r"(=\d+=)[0-9a-f]{32}(?==)"),  # The join token in the name of a published address.
+)
+_SECRET_PATTERNS = (
+    *_LOCATION_SECRET_PATTERNS,
     re.compile(
         r"((?:signature|\bsig|credential|secret|passw(?:or)?d|(?:access|account|api|secret)"
         r"[_-]?key(?:[_-]?id)?|(?:[?&;]|(?:access|auth|hf|id|refresh|security|session)[_-]?)token"
         r"|[?&;](?:key|auth|jwt|pwd))(?:=|%3D)['\"]?)[^\s&;'\"]+",
         re.IGNORECASE,
     ),
-    re.compile(r"(=\d+=)[0-9a-f]{32}(?==)"),  # The join token in the name of a published address.
     re.compile(r"(authorization['\"]?: ['\"]?(?:bearer|basic) )[^\s'\"]+", re.IGNORECASE),
 )
+_PARAMETER_PATTERN = re.compile(r"[?;]\S+")  # A query, or the rest of a connection string.
 _URL_PATTERN = re.compile(r"https?://[^\s'\"]+", re.IGNORECASE)
 
 
@@ -92,14 +96,20 @@ def redact_secrets(text: str) -> str:
 
 
 def redact_locations(text: str) -> str:
-    """Like `redact_secrets`. The query of an HTTP location is a credential, whatever its names."""
+    """Replace the credentials of locations, but no path such as `has_secret=false/0.jsonl`.
+
+    The query of an HTTP location is a credential, whatever its names.
+    """
 
     def redact_query(url: re.Match[str]) -> str:
         address, _, query = url[0].partition("?")
         punctuation = query[len(query.rstrip(".,:;)]")) :]
         return f"{address}?<redacted>{punctuation}" if query != punctuation else url[0]
 
-    return _URL_PATTERN.sub(redact_query, redact_secrets(text))
+    for pattern in _LOCATION_SECRET_PATTERNS:
+        text = pattern.sub(r"\1<redacted>", text)
+    text = _PARAMETER_PATTERN.sub(lambda parameters: redact_secrets(parameters[0]), text)
+    return _URL_PATTERN.sub(redact_query, text)
 
 
 def describe_error(error: BaseException) -> str:

@@ -9,7 +9,7 @@ import pytest
 
 from exactstream import Loader, LoaderOptions, Source, build_index, remove_copies
 from exactstream.cli import main
-from exactstream.errors import ConfigurationError, ExactStreamError
+from exactstream.errors import ConfigurationError, DataError, ExactStreamError
 from exactstream.storage import open_store, retry
 from tests.support.loader_jobs import create_corpus
 
@@ -48,6 +48,32 @@ def test_options_have_no_credentials_in_their_repr(url):
 def test_errors_keep_the_container_of_an_azure_url():
     message = "run `exactstream rollback abfss://jobs@account.dfs.core.windows.net/run ID`"
     assert str(ConfigurationError(message)) == message
+
+
+@pytest.mark.parametrize("directory", ["has_secret=false", "signature=v2", "lang=en/sig=1"])
+def test_errors_keep_paths_that_resemble_parameters(tmp_path, directory):
+    store, name = open_store(tmp_path / "data"), f"{directory}/0.jsonl"
+    store.write_object(name, b'{"id": 0}\n')
+    build_index(tmp_path / "data", tmp_path / "index")
+    store.write_object(name, b"{}")
+    with (
+        pytest.raises(DataError, match=rf"excluded_paths=\['{name}'\]"),
+        Loader(tmp_path / "index", global_batch_size=1) as loader,
+    ):
+        next(loader)
+
+
+@pytest.mark.parametrize(
+    "location",
+    [
+        "az://container/data?sv=1&sig=SECRET",
+        "s3://key:SECRET/x@bucket/data",
+        "https:/host/data?token=SECRET",
+        "AccountName=a;AccountKey=SECRET",
+    ],
+)
+def test_errors_have_no_credentials_of_invalid_locations(location):
+    assert "SECRET" not in str(ConfigurationError(f"got {location!r}"))
 
 
 class RangeHandler(http.server.SimpleHTTPRequestHandler):
