@@ -118,3 +118,17 @@ def test_url_credentials_apply_to_previous_index(get_url, tmp_path):
     lines = (data / "shard-000.jsonl").read_text().splitlines(keepends=True)
     (data / "shard-000.jsonl").write_text("".join(lines[::-2]))
     assert build_index(data, tmp_path / "index", previous_index=get_url("index")).row_count == 75
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_token_of_the_index_is_not_forced_on_public_data(tmp_path, is_moved):
+    def respond(request, body):
+        is_accepted = ("key=hidden" in request.path) == ("/index/" in request.path)
+        return serve_files(tmp_path, request) if is_accepted else (403, {}, b"")
+
+    index = create_corpus(tmp_path / "web", 30, file_count=1)
+    with run_http_server(respond) as url:
+        if not is_moved:
+            shutil.rmtree(index)
+            build_index(f"{url}/web/data", index, paths=["shard-000.jsonl"])
+        assert count_rows(f"{url}/web/index?key=hidden") == 30

@@ -1,6 +1,7 @@
 """A redirect neither confirms a write nor passes a credential on."""
 
 import http.client
+import os
 import random
 import threading
 from contextlib import closing, contextmanager, suppress
@@ -176,6 +177,34 @@ def test_query_does_not_change_the_handling_of_faults(tmp_path, query):
             store.list_objects()
         with pytest.raises(ConfigurationError, match="cannot configure"):
             open_url(url, unknown_setting="1")
+
+
+@pytest.mark.parametrize("query", ["", "?key=hidden"])
+@pytest.mark.parametrize(
+    ("proxy_setting", "exclusions", "expected"),
+    [
+        ("http_proxy", "example.com, 127.0.0.0/8", b"origin"),
+        ("http_proxy", "example.com, 10.0.0.0/8, ::1", b"proxy"),
+        ("ALL_PROXY", "", b"proxy"),
+        ("ALL_PROXY", "127.0.0.1", b"origin"),
+        ("proxy_url", "example.com", b"proxy"),
+        ("proxy_url", "127.0.0.1", b"origin"),
+    ],
+)
+def test_query_does_not_change_the_proxy(monkeypatch, query, proxy_setting, exclusions, expected):
+    for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
+        monkeypatch.delenv(name)
+    with (
+        run_http_server(lambda request, body: (200, {}, b"origin")) as url,
+        run_http_server(lambda request, body: (200, {}, b"proxy")) as proxy_url,
+    ):
+        config = {}
+        if proxy_setting == "proxy_url":
+            config = {"proxy_url": proxy_url, "proxy_excludes": exclusions}
+        else:
+            monkeypatch.setenv(proxy_setting, proxy_url)
+            monkeypatch.setenv("no_proxy", exclusions)
+        assert open_store(url + query, StorageOptions(config=config)).read_object("a") == expected
 
 
 def test_request_with_query_times_out():

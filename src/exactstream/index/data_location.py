@@ -1,6 +1,7 @@
 """Finds the data files of an index that was moved or copied."""
 
 from contextlib import closing, suppress
+from dataclasses import replace
 from functools import partial
 
 from exactstream.errors import StorageError
@@ -16,14 +17,15 @@ _MAX_SAMPLED_PATH_COUNT = 16
 def locate_data(root: Root, index_store: Store, options: StorageOptions | None) -> str:
     """Return the recorded data location, or its new one if it was moved with the index.
 
-    The result can hold credentials. The recorded location is not accessed.
+    The result can hold credentials. A recorded location on another origin is not accessed.
     """
+    add_credentials = partial(_add_credentials, root, index_store, options or StorageOptions())
     if moved_location := _compute_moved_location(root, index_store.location):
-        moved_location = copy_credentials(moved_location, index_store.unredacted_location)
+        moved_location = add_credentials(moved_location)
         with closing(open_store(moved_location, options)) as moved_store:
             if _has_data_files(moved_store, root, index_store):
                 return moved_location
-    return copy_credentials(root.data_location, index_store.unredacted_location)
+    return add_credentials(root.data_location)
 
 
 def select_data_store(
@@ -42,6 +44,24 @@ def find_file_size(store: Store, path: str) -> int | None:
         return store.get_object_size(path)
     except (FileNotFoundError, MissingLocationError):
         return None
+
+
+def _add_credentials(root: Root, index_store: Store, options: StorageOptions, location: str) -> str:
+    """Add those of the index's URL, unless the server accepts only a request without them.
+
+    A token can be limited to the index's directory, and is then rejected even for public data.
+    """
+    if (
+        credential_location := copy_credentials(location, index_store.unredacted_location)
+    ) != location:
+        # A job that reads copies must not wait for the end of an outage.
+        timeout_seconds = min(options.retry_timeout_seconds, options.request_timeout_seconds)
+        options = replace(options, retry_timeout_seconds=timeout_seconds)
+        for candidate in credential_location, location:
+            with suppress(StorageError), closing(open_store(candidate, options)) as store:
+                find_file_size(store, root.first_path)
+                return candidate
+    return credential_location
 
 
 def _compute_moved_location(root: Root, index_location: str) -> str | None:

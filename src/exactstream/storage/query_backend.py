@@ -9,9 +9,10 @@ import re
 import ssl
 import string
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from email.utils import parsedate_to_datetime
 from http.client import HTTPException, HTTPResponse
+from ipaddress import ip_address, ip_network
 from typing import Any
 from urllib import request
 from urllib.error import HTTPError, URLError
@@ -33,6 +34,29 @@ class _RedirectHandler(request.HTTPRedirectHandler):
         if urlsplit(url)[:2] != urlsplit(previous.full_url)[:2]:
             headers = {k: v for k, v in headers.items() if not k.lower().endswith("authorization")}
         return request.Request(url, headers=headers, method=previous.get_method())
+
+
+class _ProxyHandler(request.ProxyHandler):
+    """Adds what obstore supports: `all_proxy`, `proxy_excludes` and excluded CIDR ranges."""
+
+    def __init__(self, config: Config) -> None:
+        urls = request.getproxies()
+        if proxy_url := config.get("proxy_url"):
+            urls = {"all": str(proxy_url), "no": str(config.get("proxy_excludes", ""))}
+        self._exclusions = urls.get("no", "").lower().replace(",", " ").split()
+        proxies = {scheme: urls.get(scheme, urls.get("all")) for scheme in ("http", "https")}
+        super().__init__({scheme: url for scheme, url in proxies.items() if url})
+
+    def proxy_open(self, message: request.Request, proxy_url: str, scheme: str) -> Any:
+        host = urlsplit(message.full_url).hostname or ""
+        for exclusion in self._exclusions:
+            with suppress(ValueError):  # The host or the exclusion is no IP address.
+                is_domain_excluded = exclusion == "*" or f".{host}".endswith(
+                    f".{exclusion.lstrip('.')}"
+                )
+                if is_domain_excluded or ip_address(host) in ip_network(exclusion, strict=False):
+                    return None
+        return super().proxy_open(message, proxy_url, scheme)
 
 
 class _Response:
@@ -72,9 +96,8 @@ class QueryBackend:
             context.load_verify_locations(cadata=str(config[name]))
         if is_true(config.get("allow_invalid_certificates")):
             context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-        proxy_url = str(config.get("proxy_url", ""))
         self._opener = request.build_opener(
-            request.ProxyHandler({"http": proxy_url, "https": proxy_url} if proxy_url else None),
+            _ProxyHandler(config),
             request.HTTPSHandler(context=context),
             _RedirectHandler,
         )
