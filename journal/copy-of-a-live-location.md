@@ -11,8 +11,7 @@ the locations differ. Comparing paths was rejected: a launch through a link or a
 `status` writes nothing, so it does compare paths. If they differ, it shows the stored status, which for a link is at most 5 s old. A copy that another
 machine or container has at the original's path still shows the original's run, until a run starts on it.
 
-Also open: a copy that is made while a launch waits for its workers has an address that admits them. The copy's workers can join it if their run ID and
-count are equal, and they have no process group. The same proof would need a write by every worker, and only rank 0 needs that permission today.
+[Workers on a copy](worker-of-a-copy-joined-the-original.md) need another proof, because they write nothing.
 
 **Cost.** One request by the live run for each new launch.
 

@@ -9,5 +9,8 @@ so the trainer never exited.
 because Python discards one that arrives before the handlers are restored.
 
 **Cost.** A signal to the whole process group now ends such a fork, as it ends one that was started before the block.
+A model that tested this fix showed the effect: a forked pool that writes the model dies, and the preemption checkpoint is refused. That
+remains open (`test_forked_model_writer_survives_a_signal_to_the_process_group`). A Python handler cannot see who sent a signal, and
+`sigwaitinfo` needs a blocked signal, which the fork's own subprocesses would inherit. Such a pool needs an initializer that ignores SIGTERM.
 
 **Test.** `tests/coordination/test_forks.py::test_fork_inside_preemption_monitors_has_the_earlier_handlers`.

@@ -33,6 +33,27 @@ def test_fork_inside_preemption_monitors_has_the_earlier_handlers(start_worker):
     assert start_worker(program).wait() == 0
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a fork cannot tell a preemption signal from its parent's terminate(), so both end it",
+)
+def test_forked_model_writer_survives_a_signal_to_the_process_group(start_worker):
+    program = """
+        import multiprocessing, signal, time
+        from concurrent.futures import ProcessPoolExecutor
+        from exactstream import PreemptionMonitor
+
+        pool = ProcessPoolExecutor(1, multiprocessing.get_context("fork"))
+        with Loader(**arguments) as loader, PreemptionMonitor(loader):
+            loader.save_checkpoint(commit_after=pool.submit(time.sleep, 0)).result()
+            os.killpg(0, signal.SIGTERM)
+            future = loader.save_checkpoint(commit_after=pool.submit(time.sleep, 1))
+            future.result()
+    """
+    assert start_worker(program).wait() == 0
+
+
 def test_constructor_does_not_wait_for_the_fork_of_another_thread(start_worker):
     program = """
         import multiprocessing, subprocess, threading, time

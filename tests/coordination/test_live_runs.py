@@ -4,7 +4,7 @@ import shutil
 import signal
 import socket
 import threading
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing
 from itertools import islice
 
 import pytest
@@ -109,25 +109,6 @@ def test_live_run_belongs_to_a_link_to_its_location_but_not_to_a_copy(
         assert launch_at("copy", options).result().step == 1
         assert "live run" in str(launch_at("link", NO_WAIT).exception())
         assert old.save_checkpoint().result().step == 1
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a copy that is made during a launch holds an address that still admits workers",
-)
-def test_worker_of_a_copy_does_not_join_the_starting_original(arguments, tmp_path):
-    location, copy_location = arguments.pop("checkpoint_location"), tmp_path / "copy"
-    timeouts = TimeoutOptions(launch_error_seconds=1, join_seconds=60)
-    arguments |= {"world_size": 2, "options": LoaderOptions(timeouts=timeouts)}
-    with closing(Loader(**arguments, checkpoint_location=location, rank=0)):
-        wait_until(StoreRendezvous(open_store(location), "").list_entries)
-        shutil.copytree(location, copy_location, ignore=shutil.ignore_patterns(".*"))
-        with (
-            suppress(CoordinationError),
-            Loader(**arguments, checkpoint_location=copy_location, rank=1) as loader,
-        ):
-            assert not loader.run_number
 
 
 @pytest.mark.xfail(

@@ -21,6 +21,7 @@ from exactstream.coordination.channel import (
 from exactstream.coordination.collector import CheckpointCollector
 from exactstream.coordination.departures import Departures
 from exactstream.coordination.liveness import LivenessCheck, LocationCheck
+from exactstream.coordination.location_markers import LocationMarkers
 from exactstream.coordination.log_writer import LogWriter, SubmitTask
 from exactstream.coordination.membership import Member, Membership, describe_difference
 from exactstream.coordination.messages import (
@@ -101,7 +102,9 @@ class Coordinator:
         submit_maintenance = submit_maintenance or submit_task
         self._location_check = LocationCheck(run_log, submit_maintenance) if run_log else None
         self._writer: LogWriter | None = None
+        self._markers: LocationMarkers | None = None
         if run_log and settings.saves_checkpoints:
+            self._markers = LocationMarkers(run_log, token, submit_maintenance, self.abort_run)
             self._writer = LogWriter(run_log, submit_task, submit_maintenance, self.abort_run)
             self._liveness_check = LivenessCheck(self.membership, self._writer.check_fence)
         self._planner: AuditedPlanner | None = None
@@ -128,26 +131,33 @@ class Coordinator:
     def _is_committing(self) -> bool:
         return bool(self._writer and self._writer.unfinished_commit_count)
 
-    def receive_frame(self, connection: Connection, frame: bytes, now: float) -> None:
-        """Process one frame. A peer that breaks the protocol is rejected and disconnected."""
+    def receive_frame(self, connection: Connection, frame: bytes, now: float) -> bool:
+        """Process one frame, and return whether the peer must send another `Join`.
+
+        A peer that breaks the protocol is rejected and disconnected.
+        """
         try:
             envelope = decode_frame(frame)
             member = self.membership.find_member(connection)
             if member is None:
                 if isinstance(envelope.message, LivenessRequest | StatusRequest):
                     self._answer_request(connection, envelope.message, now)
-                    return
+                    return False
                 if not isinstance(envelope.message, Join):
                     raise CoordinationError("the first message must be Join")
+                if envelope.message.needs_marker and self._markers and not self.error:
+                    self.membership.check_join(envelope.message)
+                    self._markers.send_marker(connection, envelope.message.nonce)
+                    return True
                 if not (join := self._expand_join(envelope.message)):
                     connection.send_frame(encode_frame(Envelope(0, 0, SettingsRequest())))
-                    return
+                    return True
                 envelope = replace(envelope, message=join)
                 member = self.membership.admit_worker(connection, join)
             is_new = member.channel.accept_envelope(envelope)
         except CoordinationError as error:
             self.reject_connection(connection, str(error), now)
-            return
+            return False
         member.receive_time = now
         self.membership.unanswered_workers.discard(member.worker)
         if is_new:
@@ -155,6 +165,7 @@ class Coordinator:
                 self._handle_message(member, envelope.message, now)
             except Exception as error:
                 self.abort_run(error)
+        return False
 
     def reject_connection(self, connection: Connection, reason: str, now: float) -> None:
         """Close `connection`. The transport also calls this for one that is lost."""
@@ -213,10 +224,16 @@ class Coordinator:
             self.membership.is_fixed = True
             for worker in self.membership.members:
                 self.membership.send_message(worker, Abort(self.error, self._is_committing))
+            if self._markers:  # They reconnect, and need no marker to receive the error.
+                self._markers.disconnect_waiting_workers()
 
     def publish_status(self, now: float) -> None:
         if self._writer and (status := self._create_status(now)):
             self._writer.write_status(status)
+
+    def delete_markers(self) -> None:
+        if self._markers:
+            self._markers.delete_markers()
 
     def _expand_join(self, join: Join) -> Join | None:
         """Return `join` with complete settings, or None if the worker must send them."""
@@ -364,6 +381,7 @@ class Coordinator:
 
     def _start_run(self, point: ResumePoint) -> None:
         self._start_planner(point)
+        self.delete_markers()
         if self._writer:
             self._writer.start_maintenance()
 

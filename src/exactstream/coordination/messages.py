@@ -97,6 +97,13 @@ class Join(Message, frozen=True):
     settings: RunSettings
     host_name: str = ""
     settings_digest: str = ""  # Set for large settings. `settings` then has only the worker counts.
+    needs_marker: bool = False  # Asks for a `LocationMarker` instead of the rank.
+
+
+class LocationMarker(Message, frozen=True):
+    """A worker that finds this object in its own checkpoint location sends another `Join`."""
+
+    name: str
 
 
 class SettingsRequest(Message, frozen=True):
@@ -273,6 +280,7 @@ WorkerMessage = (
 )
 CoordinatorMessage = (
     Rejection
+    | LocationMarker
     | SettingsRequest
     | Assignment
     | Reassignment

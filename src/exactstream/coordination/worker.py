@@ -30,6 +30,7 @@ from exactstream.coordination.messages import (
     HeartbeatRequest,
     Join,
     Leave,
+    LocationMarker,
     Reassignment,
     ReassignmentReply,
     Rejection,
@@ -121,6 +122,7 @@ class WorkerSession:
         self.confirmed_round = 0
         self.replay_count = 0  # The finished ones. It is the same on all workers.
         self.token = ""  # The secret of the attached coordinator, which identifies its run.
+        self.marker_name = ""  # The transport looks for it, clears it, and calls `confirm_marker`.
         self.start_hint = ""  # A possible cause for the error at `join_seconds`.
         self.stall: Stall | None = None  # That of the job.
         self._reported_cause: str | None = None
@@ -152,11 +154,23 @@ class WorkerSession:
     def needs_connection(self) -> bool:
         return self.channel.needs_connection and not self._final_error
 
-    def attach_connection(self, connection: Connection, token: str, now: float) -> None:
+    @property
+    def _awaits_marker(self) -> bool:
+        return self._join.needs_marker and not self.channel.is_admitted
+
+    def attach_connection(
+        self, connection: Connection, token: str, now: float, *, needs_marker: bool = False
+    ) -> None:
         self.channel.attach_connection(connection, now)
-        self.token, self._join = token, replace(self._join, token=token)
+        self.token, self._join = token, replace(self._join, token=token, needs_marker=needs_marker)
         self.channel.send_unnumbered(self._join)
         self.channel.resend_messages()
+
+    def confirm_marker(self, token: str) -> None:
+        """Join the coordinator with `token`, whose marker is in this worker's location."""
+        if token == self.token and self._awaits_marker:
+            self._join = replace(self._join, needs_marker=False)
+            self.channel.send_unnumbered(self._join)
 
     def receive_frame(self, frame: bytes, now: float) -> None:
         """Process a frame from `channel.connection`."""
@@ -171,8 +185,8 @@ class WorkerSession:
             elif self.channel.connection:
                 self.channel.detach_connection(self.channel.connection, str(error))
             return
-        # The first also arrives while the worker's messages are lost, the second before admission.
-        if not isinstance(envelope.message, HeartbeatRequest | SettingsRequest):
+        # The first also arrives while the worker's messages are lost, the others before admission.
+        if not isinstance(envelope.message, HeartbeatRequest | LocationMarker | SettingsRequest):
             self._receive_time = now
             self.channel.record_answer(now)
         if is_new:
@@ -215,6 +229,8 @@ class WorkerSession:
             self.channel.send_message(proposal)
 
     def send_heartbeat(self) -> None:
+        if self._awaits_marker:  # The coordinator would reject the connection.
+            return
         heartbeat = self._get_heartbeat()
         self.channel.send_unnumbered(
             replace(
@@ -314,6 +330,8 @@ class WorkerSession:
             self.finish_session(None)
         elif isinstance(message, HeartbeatRequest):
             self.send_heartbeat()
+        elif isinstance(message, LocationMarker):
+            self.marker_name = message.name
         elif isinstance(message, SettingsRequest):
             join = replace(self._join, settings=self._settings, settings_digest="")
             self.channel.send_unnumbered(join)

@@ -6,11 +6,13 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
+from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
 
 from exactstream.coordination.channel import get_heartbeat_seconds
+from exactstream.coordination.location_markers import format_marker_prefix
 from exactstream.coordination.messages import Liveness
 from exactstream.coordination.transport.address import Address, create_address
 from exactstream.coordination.transport.live_runs import LiveRunMonitor, probe_coordinator
@@ -102,7 +104,10 @@ class Announcer:
         if self._is_started:
             for store, entries in self._earlier_entries.items():
                 obsolete = (entry for entry in entries if self._is_obsolete(store, entry))
-                _delete_entries(store, [e for e in obsolete if e.address not in starting_addresses])
+                entries = [e for e in obsolete if e.address not in starting_addresses]
+                _delete_entries(store, entries)
+                if entries and store == self._rendezvous.in_checkpoints:
+                    _delete_markers(store, entries)
 
     def _list_earlier_entries(self, store: StoreRendezvous) -> None:
         entries = store.list_entries()
@@ -177,6 +182,13 @@ class Announcer:
     def _delete_own_entries(self) -> None:
         for store in self._earlier_entries:
             _delete_entries(store, [AddressEntry(store.key, a) for a in self._addresses])
+
+
+def _delete_markers(store: StoreRendezvous, entries: list[AddressEntry]) -> None:
+    """Delete the markers of launches that were killed before their start."""
+    prefixes = tuple(format_marker_prefix(entry.address.token) for entry in entries)
+    with suppress(OSError):
+        store.store.delete_objects([n for n in store.list_names() if n.startswith(prefixes)])
 
 
 def _delete_entries(store: StoreRendezvous, entries: list[AddressEntry]) -> None:

@@ -5,6 +5,7 @@ import itertools
 import logging
 from collections.abc import Callable
 from contextlib import closing
+from functools import partial
 
 from exactstream.coordination.transport.address import Address
 from exactstream.coordination.transport.event_loop import SupervisedLoop
@@ -13,6 +14,8 @@ from exactstream.coordination.transport.lookup import AddressLookup, Backoff, Sh
 from exactstream.coordination.transport.rendezvous import Rendezvous
 from exactstream.coordination.worker import WorkerSession
 from exactstream.coordination.worker_channel import NO_ANSWER_PROBLEM
+from exactstream.storage import Store
+from exactstream.threads import DaemonThreadPool
 
 _CONNECT_SECONDS = 4.0
 # How long a coordinator that accepted the connection may take to answer before polling resumes.
@@ -29,6 +32,9 @@ class Connector:
 
     Use it in the event loop's thread, and call `handle_session_change` after each call into the
     session. A task of `loop` raises the session's `find_connection_error`.
+
+    A copy of a checkpoint location has the original's addresses. A worker that found its address
+    there therefore joins only once it has also found the coordinator's `LocationMarker`.
     """
 
     def __init__(
@@ -46,6 +52,8 @@ class Connector:
         self._address: Address | None = None
         self._attached_host = ""  # Of the last connection, which may answer after later attempts.
         self._found_addresses: dict[AddressLookup, Address] = {}
+        self._marker_store: Store | None = None
+        self._verified_tokens: set[str] = set()
         self._lookup_tasks: list[asyncio.Task[None]] = []
         self._connect_task: asyncio.Task[None] | None = None
         self._disconnected = asyncio.Event()
@@ -53,6 +61,8 @@ class Connector:
 
     def start_lookups(self, rendezvous: Rendezvous) -> None:
         in_store, in_group = rendezvous.in_store, rendezvous.in_process_group
+        if in_store and in_store == rendezvous.in_checkpoints:
+            self._marker_store = in_store.store
         if in_group:
             lookup = AddressLookup(in_group.find_address, self._worker_count)
             coroutine = self._follow_address(lookup, 0, is_optional=in_store is not None)
@@ -67,6 +77,10 @@ class Connector:
             self._disconnected.set()
         else:
             self._disconnected.clear()
+        if self._session.marker_name and (store := self._marker_store):
+            name, self._session.marker_name = self._session.marker_name, ""
+            coroutine = self._verify_marker(store, name, self._session.token)
+            self._lookup_tasks.append(self._start_task(coroutine))
         while self._lookup_tasks and (self._session.is_started or self._session.is_finished):
             self._lookup_tasks.pop().cancel()
 
@@ -90,7 +104,23 @@ class Connector:
                     return
                 if address and not self._session.is_started:
                     self._found_addresses[lookup] = address
+                    if not isinstance(lookup, SharedAddressLookup):  # The process group is no copy.
+                        self._verified_tokens.add(address.token)
                     self.connect_to(max(self._found_addresses.values(), key=lambda a: a.number))
+
+    async def _verify_marker(self, store: Store, name: str, token: str) -> None:
+        try:
+            with closing(DaemonThreadPool(1, "rendezvous")) as thread:
+                await asyncio.wrap_future(thread.submit_task(partial(store.get_object_size, name)))
+        except FileNotFoundError:  # The next connection repeats the check.
+            if token == self._session.token:
+                self._session.channel.problem = (
+                    "the only address is that of a launch on another checkpoint location, of which "
+                    "this one may be a copy"
+                )
+        else:
+            self._verified_tokens.add(token)
+            self._session.confirm_marker(token)
 
     async def _wait_until_unanswered(self) -> None:
         while self._address:
@@ -150,5 +180,7 @@ class Connector:
             connection.close()
             return
         self._attached_host = host
-        session.attach_connection(connection, address.token, self._clock.get_time())
-        self._admission_deadline = self._clock.get_time() + _ADMISSION_SECONDS
+        needs_marker = self._marker_store is not None and address.token not in self._verified_tokens
+        now = self._clock.get_time()
+        session.attach_connection(connection, address.token, now, needs_marker=needs_marker)
+        self._admission_deadline = now + _ADMISSION_SECONDS

@@ -87,7 +87,10 @@ class StoreRendezvous(NamedTuple):
 
     def list_entries(self) -> list[AddressEntry]:
         """Return the addresses under all keys."""
-        return _parse_names(info.name for info in self.store.list_objects(_DIRECTORY))
+        return _parse_names(self.list_names())
+
+    def list_names(self) -> list[str]:
+        return [info.name for info in self.store.list_objects(_DIRECTORY)]
 
     def delete_entries(self, entries: list[AddressEntry]) -> None:
         self.store.delete_objects([entry.format_name() for entry in entries])

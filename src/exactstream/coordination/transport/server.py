@@ -62,7 +62,7 @@ class CoordinatorServer:
         self._clock = clock
         self._backlog = get_backlog(settings.worker_count)
         self._is_direct = asyncio.Event()  # Whether this process accepts connections itself.
-        # The accept time of each connection that has sent no complete frame, oldest first.
+        # For each connection from which a `Join` is due, the start of that wait, oldest first.
         self._new_connections: dict[Connection, float] = {}
         self._release_seconds = 0.0
         self._commit_thread = DaemonThreadPool(1, "commit")
@@ -122,6 +122,7 @@ class CoordinatorServer:
             lambda: not (coordinator.awaits_late_workers or self._has_starting_workers()),
             late_worker_seconds if coordinator.error else release_seconds,
         )
+        coordinator.delete_markers()
         coordinator.publish_status(self._clock.get_time())
         if coordinator.error:
             await self._wait_until(lambda: not membership.connection_count, _ANSWER_SECONDS)
@@ -237,7 +238,8 @@ class CoordinatorServer:
 
     def _receive_frame(self, connection: Connection, frame: bytes) -> None:
         self._new_connections.pop(connection, None)
-        self.coordinator.receive_frame(connection, frame, self._clock.get_time())
+        if self.coordinator.receive_frame(connection, frame, now := self._clock.get_time()):
+            self._new_connections[connection] = now
 
     def _handle_close(self, connection: Connection, reason: str) -> None:
         self._new_connections.pop(connection, None)
