@@ -2,6 +2,7 @@
 
 import errno
 import signal
+import threading
 from contextlib import ExitStack
 from itertools import islice
 
@@ -31,6 +32,9 @@ def list_coordinators(parent_id=None):
 def use_coordinator_process(monkeypatch):
     monkeypatch.setattr(network, "MAX_IN_PROCESS_WORKER_COUNT", 1)
     yield
+    for thread in threading.enumerate():
+        if thread.name == "exactstream-linger":  # Rank 0 still serves the last messages.
+            thread.join(30)
     assert list_coordinators() == []
 
 

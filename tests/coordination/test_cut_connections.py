@@ -14,11 +14,13 @@ import pytest
 from exactstream import Loader, LoaderOptions, TimeoutOptions
 from exactstream.coordination.membership import WRONG_TOKEN_REASON
 from exactstream.coordination.messages import Rejection
+from exactstream.coordination.transport import network
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
 from exactstream.errors import CoordinationError
 from exactstream.storage import open_store
 from exactstream.threads import DaemonThreadPool
 from tests.coordination.coordinator_proxy import CoordinatorProxy
+from tests.coordination.test_coordinator_process import list_coordinators
 from tests.coordination.test_live_coordinator import encode_message
 from tests.coordination.test_unreachable_machines import reset_connection
 from tests.coordination.worker_process import IDLE_PROGRAM
@@ -182,6 +184,28 @@ def test_closing_rank_0_serves_a_paused_rank(arguments, start_worker, monkeypatc
     worker.send_signal(signal.SIGCONT)
     worker.unblock_program()
     assert worker.wait() == 0
+
+
+def test_coordinator_process_serves_a_paused_rank_after_close(arguments, start_worker, monkeypatch):
+    monkeypatch.setattr(network, "MAX_IN_PROCESS_WORKER_COUNT", 1)
+    program = """
+        with Loader(**arguments) as loader:
+            futures = [loader.save_checkpoint() for _ in range(8)]
+            (model_save := Future()).cancel()
+            loader.save_checkpoint(commit_after=model_save).exception()  # All reports have arrived.
+            wait_for_test()
+            assert [future.result().step for future in futures] == [0] * 8
+    """
+    worker = start_worker(program, rank=1)
+    with Loader(**arguments, rank=0) as loader:
+        worker.wait_until_blocked()
+        worker.send_signal(signal.SIGSTOP)
+        for _ in range(8):
+            loader.save_checkpoint("x" * 1_000_000)
+    worker.send_signal(signal.SIGCONT)
+    worker.unblock_program()
+    assert worker.wait() == 0
+    wait_until(lambda: not list_coordinators(), 60)
 
 
 def test_worker_raises_if_another_coordinator_has_the_port(arguments, start_worker):

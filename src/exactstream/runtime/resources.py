@@ -53,8 +53,7 @@ class LoaderResources:
         )
         with ExitStack() as cleanup:
             self._coordinator = start_coordinator_process(topology.worker, topology.worker_count)
-            if self._coordinator:
-                cleanup.callback(self._coordinator.close)
+            cleanup.callback(self._close_unused_coordinator)
             self.launcher = PipelineLauncher(
                 caller, options, topology.replica_index, topology.replica_count
             )
@@ -104,3 +103,8 @@ class LoaderResources:
         """Return the process for a new run's coordinator, if it needs one."""
         process, self._coordinator, topology = self._coordinator, None, self.topology
         return process or start_coordinator_process(topology.worker, topology.worker_count)
+
+    def _close_unused_coordinator(self) -> None:
+        """A run closes the process that it took, which may serve other ranks after `close`."""
+        if self._coordinator:
+            self._coordinator.close()
