@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from exactstream.runtime import launch
 from tests.support.fault_proxy import run_fault_proxy
 from tests.support.minio import run_minio_server
 
@@ -24,6 +25,12 @@ def pytest_configure():
 def set_environment(monkeypatch, variables):
     for name, value in variables.items():
         monkeypatch.setenv(name, value)
+
+
+@pytest.fixture(autouse=True)
+def clear_reader_counts():
+    """Ranks would not find each other after a test that opened a loader for only some of them."""
+    launch._reader_counts.clear()
 
 
 @pytest.fixture(scope="session")

@@ -54,7 +54,9 @@ MUTATIONS = [
         "commit_with_one_cursor_missing",
         "coordination/collector.py",
         "            if len(reports) < self._settings.worker_count:\n",
-        "            if len(reports) == self._settings.worker_count - 1 and 0 in reports:\n"
+        # With replicas, their comparison would refuse the checkpoint before any oracle sees it.
+        "            is_mutated = self._settings.replica_count == 1 and 0 in reports\n"
+        "            if len(reports) == self._settings.worker_count - 1 and is_mutated:\n"
         "                (worker,) = set(range(len(reports) + 1)) - reports.keys()\n"
         "                size, first = self._settings.world_size, reports[0]\n"
         "                cursors = self._planner.start.select_rank(worker % size, size).cursors\n"
