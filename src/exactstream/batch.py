@@ -80,7 +80,9 @@ class Batch:
             `MicrobatchCollator`, use that of each microbatch instead.
     """
 
-    def __init__(self, step: Step, collated: Any, owner: object) -> None:
+    def __init__(
+        self, step: Step, collated: Any, owner: object, boundary_reference: object
+    ) -> None:
         self.rows = step.items
         self.step = step.step
         self.epoch = step.epoch
@@ -91,6 +93,7 @@ class Batch:
         self.collated = collated
         self._step = step
         self._boundary = step.boundary
+        self._boundary_reference = boundary_reference  # Keeps `_boundary` available for a save.
         self._owner = owner
 
     def __repr__(self) -> str:

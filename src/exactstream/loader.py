@@ -228,9 +228,10 @@ class Loader:
         if not self._run.delivery.has_iterated:
             misuse.check_caller()
             self._state.check_implicit_resume(self._run)
+        reference = self._run.boundary_references.advance_reference(self._run.delivery.boundary)
         if (entry := self._run.delivery.take_step()) is None:
             raise StopIteration
-        batch = Batch(entry.step, entry.collated, self._batch_owner)
+        batch = Batch(entry.step, entry.collated, self._batch_owner, reference)
         # No call may follow: the interpreter runs signal handlers only at calls and in loops.
         self._run.delivery.boundary_before_step = None
         return batch
@@ -275,7 +276,12 @@ class Loader:
         self._state.check_implicit_resume(self._run)
         is_stored = self._resources.topology.worker == 0
         metadata_json = encode_metadata(metadata if is_stored else None)
-        return self._run.saver.save_checkpoint(boundary, metadata_json, commit_after)
+        reference = (
+            after_batch._boundary_reference
+            if after_batch
+            else self._run.boundary_references.current
+        )
+        return self._run.saver.save_checkpoint(boundary, reference, metadata_json, commit_after)
 
     def state_dict(self, *, after_batch: Batch | None = None) -> dict[str, Any]:
         """Commit a checkpoint and return a reference to it, the same on every worker.

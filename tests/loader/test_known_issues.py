@@ -1,6 +1,5 @@
 """Open bugs of the README's known issues. Each test passes with a fix or with a refusal."""
 
-import gc
 from contextlib import suppress
 
 import numpy as np
@@ -17,7 +16,6 @@ from exactstream import (
     remove_copies,
 )
 from exactstream.errors import CheckpointError, ConfigurationError, DataError, TransformError
-from exactstream.order.planner import PhaseTables
 from tests.support.loader_jobs import create_corpus
 
 
@@ -84,19 +82,6 @@ def test_packed_documents_are_independent_in_a_loop_without_a_trainer():
         return model(**PackedCollator(shift_labels=False)([sequence])).logits[0, 2:]
 
     assert compute_second_document(1).allclose(compute_second_document(2))
-
-
-@mark_known_issue("the coordinator keeps every phase since the last checkpoint")
-def test_job_that_never_saves_releases_earlier_phases(arguments):
-    def count_phases():
-        return sum(type(value) is PhaseTables for value in gc.get_objects())
-
-    gc.collect()
-    initial_count = count_phases()
-    with Loader(**arguments | {"global_batch_size": 588}, epoch_count=100) as loader:
-        for _ in loader:
-            pass
-        assert count_phases() - initial_count < 50
 
 
 @mark_known_issue("a fork must be the first record of its location", ConfigurationError)

@@ -160,6 +160,13 @@ class CheckpointCollector:
             elif key in self._pending:
                 return
 
+    def release_phases(self, step: int, slot: int, reported_index: int | None) -> None:
+        """Free the phases before worker 0's `Heartbeat.oldest_boundary`, unless a report has."""
+        if self._pending or step <= self._last_keys.get(0, (0, 0))[0]:
+            return
+        if (phase_index := self._planner.find_phase_index(slot, reported_index)) is not None:
+            self._planner.release_phases(phase_index)
+
     def report_commit(self, key: CheckpointKey, result: CheckpointEntry | BaseException) -> None:
         """Tell all workers how the commit of a merged checkpoint ended."""
         if isinstance(result, CheckpointEntry):

@@ -361,6 +361,8 @@ class Coordinator:
 
     def _handle_heartbeat(self, member: Member, heartbeat: Heartbeat, now: float) -> None:
         member.heartbeat = heartbeat
+        if member.worker == 0 and self._collector and self._writer:
+            self._collector.release_phases(*heartbeat.oldest_boundary)
         if heartbeat.is_failing:
             self.remove_exited_workers(now, is_urgent=True)
         awaited = ""

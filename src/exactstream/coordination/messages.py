@@ -118,6 +118,8 @@ class Heartbeat(Message, frozen=True):
     stall: Stall | None = None  # What this worker observes. It has no rank or host.
     consumed_step: int = 0  # `step` once steps go to the consumer, and 0 during a replay.
     is_final: bool = False  # The worker is closing or has failed.
+    # The step, slot and phase index before which this worker can report no further checkpoint.
+    oldest_boundary: tuple[int, int, int | None] = (0, 0, 0)
 
 
 class Reconnection(Message, frozen=True):

@@ -5,6 +5,8 @@ import os
 import threading
 from functools import partial
 
+from msgspec.structs import replace
+
 from exactstream.checkpoint.records import Checkpoint, CheckpointEntry
 from exactstream.checkpoint.run_log import RunLog
 from exactstream.checkpoint.skip_replay import ReplayTask
@@ -21,6 +23,7 @@ from exactstream.metrics import Stall, ThreadTimer
 from exactstream.order.events import PlannerEvent, SequencerEvent
 from exactstream.order.state import JobSettings, JobState
 from exactstream.pipeline.step_queue import ResumeBlocks
+from exactstream.runtime.boundary_references import BoundaryReferences
 from exactstream.runtime.configuration import warn_about_balance
 from exactstream.runtime.delivery import StepDelivery
 from exactstream.runtime.exit_hook import ExitHook
@@ -65,6 +68,7 @@ class Run:
         self.call_monitors: list[CallMonitor] = []
         self.thread_timer = ThreadTimer()
         self.lifecycle = RunLifecycle()
+        self.boundary_references = BoundaryReferences()
         self.saver = CheckpointSaver(
             self._send_report, self._send_dependency_result, timeouts.commit_after_seconds
         )
@@ -279,4 +283,5 @@ class Run:
 
     def get_heartbeat(self) -> Heartbeat:
         stall = self._stall_monitor.stall
-        return self.delivery.get_heartbeat(stall) if self.split_count else Heartbeat()
+        heartbeat = self.delivery.get_heartbeat(stall) if self.split_count else Heartbeat()
+        return replace(heartbeat, oldest_boundary=self.boundary_references.find_oldest_boundary())

@@ -62,6 +62,7 @@ class _ObservableFuture(Future[Checkpoint]):
 @dataclass(slots=True)
 class _SaveRequest:
     boundary: StepBoundary
+    boundary_reference: object  # Held until the outcome. See `BoundaryReferences`.
     metadata_json: str
     commit_after: Future[Any] | None
     start_time: float
@@ -127,7 +128,11 @@ class CheckpointSaver:
             self._bad_rows.append((_get_sort_key(step.boundary), step.bad_rows))
 
     def save_checkpoint(
-        self, boundary: StepBoundary, metadata_json: str, commit_after: Future[Any] | None
+        self,
+        boundary: StepBoundary,
+        reference: object,
+        metadata_json: str,
+        commit_after: Future[Any] | None,
     ) -> Future[Checkpoint]:
         if commit_after is not None and not isinstance(commit_after, Future):
             raise ConfigurationError(
@@ -138,7 +143,9 @@ class CheckpointSaver:
         if len(futures := self._recent_futures) == _MAX_PENDING_COUNT and not futures[0].done():
             wait([futures[0]])
         future = self._spare_futures.pop() if self._spare_futures else _ObservableFuture()
-        request = _SaveRequest(boundary, metadata_json, commit_after, time.monotonic(), future)
+        request = _SaveRequest(
+            boundary, reference, metadata_json, commit_after, time.monotonic(), future
+        )
         self._unreported_requests.put(request)  # First: only a queued request gets an outcome.
         self._last_request = request
         self._recent_futures.append(future)
@@ -252,6 +259,7 @@ class CheckpointSaver:
 
     def _resolve_request(self, key: CheckpointKey, result: CheckpointEntry | Exception) -> None:
         request = self._requests.pop(key)
+        request.boundary_reference = None
         self._count_outcome(key, result)
         if isinstance(result, CheckpointEntry):
             self.saved_count += 1
