@@ -2,6 +2,7 @@
 
 import os
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -76,6 +77,23 @@ def test_move_between_two_directories_omits_no_file(tmp_path, monkeypatch, moved
 
     monkeypatch.setattr(posix, "_walk_directory", move_and_walk)
     assert sorted(info.size for info in store.list_objects()) == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no walk of a tree is atomic")
+def test_file_that_moves_during_every_walk_is_listed(tmp_path, monkeypatch):
+    store = open_store(tmp_path, StorageOptions(retry_timeout_seconds=0))
+    store.write_object("a/1", b"x")
+    (tmp_path / "b").mkdir()
+    walk_directory = posix._walk_directory
+
+    def move_and_walk(directory, *arguments):
+        if (path := Path(directory, "1")).exists():
+            path.rename(tmp_path / ("b/1" if path.parent.name == "a" else "a/1"))
+        return walk_directory(directory, *arguments)
+
+    monkeypatch.setattr(posix, "_walk_directory", move_and_walk)
+    with suppress(StorageError):
+        assert store.list_objects()
 
 
 def test_deletion_syncs_each_remaining_directory(tmp_path, monkeypatch):

@@ -90,6 +90,23 @@ def test_hung_mount_fails_only_the_job_that_reads_it(tmp_path, monkeypatch):
         is_released.set()
 
 
+def test_hung_mount_fails_the_build(tmp_path, monkeypatch):
+    def block_stat(path, **options):
+        if str(path).startswith(str(data)):
+            is_released.wait()
+        return read_status(path, **options)
+
+    data, read_status, is_released = tmp_path / "data", os.stat, threading.Event()
+    options = StorageOptions(retry_timeout_seconds=0, request_timeout_seconds=2)
+    build = partial(build_index, data, tmp_path / "index", storage_options=options)
+    monkeypatch.setattr(os, "stat", block_stat)
+    try:
+        with pytest.raises(StorageError, match="data/: the file system did not answer"):
+            DaemonThreadPool(None, "build").submit_task(build).result(60)
+    finally:
+        is_released.set()
+
+
 FINALIZER_SCRIPT = """
 import sys
 from exactstream.storage import open_store

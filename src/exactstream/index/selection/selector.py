@@ -36,7 +36,7 @@ from exactstream.index.selection.json_files import (
 from exactstream.index.selection.manifests import find_superseded_paths
 from exactstream.index.selection.parent_tables import find_superseded_in_parents
 from exactstream.index.selection.unreadable_files import find_unreadable_files
-from exactstream.storage import ObjectVersion, StorageOptions, Store
+from exactstream.storage import MissingLocationError, ObjectVersion, StorageOptions, Store
 from exactstream.threads import map_requests
 
 _MAX_LISTED_CONFLICTS = 20
@@ -86,8 +86,12 @@ def select_files(store: Store, request: SelectionRequest) -> FileSelection:
             pattern. The message ends with a command that resolves this, if there is one.
         DataError: A table's manifest is damaged, or lists a file that does not exist.
     """
-    is_file = not store.is_remote and Path(store.location).is_file()
-    entries = [] if is_file else store.list_object_versions()
+    try:  # The listing comes first, because `is_file` has no timeout.
+        entries, is_file = store.list_object_versions(), False
+    except MissingLocationError:
+        if store.is_remote or not Path(store.location).is_file():
+            raise
+        entries, is_file = [], True
     if not entries:
         raise _create_empty_location_error(store, request, is_file)
     selector = _Selector(store, request, entries)
