@@ -14,6 +14,7 @@ from exactstream.errors import (
     DamagedCheckpointError,
     RolledBackError,
     TooManyBadRowsError,
+    TransformError,
 )
 from tests.support.loader_jobs import create_corpus, run_ranks
 from tests.support.skip_jobs import list_row_ids, run_steps, skip_steps
@@ -191,6 +192,23 @@ def test_the_replay_uses_a_raised_bad_row_limit(tmp_path, arguments, batch_size)
     steps, _ = run_steps(arguments, global_batch_size=batch_size)
     good_ids = [i for i in range(600) if i not in bad_ids]
     assert list_row_ids(steps) == good_ids[2 * 16 : 18 * 16] + good_ids[24 * 16 :]
+
+
+def test_a_launch_that_failed_in_its_replay_is_ignored(arguments):
+    """It started with the skips of two branches, and only the first has stored rows."""
+    arguments["transform"] = dict
+    consumed, first = run_steps(arguments, 2)
+    _, second = run_steps(arguments, 2)
+    _, other = run_steps(arguments, 6, global_batch_size=7)
+    skip_steps(arguments, second, None)
+    original = run_without_saving(arguments, 6)
+    skip_steps(arguments, second, range(6, 8))
+    run_without_saving(arguments, 6)
+    skip_steps(arguments, second, range(6, 8), run_number=other.run_number)
+    with pytest.raises((TransformError, TooManyBadRowsError)):
+        run_without_saving(arguments, 1, transform=reject_row)
+    skip_steps(arguments, first, range(6, 8))
+    check_withheld_rows(arguments, consumed, original, range(6, 8))
 
 
 def test_a_skip_may_extend_past_the_last_delivered_step(arguments):

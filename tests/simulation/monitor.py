@@ -311,14 +311,20 @@ class Monitor:
             run: self._read_stop_step(rollback, run, object_names)
             for run in self._list_recent_runs(saved, object_names)
         }
+        reaching_runs = [  # These may have delivered one of the steps.
+            run
+            for run, stop in stop_steps.items()
+            if {k for k in steps if run.resumed.state.step <= k < stop}
+            - run.resumed.skipped_rows.keys()
+        ]
         for step in steps:
             runs = [
                 run
-                for run, stop_step in stop_steps.items()
-                if max(stop_step, run.resumed.state.step) > step
-                or run.resumed.skipped_rows.keys() >= {k for k in steps if k >= stop_step}
+                for run, stop in stop_steps.items()
+                if (stop if run in reaching_runs else run.resumed.state.step) > step
+                or run.resumed.skipped_rows.keys() >= {k for k in steps if k >= stop}
             ]
-            runs += [run for run, stop in stop_steps.items() if stop > steps.start]
+            runs += reaching_runs
             runs += [
                 run
                 for run, stop in stop_steps.items()

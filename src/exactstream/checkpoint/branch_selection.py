@@ -77,9 +77,10 @@ class BranchSelector:
         first_step = steps.start  # The first that no candidate is known to have.
         for run in runs:
             progress = self._read_progress(run)
-            # A run that started with a skip of these steps has given them the rows of that skip.
-            skips = run.record.latest.skips if run.record.latest else ()
-            bounds = [(s.start, s.stop) for s in skips if self._skip_store.find_resolution(s)]
+            # A run that has replayed all its skips has given their steps the rows of those skips.
+            resumed = run.record.latest
+            skips = resumed.skips if resumed and self._skip_store.has_resolutions(resumed) else ()
+            bounds = [(skip.start, skip.stop) for skip in skips]
             known_step = max(first_step, progress.consumed_step)
             if not bounds and find_delivered_step(run, first_step) >= steps.stop > run.resumed.step:
                 continue  # Before format 3, a run skipped step numbers and stored no rows.
