@@ -243,17 +243,20 @@ def test_the_processes_of_a_transform_end_with_the_loader(arguments, has_crash):
 
 def create_shared_memory():
     memory = SharedMemory(create=True, size=1)
-    return lambda _: memory.name
+    (tracker,) = psutil.Process().children()
+    return lambda _: (memory.name, tracker.pid)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the resource tracker is killed with its group"
-)
-def test_the_shared_memory_of_a_transform_is_unlinked(arguments):
-    with Loader(**arguments, transform=TransformFactory(create_shared_memory)) as loader:
-        path = Path("/dev/shm", next(loader).rows[0])
+@pytest.mark.parametrize("process_count", [None, 2])
+def test_the_shared_memory_of_a_transform_is_unlinked(arguments, process_count):
+    options = LoaderOptions(transform=TransformOptions(process_count=process_count))
+    factory = TransformFactory(create_shared_memory)
+    with Loader(**arguments, transform=factory, options=options, epoch_count=None) as loader:
+        name, tracker_id = next(loader).rows[0]
+        path, tracker = Path("/dev/shm", name), psutil.Process(tracker_id)
     try:
-        wait_until(lambda: not path.exists(), 10)
+        check_processes_end([tracker])
+        assert not path.exists()
     finally:
         path.unlink(missing_ok=True)
 

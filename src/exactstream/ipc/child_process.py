@@ -20,6 +20,7 @@ from io import FileIO
 from typing import NoReturn
 
 from exactstream.ipc.descriptors import close_in_forks
+from exactstream.ipc.resource_tracker import detach_resource_tracker
 from exactstream.ipc.rpc import Link, LinkClosedError
 
 # These cannot be caught, report a crash, or do not end a Python process.
@@ -131,6 +132,7 @@ def run_child(target: str, link_descriptor: str, pipe_descriptor: str) -> NoRetu
         if sys.platform == "linux":
             _exit_with_pipe(int(pipe_descriptor))
         _discard_signals()
+        detach_resource_tracker()
         module_name, function_name = target.split(":")
         gc.disable()
         function = getattr(import_module(module_name), function_name)
