@@ -15,6 +15,6 @@ A pickle round trip was rejected, because it also loses weak references and fina
 
 **Cost.** One more pass over a nested result, and a comparison per row of each large constant. Each thread retains up to 16 large copies.
 
-**Open.** A nested constant is still copied for each row.
+**Open.** A constant of many small arrays or instances is still copied for each row.
 
 **Tests.** `tests/loader/test_result_copies.py`.

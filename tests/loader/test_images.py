@@ -188,3 +188,17 @@ def test_a_factory_may_change_which_images_can_be_opened(tmp_path, values, proce
     values[:30] = [b"P5 20000 20000 255\n"] * 30
     index_location, factory = index_images(tmp_path, values), TransformFactory(create_transform)
     assert run_epoch(tmp_path, index_location, factory, process_count=process_count)[1] == []
+
+
+@pytest.mark.parametrize("batch_size", [None, 8])
+def test_a_returned_image_of_the_row_keeps_its_frames(tmp_path, batch_size):
+    def get_images(rows):
+        return [row["text"] for row in rows] if batch_size else rows["text"]
+
+    source = index_images(tmp_path, [encode_image(0, n, 2) for n in ("PNG", "GIF", "TIFF")] * 20)
+    rows, bad_ids = run_epoch(tmp_path, source, get_images, process_count=0, batch_size=batch_size)
+    assert bad_ids == []
+    for image in rows.values():
+        first_frame = image.convert("RGB").tobytes()
+        image.seek(1)
+        assert image.convert("RGB").tobytes() != first_frame

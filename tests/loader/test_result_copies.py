@@ -1,10 +1,12 @@
 """A result arrives as the transform returned it, although the loader copies its reusable parts."""
 
+import builtins
 import collections
+import io
 import tempfile
 import weakref
 from pathlib import Path
-from types import SimpleNamespace
+from types import MappingProxyType, SimpleNamespace
 from xml.etree import ElementTree
 
 import numpy as np
@@ -112,13 +114,22 @@ def create_nested_table():
     return [{key: [key] for key in range(9000)}]
 
 
+def create_array_table():
+    return [{key: np.zeros(1000) for key in range(100)}]
+
+
 IS_NOT_COMPARED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a nested value is not compared with its last copy"
+    strict=True, raises=AssertionError, reason="only nested built-in values are compared"
 )
 
 
 @pytest.mark.parametrize(
-    "create_values", [create_large_values, pytest.param(create_nested_table, marks=IS_NOT_COMPARED)]
+    "create_values",
+    [
+        create_large_values,
+        create_nested_table,
+        pytest.param(create_array_table, marks=IS_NOT_COMPARED),
+    ],
 )
 def test_the_rows_of_a_step_share_large_constants(index_location, create_values):
     def create_transform():
@@ -156,3 +167,104 @@ def test_a_polars_series_may_wrap_a_reused_array(arguments):
         return polars.Series(buffer)
 
     assert sorted(row[0] for row in read_rows(arguments, transform_row).values()) == GOOD_IDS
+
+
+@pytest.mark.parametrize("process_count", [None, 0])
+def test_a_tensor_keeps_its_class_and_attributes(arguments, process_count):
+    torch, labels = pytest.importorskip("torch"), [0]
+
+    class Mask(torch.Tensor):
+        pass
+
+    def transform_row(row):
+        labels[0], data = row["id"], torch.tensor(float(row["id"]))
+        tensors = [data.as_subclass(Mask), torch.nn.Parameter(data), data.clone().requires_grad_()]
+        for tensor in tensors:
+            tensor.labels = labels
+        return tensors
+
+    rows = read_rows(arguments, transform_row, process_count=process_count)
+    assert sorted(rows) == GOOD_IDS
+    for row_id, tensors in rows.items():
+        assert list(map(type, tensors)) == [Mask, torch.nn.Parameter, torch.Tensor]
+        assert [tensor.requires_grad for tensor in tensors] == [False, True, True]
+        assert [(t.item(), t.labels, t.is_leaf) for t in tensors] == [(row_id, [row_id], True)] * 3
+
+
+class Vocabulary:
+    def __init__(self, words):
+        self.words, self.decoder = words, Node(vocabulary=self)
+
+    def __reduce__(self):
+        return Vocabulary, (self.words,)
+
+
+def test_a_copy_may_create_parts_that_refer_to_it(arguments):
+    vocabulary = Vocabulary([0])
+
+    def transform_row(row):
+        vocabulary.words[0] = row["id"]
+        return vocabulary
+
+    rows = read_rows(arguments, TransformFactory(lambda: transform_row), timeout_seconds=20)
+    assert sorted(rows) == GOOD_IDS
+    for row_id, row in rows.items():
+        assert (row.words, row.decoder.vocabulary) == ([row_id], row)
+
+
+@pytest.mark.parametrize("process_count", [None, 0])
+def test_images_and_read_only_mappings_may_be_reused(arguments, process_count):
+    pillow = pytest.importorskip("PIL.Image")
+    pages, stream = [pillow.new("L", (1, 1), color) for color in range(7)], io.BytesIO()
+    pages[0].save(stream, "TIFF", save_all=True, append_images=pages[1:])
+
+    def create_transform():
+        image, text, counts = (
+            pillow.open(io.BytesIO(stream.getvalue())),
+            io.StringIO(),
+            collections.Counter(),
+        )
+
+        def transform_row(row):
+            counts["page"] = row["id"] % 7
+            image.seek(counts["page"])
+            text.seek(0)
+            text.write(str(counts["page"]))
+            mapping = MappingProxyType(counts) if process_count == 0 else counts
+            return image, text, getattr(builtins, "frozendict", dict)(counts=mapping)
+
+        return transform_row
+
+    rows = read_rows(arguments, TransformFactory(create_transform), process_count=process_count)
+    assert sorted(rows) == GOOD_IDS
+    for row_id, (image, text, mapping) in rows.items():
+        values = [image.getpixel((0, 0)), int(text.getvalue()), mapping["counts"]["page"]]
+        assert (values, mapping["counts"]["missing"]) == ([row_id % 7] * 3, 0)
+
+
+def test_a_large_nested_value_may_change_in_some_calls(index_location):
+    table = {"text": "a" * 300_000, "values": [[0]]}
+
+    def transform_row(row):
+        table["values"][0][0] = [0, 0.0, -0.0][row["id"] % 3]
+        return table
+
+    with Loader(index_location, global_batch_size=32, transform=transform_row) as loader:
+        batch = next(loader)
+    for row_id, row in zip(batch.row_ids, batch.rows, strict=True):
+        assert repr(row["values"][0][0]) == ["0", "0.0", "-0.0"][row_id % 3]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the parts of a native container are not replaced"
+)
+def test_a_new_xml_element_may_hold_a_reused_one(arguments):
+    child = ElementTree.Element("child")
+
+    def transform_row(row):
+        child.text, root = str(row["id"]), ElementTree.Element("root")
+        root.append(child)
+        return root
+
+    rows = read_rows(arguments, transform_row)
+    assert sorted(int(root[0].text) for root in rows.values()) == GOOD_IDS

@@ -1,13 +1,16 @@
 """Copies the parts of a transform's result that its next call could overwrite."""
 
+import builtins
 import copy
+import gc
+import io
 import pickle
 import sys
 from collections import deque
 from contextlib import suppress
 from operator import is_
-from types import MemberDescriptorType
-from typing import Any
+from types import MappingProxyType, MemberDescriptorType
+from typing import Any, NoReturn
 
 import numpy as np
 
@@ -23,6 +26,8 @@ from exactstream.transform.result_references import (
 
 _MIN_LARGE_VALUE_BYTES = 256 << 10
 _MAX_LARGE_COPY_COUNT = 16
+_FROZEN_DICT_TYPE = getattr(builtins, "frozendict", ())  # Added in Python 3.15.
+_READ_ONLY_TYPES = (tuple, MappingProxyType, _FROZEN_DICT_TYPE)
 
 Copies = dict[int, tuple[Any, Any]]
 """By the ID of an original: its copy, and the original, which keeps that ID in use."""
@@ -48,6 +53,9 @@ def copy_result(holder: list[Any], row: object, large_copies: Copies) -> Any:
     result = copier.copy_value(holder[0])
     while copier.unfilled_copies:
         copier.fill_copy(*copier.unfilled_copies.pop())
+    large_copies.update(copier.new_large_copies)  # An exception would have left them unfilled.
+    while len(large_copies) > _MAX_LARGE_COPY_COUNT:
+        del large_copies[next(iter(large_copies))]
     return result
 
 
@@ -55,10 +63,35 @@ def _is_tensor(value: object) -> bool:
     return issubclass(type(value), getattr(sys.modules.get("torch"), "Tensor", ()))
 
 
+def _copy_tensor(value: Any) -> Any:
+    """`clone` alone would make a leaf part of a graph, and a `Parameter` a plain tensor."""
+    result = (value.detach() if value.is_leaf else value).clone()
+    if type(result) is not type(value):
+        result = result.as_subclass(type(value))
+    return result.requires_grad_() if value.requires_grad else result
+
+
+class _BuiltinPickler(pickle.Pickler):
+    def reducer_override(self, value: object) -> NoReturn:
+        raise TypeError(f"the pickle of a {type(value).__name__} may omit some of its state")
+
+
+def _pickle_builtins(value: object) -> bytes:
+    """Return the pickle of nested built-in containers, or nothing if they hold another type."""
+    try:
+        _BuiltinPickler(stream := io.BytesIO(), protocol=5).dump(value)
+    except (TypeError, RuntimeError):
+        return b""
+    return stream.getvalue()
+
+
 def _is_large(value: Any) -> bool:
-    """Return whether `value` is a large array, tensor or container of immutable values."""
+    """Return whether `value` is a large array, tensor or container of built-in values."""
     if type(value) in (list, dict):
-        return sys.getsizeof(value) >= _MIN_LARGE_VALUE_BYTES and is_flat(value)
+        if is_flat(value):
+            return sys.getsizeof(value) >= _MIN_LARGE_VALUE_BYTES
+        size = len(_pickle_builtins(value))
+        return size > 0 and size + sys.getsizeof(value) >= _MIN_LARGE_VALUE_BYTES
     is_array = type(value) is np.ndarray and not value.dtype.hasobject
     is_dense = _is_tensor(value) and str(value.layout) == "torch.strided" and not value.is_nested
     return (is_array or (is_dense and not vars(value))) and value.nbytes >= _MIN_LARGE_VALUE_BYTES
@@ -66,6 +99,8 @@ def _is_large(value: Any) -> bool:
 
 def _is_unchanged(earlier: Any, value: Any) -> bool:
     """Compare a large value with its copy. `==` would confuse 0.0 with -0.0, and reject NaN."""
+    if type(value) in (list, dict) and not is_flat(value):
+        return b"" != _pickle_builtins(value) == _pickle_builtins(earlier)
     if type(value) is dict and not all(map(is_, value.values(), earlier.values())):
         return False
     if type(value) in (list, dict):
@@ -84,6 +119,7 @@ def _list_slots(value: object) -> list[Any]:
 class _ResultCopier:
     def __init__(self, references: ResultReferences, large_copies: Copies) -> None:
         self.unfilled_copies: list[tuple[Any, Any]] = []
+        self.new_large_copies: Copies = {}
         self._references = references
         self._large_copies = large_copies
         self._copies: Copies = {}
@@ -107,7 +143,7 @@ class _ResultCopier:
         elif issubclass(result_type, np.ndarray) and result.dtype == object:
             for index, item in np.ndenumerate(value):
                 result[index] = self.copy_value(item)
-        if attributes := get_attributes(result):
+        if (attributes := get_attributes(result)) is not None:
             originals = get_attributes(value) or {}
             if attributes is originals and result is not value:  # `__setstate__` has adopted it.
                 object.__setattr__(result, "__dict__", attributes := attributes.copy())
@@ -125,13 +161,13 @@ class _ResultCopier:
         return None
 
     def _add_copy(self, value: Any) -> tuple[Any, Any]:
-        is_private = self._references.is_private(value) and not isinstance(value, tuple)
+        is_private = self._references.is_private(value) and not isinstance(value, _READ_ONLY_TYPES)
         pair = (value if is_private else self._create_copy(value), value)
         if pair[0] is not value and self._references.is_shared(value) and _is_large(value):
-            self._large_copies[id(value)] = pair
-            if len(self._large_copies) > _MAX_LARGE_COPY_COUNT:
-                del self._large_copies[next(iter(self._large_copies))]
-        elif is_private or pair[0] is not value:
+            self.new_large_copies[id(value)] = pair
+        if is_private or pair[0] is not value:
+            # `__copy__` or `__setstate__` may have created parts that refer to the copy.
+            self._copies[id(pair[0])] = (pair[0], pair[0])
             self.unfilled_copies.append(pair)
         return pair
 
@@ -139,7 +175,8 @@ class _ResultCopier:
         if is_image_file(value):
             if is_open_image(value):
                 value.load()  # Invalid pixels fail the row here, and not the training loop.
-            return value
+            if not self._references.is_shared(value):
+                return value
         value_type: Any = type(value)
         try:
             if value_type is tuple or (isinstance(value, tuple) and hasattr(value, "_fields")):
@@ -148,7 +185,13 @@ class _ResultCopier:
             if value_type is memoryview:
                 return np.array(value).data
             if _is_tensor(value):
-                return value.clone()
+                return _copy_tensor(value)
+            if is_image_file(value):
+                return copy.deepcopy(value)  # `copy.copy` would change its class.
+            if value_type is MappingProxyType:
+                return value_type(self.copy_value(*gc.get_referents(value)))
+            if value_type is _FROZEN_DICT_TYPE:
+                return value | {key: self.copy_value(item) for key, item in value.items()}
             if is_resource(value) or id(value) in self._references.key_ids:
                 return value
             if value_type.__module__.startswith("polars.") and hasattr(value, "__array__"):

@@ -16,6 +16,8 @@ from typing import Any
 
 import numpy as np
 
+from exactstream.formats.images import has_decoded_images
+
 IMMUTABLE_TYPES = frozenset(
     {type(None), object, bool, int, float, complex, str, bytes, *np.sctypeDict.values()} - {np.void}
 )
@@ -47,7 +49,7 @@ def get_attributes(value: object) -> dict[str, Any] | None:
 
 def is_resource(value: Any) -> bool:
     """Return whether a copy would not work, as for an open file or a future, or is no data."""
-    has_finalizer = hasattr(type(value), "__del__") and type(value) is not io.BytesIO
+    has_finalizer = hasattr(type(value), "__del__") and type(value) not in (io.BytesIO, io.StringIO)
     if callable(value) or has_finalizer or issubclass(type(value), ModuleType):
         return True
     return not _LOCK_TYPES.isdisjoint(map(type, (get_attributes(value) or {}).values()))
@@ -93,6 +95,8 @@ class ResultReferences:
         self._edges: dict[int, list[int]] = {}
         self._opaque_ids: set[int] = set()  # Of resources, and of possible views of native memory.
         self._add_values(holder)
+        if has_decoded_images():  # The row's images stay private, since a copy has only one frame.
+            self._add_values(row)
         base_count, *reference_counts = map(sys.getrefcount, self._values.values())
         del self._values[0]
         edge_counts = Counter(chain.from_iterable(self._edges.values()))
@@ -114,8 +118,8 @@ class ResultReferences:
             return False
         return (attributes := get_attributes(value)) is None or not self.is_shared(attributes)
 
-    def _add_values(self, holder: list[Any]) -> None:
-        pending = [holder]
+    def _add_values(self, root: object) -> None:
+        pending = [root]
         while pending:
             value: Any = pending.pop()
             if id(value) in self._values:

@@ -1,0 +1,12 @@
+# A nested constant was copied for each row
+
+**Found by** the model that tested the fixes of transforms.
+Each result that referred to one large dict of lists had its own copy of it.
+
+**Cause.** Only flat containers were compared with their previous copy.
+
+**Fix.** Nested built-in containers are compared by their pickles. Other classes are not, because a pickle may omit state.
+
+**Cost.** Two pickles of the constant per row.
+
+**Test.** `tests/loader/test_result_copies.py::test_the_rows_of_a_step_share_large_constants`.

@@ -1,0 +1,15 @@
+# A reused image held another row's data
+
+**Found by** the model that tested the result copy.
+If a transform reused an image from `Image.open`, a `StringIO` or the dict behind a `MappingProxyType`, 99 of 100 results held
+another row's data with `process_count=0`, as on 4c9f779.
+
+**Cause.** The result copy returned these types as they were.
+
+**Fix.** They are copied, and so are the values of Python 3.15's `frozendict`. An image that only the row or the result refers to is kept.
+
+**Cost.** Rows with images are traversed too. The copy of a shared image has only its current frame.
+
+**Open.** The parts of other native containers, such as a dict's view or an XML element, are not replaced.
+
+**Test.** `tests/loader/test_result_copies.py::test_images_and_read_only_mappings_may_be_reused`.
