@@ -11,7 +11,14 @@ from itertools import count
 
 import pytest
 
-from exactstream import Loader, LoaderOptions, StorageOptions, build_index
+from exactstream import (
+    Loader,
+    LoaderOptions,
+    Source,
+    StorageOptions,
+    build_index,
+    compile_excluded_row_ids,
+)
 from exactstream.errors import StorageError
 from exactstream.storage import open_store
 from tests.support.loader_jobs import create_corpus, wait_until
@@ -33,8 +40,8 @@ def create_loader(tmp_path, bucket, fault_proxy):
         for path in (tmp_path / "data").iterdir():
             store.upload_file(path.name, path)
     build_index(f"{bucket.url}/data", f"{bucket.url}/index", storage_options=bucket.get_options())
-    return lambda **arguments: Loader(
-        f"{bucket.url}/index",
+    return lambda source=f"{bucket.url}/index", **arguments: Loader(
+        source,
         global_batch_size=8,
         split_count=1,
         options=LoaderOptions(storage=StorageOptions(retry_timeout_seconds=RETRY_TIMEOUT_SECONDS)),
@@ -42,13 +49,23 @@ def create_loader(tmp_path, bucket, fault_proxy):
     )
 
 
+def has_failed_read(proxy, path_substring):
+    return any(
+        r.failure and r.byte_range and path_substring in r.path for r in proxy.get_requests()
+    )
+
+
 @contextmanager
-def inject_outage(proxy, failure):
-    """Fail all reads, for three retry timeouts from the first failure on."""
+def inject_outage(proxy, failure, row_path=INDEX_READS["path_substring"], **first_requests):
+    """Fail all requests, until three retry timeouts after the first failed read of `row_path`.
+
+    `first_requests` restricts the failures inside the block.
+    """
     proxy.clear_requests()
-    proxy.set_faults(failure=failure, **INDEX_READS)
+    proxy.set_faults(failure=failure, **first_requests)
     yield
-    wait_until(lambda: proxy.get_statistics().failure_count, 30)
+    proxy.set_faults(failure=failure)
+    wait_until(lambda: has_failed_read(proxy, row_path), 30)
     time.sleep(3 * RETRY_TIMEOUT_SECONDS)
     proxy.set_faults()
 
@@ -97,13 +114,42 @@ def test_failed_read_ahead_raises_no_error(create_loader, fault_proxy, failure, 
     assert [row["id"] for row in rows] == expected_ids
 
 
+@pytest.mark.parametrize("has_copy", [False, True])
+def test_outage_of_data_exclusions_and_checkpoints_raises_no_error(
+    create_loader, bucket, fault_proxy, has_copy
+):
+    index_location, list_location = f"{bucket.url}/other-index", f"{bucket.url}/list"
+    build_index(f"{bucket.url}/data", index_location, prefer_in_place=not has_copy)
+    compile_excluded_row_ids(index_location, range(0, 1200, 2), list_location)
+    source = Source(index_location, epoch_count=3, excluded_row_ids=list_location)
+    with create_loader(source) as loader:
+        expected_rows = list_rows(loader)
+    arguments = {"checkpoint_location": f"{bucket.url}/checkpoints", "prefetch_rows": 80}
+    with create_loader(source, transform=dict, **arguments) as loader:
+        rows = list_rows(next(loader) for _ in range(10))
+        loader.save_checkpoint().result()
+        row_path = "/copies/" if has_copy else "/data/"
+
+        def take_queued_step():
+            if loader.get_metrics().queued_batch_count:
+                rows.extend(next(loader).rows)
+            return has_failed_read(fault_proxy, row_path)
+
+        with inject_outage(fault_proxy, "reset", row_path):
+            wait_until(take_queued_step)
+        rows += list_rows(next(loader) for _ in range(20))
+        loader.save_checkpoint().result()
+    with create_loader(source, transform=dict, **arguments) as loader:
+        assert rows + list_rows(loader) == expected_rows
+
+
 @pytest.mark.parametrize("transform", [None, dict])
 def test_outage_before_the_first_step_is_requested_raises_no_error(
     create_loader, fault_proxy, transform
 ):
     """No step is queued. With a transform, the read of the sample rows fails too."""
     expected_ids = list_expected_ids(create_loader)
-    with inject_outage(fault_proxy, "reset"):
+    with inject_outage(fault_proxy, "reset", **INDEX_READS):  # The constructor needs the others.
         loader = create_loader(transform=transform)
     with loader:
         assert [row["id"] for row in list_rows(loader)] == expected_ids

@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import signal
 import time
 import warnings
@@ -26,8 +27,24 @@ from tests.support.worker_processes import is_running
 PROXY_FAILURES = ("reset", "unavailable", "lost_response", "short_body")
 MAX_LAUNCHES_PER_FAULT = 3
 TIMEOUT_ERROR_TYPES = {"CheckpointError", "CheckpointOutcomeUnknownError", "CoordinationError"}
+TIMEOUT_PATTERN = re.compile(
+    r"(waited longer than|within|took over) \w+_seconds|no answer from|"
+    r"(did not report within|did not answer for|has been unreachable for) [\d.]+ s"
+)
+# The errors of a worker that notices only the departure of the one that timed out.
+DEPARTURE_PATTERN = re.compile(
+    r"cannot be confirmed|has exited|reconnected too late|\bclosed\b(?! after)"
+)
 RELAYED_PROCESS_COUNTS = (66, 72)  # The minimum and maximum. Relays start above 64.
 RELAY_FAULT_NAMES = ("kill_relay", "pause_relay", "kill_paused_relay", "terminate_all_processes")
+
+
+def check_timeout_errors(errors):
+    """Fail unless one of the `Closed` records is a timeout, and the others follow from one."""
+    other_errors = [error for error in errors if not TIMEOUT_PATTERN.search(error.message)]
+    assert {error.error_type for error in errors} <= TIMEOUT_ERROR_TYPES, errors
+    assert len(other_errors) < len(errors), f"no timeout explains {errors}"
+    assert all(DEPARTURE_PATTERN.search(error.message) for error in other_errors), errors
 
 
 class ObjectStore:
@@ -159,11 +176,11 @@ class Campaign(ProcessFaults):
         """Fail unless each exited worker raised an error that a timeout explains."""
         exit_codes = [code for code in launch.get_exit_codes() if code is not None]
         logs = records.read_logs(self.record_directory, launch.name)
-        error_types = [close.error_type for close in records.select_records(logs, records.Closed)]
+        errors = records.select_records(logs, records.Closed)
         assert set(exit_codes) == {1}, f"{launch.name} exited with {exit_codes}"
-        assert len(error_types) >= len(exit_codes), f"{error_types=} do not cover {exit_codes=}"
-        assert set(error_types) <= TIMEOUT_ERROR_TYPES, f"{launch.name} raised {error_types}"
-        warnings.warn(f"{launch.name} timed out before its fault: {error_types}", stacklevel=2)
+        assert len(errors) >= len(exit_codes), f"{errors=} do not cover {exit_codes=}"
+        check_timeout_errors(errors)
+        warnings.warn(f"{launch.name} timed out before its fault: {errors}", stacklevel=2)
 
     def has_saved_checkpoint(self):
         return bool(list_checkpoints(self.checkpoint_location))

@@ -3,10 +3,10 @@
 import pytest
 
 from tests.promises.alterations import ALTERATIONS, Sample
-from tests.promises.campaign import record_job, record_scripted_job
+from tests.promises.campaign import check_timeout_errors, record_job, record_scripted_job
 from tests.promises.checker import find_violations
 from tests.promises.history import History, read_history
-from tests.promises.records import read_logs
+from tests.promises.records import Closed, read_logs
 
 
 def find_violations_after(alter_sample, record_directory):
@@ -47,3 +47,18 @@ def test_altered_histories_violate_the_promises(job_name, epoch_count, tmp_path)
         if altered_job_name == job_name:
             violations = find_violations_after(alter_sample, tmp_path / "records")
             assert expected_names <= violations.keys(), alter_sample.__name__
+
+
+def test_only_timeouts_excuse_a_launch_that_failed_without_a_fault():
+    timeout, departure, failure = (
+        Closed("CoordinationError", message)
+        for message in (
+            "step 3 waited longer than peer_seconds=3 for rank 1",
+            "rank 0 has exited",
+            "the coordinator failed: KeyError: 7",
+        )
+    )
+    check_timeout_errors([departure, timeout])
+    for errors in ([departure], [failure], [timeout, failure]):
+        with pytest.raises(AssertionError):
+            check_timeout_errors(errors)

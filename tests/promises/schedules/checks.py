@@ -125,12 +125,14 @@ def has_early_weights(step, number):
 
 def check_step_equality(job, old, new, first_number):
     """Up to the first step with other settings, a launch repeats the previous launch."""
-    if any(skip not in (old.steps.get(n), old.skips.get(n)) for n, skip in new.skips.items()):
-        return  # The previous launch had cancelled that skip.
+    # A skip that the previous launch had cancelled moves rows only from its other settings on.
+    restored = [
+        s[:2] for n, s in new.skips.items() if s not in (old.steps.get(n), old.skips.get(n))
+    ]
     for number in range(first_number, max(old.next_number, new.next_number)):
         old_step, new_step = old.steps.get(number), new.steps.get(number)
         next_step = next((step for n, step in old.steps.items() if n >= number), None)
-        runs = [(next_step or old.steps[max(old.steps)])[:2]]
+        runs = [(next_step or old.steps[max(old.steps)])[:2], *restored]
         if not next_step:  # Any run since the last step may have ended the job.
             runs += [run[1:] for run in old.runs if run[0] >= old.next_number]
         for arguments, skips in runs:
@@ -140,9 +142,10 @@ def check_step_equality(job, old, new, first_number):
                 return
         steps = filter(None, [old_step, new_step, old.skips.get(number)])
         has_changed = any(arguments != job.arguments for _, arguments, _ in old.runs)
+        has_changed |= any(arguments != job.arguments for arguments, _ in restored)
         if has_changed and any(has_early_weights(step, number) for step in steps):
             return
         if number not in new.skips:
-            job.counts["compared_steps"] += 1
+            job.counts.update(compared_steps=1, steps_after_undone_cancels=bool(restored))
             if (old_step and old_step.items) != (new_step and new_step.items):
                 yield "step_equality", f"step {number}"
