@@ -7,7 +7,7 @@ mixtures and abandoned partial epochs.
 |---|---|
 | A partial epoch with `drop_last` | Rows that other epochs or sources dropped counted as its own. |
 | An unlogged skip in a packed partial epoch | Arbitrary absent rows stood for the skipped ones. The shortest now do. |
-| Another `epoch_count` | It can withhold a pending skip, and a partial epoch has its own order. Such runs are checked against the data only. |
+| Another `epoch_count` | It can withhold a pending skip, and a partial epoch has its own order. From there on, such runs are checked against the data only. |
 | One step skipped on two branches | A step had one origin. Each skip in the commit log now has its own, and shared tokens count once. |
 | A skip after a run that stopped before it | That run was the origin, as in the loader. It is now the last run that logged the step, or the one that the operator named. |
 | A fork | Run numbers restart. The original's logs now precede the fork's, and what cannot be decided exits with 2. |

@@ -13,13 +13,14 @@ from exactstream import (
     PackingOptions,
     Source,
     compile_excluded_row_ids,
+    fork_checkpoint,
     list_checkpoints,
     remove_copies,
     roll_back_to_checkpoint,
 )
 from exactstream.order import resume
 from tests.cli.test_show import get_show_arguments, read_delivered_steps, show_steps
-from tests.support.consume_job import ConsumeJob
+from tests.support.consume_job import ConsumeJob, run_command
 
 
 def tokenize_row(row):
@@ -192,3 +193,27 @@ def test_skip_whose_checkpoint_has_expired(job, cli):
             show_steps(cli, job, f"0:{max(expected_steps) + 1}", *get_data_options())
             == expected_steps
         )
+
+
+def test_step_before_a_fork_needs_the_original_if_settings_changed(job, cli):
+    job.run_threads(1, "--stop-step 5")
+    job.run_threads(1, "--stop-step 10 --global-batch-size 7")
+    cli.get_json(*get_show_arguments(job, 7))
+    original_location, job.checkpoint_location = job.checkpoint_location, job.directory / "fork"
+    checkpoint_id = list_checkpoints(original_location)[-1].checkpoint_id
+    fork_checkpoint(original_location, checkpoint_id, job.checkpoint_location)
+    assert "of the original job" in cli.get_error(*get_show_arguments(job, 7))
+
+
+def tokenize_one_row_longer(row):
+    return tokenize_row(row) + [1] * (row["id"] == 150)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="checkpoints lack token counts")
+def test_other_token_count_is_refused_before_the_end_of_an_epoch(job, cli):
+    job.run_processes(1, "--sequence-length 8 --checkpoint-interval 100").check_returncode()
+    steps = read_delivered_steps(job)
+    arguments = get_show_arguments(job, f"0:{len(steps)}")
+    options = get_data_options(tokenize_one_row_longer)
+    if run_command(*arguments, *options).returncode == 0:
+        assert show_steps(cli, job, f"0:{len(steps)}", *options) == steps

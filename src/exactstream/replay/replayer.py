@@ -14,7 +14,7 @@ from exactstream.checkpoint.exclusions import read_exclusions
 from exactstream.checkpoint.history import CheckpointHistory
 from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.manifest import read_manifest
-from exactstream.checkpoint.records import CheckpointEntry, Skip
+from exactstream.checkpoint.records import CheckpointEntry, ForkRecord, Skip
 from exactstream.checkpoint.skips import RunOrder, SkipStore, list_saved_skips
 from exactstream.errors import CheckpointError, ConfigurationError
 from exactstream.index import Index
@@ -51,6 +51,7 @@ class StepReplayer:
         if not self._retained:
             raise CheckpointError(f"{store.location} has no saved checkpoint")
         self._last_record = records[-1]
+        self._forked_entry = records[0].latest if isinstance(records[0], ForkRecord) else None
         exclusions = read_exclusions(store, self._last_record).values()
         self._compiled_lists = {h.checksum: h for entry in exclusions for h in entry.compiled_lists}
         self._get_interval = lru_cache(maxsize=1)(self._find_interval)
@@ -132,6 +133,11 @@ class StepReplayer:
         previous = read_manifest(self._store, self._retained[index - 1]) if index else None
         change = following.settings_changes[-1]
         if change.step > (previous.state.step if previous else 0):
+            if (forked := self._forked_entry) and steps.start < forked.step:
+                raise CheckpointError(
+                    f"step {steps.start} precedes the fork at step {forked.step}; pass the "
+                    "--checkpoint-location of the original job"
+                )
             raise _create_expiry_error(steps.start, change.step)
         stop, exclusions = following.state, following.state.exclusions
         # The interval can start before a resume that found the rows of a skip passed.

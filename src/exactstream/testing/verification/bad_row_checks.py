@@ -2,35 +2,33 @@
 
 from bisect import bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from functools import cache
 
 import numpy as np
 
 from exactstream.order.state import DROPPED_STAGE, BadRow
+from exactstream.testing.verification.delivery_counter import DeliveryCounter
 from exactstream.testing.verification.expected_rows import (
     FAILED_STAGE_CODES,
     UNREAD_ROW,
     ExpectedRows,
 )
-from exactstream.testing.verification.report import (
-    EpochSummary,
-    Violation,
-    ViolationKind,
-    create_violations,
-)
+from exactstream.testing.verification.report import Violation, ViolationKind, create_violations
 from exactstream.testing.verification.row_variants import RowVariants
 
 
 def check_bad_row_list(
     bad_rows: Iterable[BadRow],
     expected_rows: RowVariants,
-    epochs: Iterable[EpochSummary],
+    epochs: Iterable[DeliveryCounter],
+    max_filtered_counts: Mapping[str, int],
 ) -> tuple[list[Violation], int]:
     """Return the violations and the length of the list.
 
     Every entry must be right and unique. The list must be complete for those of `epochs` that are
     finished; in other epochs, only the loader's order determines which bad rows were passed.
+    Of the absent rows that some run filters, only a source's `max_filtered_counts` may be unlisted.
     """
     list_variants = cache(expected_rows.list_variants)
     list_offsets = cache(lambda source: list_variants(source)[0].file_offsets.tolist())
@@ -47,25 +45,29 @@ def check_bad_row_list(
     kind = ViolationKind.BAD_ROW_LIST
     description = "listed rows that are good, or have a wrong path, row_index or stage"
     violations = create_violations(kind, description, wrong_row_ids)
-    finished = {(s.source, s.epoch): s for s in epochs if s.is_finished}
+    finished = {(c.summary.source, c.summary.epoch): c for c in epochs if c.summary.is_finished}
+    filtered_counts: Counter[str] = Counter()
     for source, epoch in sorted(finished.keys() | listed.keys()):
         subject = f"source {source!r}, epoch {epoch}: bad rows"
         row_ids = np.sort(np.array(listed[source, epoch], np.int64))
         repeated = row_ids[1:][row_ids[1:] == row_ids[:-1]]
         violations += create_violations(kind, f"{subject} listed more than once", repeated)
-        if (summary := finished.get((source, epoch))) is None:
+        if (counter := finished.get((source, epoch))) is None:
             continue
-        if summary.partial_row_count is None:
-            codes = [rows.stage_codes for rows in list_variants(source)]
-            is_bad = np.isin(codes, list(FAILED_STAGE_CODES.values())).all(axis=0)
-            unlisted = np.setdiff1d(np.flatnonzero(is_bad), row_ids)
+        if (summary := counter.summary).partial_row_count is None:
+            filtered_counts[source] += len(np.setdiff1d(counter.filtered_row_ids, row_ids))
+            unlisted = np.setdiff1d(counter.bad_row_ids, row_ids)
             violations += create_violations(kind, f"{subject} not listed", unlisted)
-        elif (count := summary.min_bad_row_count - summary.skipped_row_count - len(row_ids)) > 0:
+        elif (count := summary.min_bad_row_count - len(row_ids)) > 0:
             violations.append(Violation(kind, f"{subject} not listed, or good rows lost: {count}"))
         count = summary.changed_row_count - dropped_counts[source, epoch]
         if count > 0 and not (summary.dropped_row_count or summary.skipped_row_count):
             message = f"source {source!r}, epoch {epoch}: {count} changed rows end early, unlisted"
             violations.append(Violation(kind, message))
+    for source, max_count in max_filtered_counts.items():
+        if (count := filtered_counts[source] - max_count) > 0:
+            message = f"source {source!r}: rows neither delivered, listed nor counted as filtered"
+            violations.append(Violation(ViolationKind.GAP, f"{message}: {count}"))
     return violations, sum(map(len, listed.values()))
 
 

@@ -34,12 +34,14 @@ class StoredCheckpoints:
         latest: The one that a new run would resume.
         records: The commit log. Its numbers include the run numbers.
         damaged_ids: The retained checkpoints whose manifests are missing or damaged.
+        filtered_row_counts: Those of `latest` by source name, if its manifest is intact.
     """
 
     checkpoints: list[CheckpointReference]
     latest: CheckpointReference | None
     records: list[LogRecord]
     damaged_ids: list[str]
+    filtered_row_counts: dict[str, int] | None
 
 
 def read_stored_checkpoints(
@@ -55,7 +57,9 @@ def read_stored_checkpoints(
             is_concurrent=store.has_high_latency,
         )
         damaged_ids = list(compress(entries, is_damaged))
-    latest = records[-1].latest if records else None
+        latest, manifest = records[-1].latest if records else None, None
+        if latest and latest.checkpoint_id not in damaged_ids:
+            manifest = find_manifest(store, latest)
     return StoredCheckpoints(
         [
             create_checkpoint_reference(e.to_checkpoint())
@@ -64,6 +68,7 @@ def read_stored_checkpoints(
         create_checkpoint_reference(latest.to_checkpoint()) if latest else None,
         records,
         damaged_ids,
+        manifest.state.filtered_row_counts if manifest else None,
     )
 
 
@@ -79,6 +84,9 @@ def check_checkpoints(
     runs: Sequence[LoggedRun], stored: StoredCheckpoints | None
 ) -> Iterator[Violation]:
     """Check the runs that wrote to the checkpoint location, in start order."""
+    for run in runs:
+        if run.is_inherited:
+            yield from _check_reports(run, set(run.acknowledged_checkpoints))
     runs = [run for run in runs if run.number and not run.is_inherited]
     committed_steps = {run.number: set(run.acknowledged_checkpoints) for run in runs}
     references = [run.resumed_checkpoint for run in runs if run.resumed_checkpoint]

@@ -34,6 +34,11 @@ class DeliveryCounter:
             self.expected = ExpectedRows(*expected[:2], codes, digests, unit_counts)
         self.summary = EpochSummary(source_name, epoch, False, 0, 0)
         self._is_required = self._is_constant = np.empty(0, bool)
+        self.bad_row_ids: Column = np.empty(0, np.int64)  # They fail in every run of the epoch.
+        # Undelivered rows that some run of the epoch filters, and that none omits otherwise.
+        self.filtered_row_ids: Column = np.empty(0, np.int64)
+        self.foreign_entry_count = 0  # Skipped with another `epoch_count`, so maybe not selected.
+        self.stop_step: int | None = None  # The step after the batch with `is_last_in_epoch`.
         self._forbidden_row_ids: list[Column] = [np.empty(0, np.int64)]
         self.first_step, self.last_step = sys.maxsize, -1
         self._unit_counts = np.zeros(len(expected.stage_codes), np.uint32)
@@ -111,11 +116,19 @@ class DeliveryCounter:
         summary, codes = self.summary, np.array([rows.stage_codes for rows in variants])
         is_good, worst_codes = (codes == GOOD_ROW).all(axis=0), codes.max(axis=0)
         self._is_required = is_good & np.all([rows.unit_counts for rows in variants], axis=0)
-        self._is_constant = is_good.copy()
+        # A skipped part of a row can come from a run that is not among these.
+        self._is_constant = is_good & (self.expected.digests == variants[0].digests)
         for rows in variants[1:]:
             self._is_constant &= rows.digests == variants[0].digests
         row_count = int((worst_codes != OUTSIDE_SUBSET).sum())
         is_started = self._unit_counts > 0
+        min_unit_counts = np.min([rows.unit_counts for rows in variants], axis=0)
+        self.expected.unit_counts[~is_started] = min_unit_counts[~is_started]
+        is_bad = (codes.min(axis=0) > GOOD_ROW) & (worst_codes < UNREAD_ROW)
+        is_filtered = (worst_codes == FILTERED_ROW) & ~is_started
+        for rows in variants:
+            is_filtered &= (rows.stage_codes != GOOD_ROW) | (rows.unit_counts > 0)
+        self.bad_row_ids, self.filtered_row_ids = map(np.flatnonzero, (is_bad, is_filtered))
         is_deliverable = np.isin(self.expected.stage_codes, (GOOD_ROW, UNREAD_ROW))
         is_counted = is_good | (is_started & is_deliverable)
         summary.good_row_count = int(is_counted.sum())
@@ -187,7 +200,7 @@ class DeliveryCounter:
         ]:
             yield from create_violations(kind, f"{self}: {description}", row_ids)
         count, limit = np.count_nonzero(self._unit_counts), self.summary.partial_row_count
-        if limit is not None and count > limit:
+        if limit is not None and count > limit + self.foreign_entry_count:
             message = f"{self}: {count} rows delivered, but epoch_count allows {limit}"
             yield Violation(ViolationKind.EXCLUDED_ROW_DELIVERED, message)
 
@@ -206,7 +219,7 @@ class DeliveryCounter:
         if self._has_token_digests:
             sums = np.zeros(len(self._unit_counts), np.uint32)
             np.add.at(sums, row_ids, digests.astype(np.uint32))
-            is_whole = self._unit_counts == self.expected.unit_counts
+            is_whole = (self._unit_counts == self.expected.unit_counts) & (self._unit_counts > 0)
             is_whole[self._divided_row_ids] = False
             altered = np.union1d(
                 altered, np.flatnonzero(is_whole & (sums != self.expected.digests))

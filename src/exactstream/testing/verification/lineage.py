@@ -97,10 +97,17 @@ def _add_skipped_step(lineage: Lineage, origin: StepSpan, all_runs: Sequence[Log
     for run in all_runs:
         is_logged = step < run.stop_step and step in run.steps
         if is_logged and run.select_settings_changes(step) == changes:
-            spans = lineage.moved_spans if is_moved else lineage.skipped_spans
-            spans.append(StepSpan(run, range(step, step + 1)))
+            if not _follows_last_epoch(span := StepSpan(run, range(step, step + 1)), origin.run):
+                (lineage.moved_spans if is_moved else lineage.skipped_spans).append(span)
             return
     lineage.unlogged_skipped_unit_count += _count_units(origin)
+
+
+def _follows_last_epoch(span: StepSpan, run: LoggedRun) -> bool:
+    """Return whether the data of `run` ends before `span`, whose run has more epochs."""
+    epoch_count = None if run.settings.is_mixture else run.settings.sources[0].epoch_count
+    epochs = span.select_batches(span.run.longest_log.batches.epoch)
+    return bool(epoch_count and epochs[0] >= epoch_count)
 
 
 def _count_units(span: StepSpan) -> int:

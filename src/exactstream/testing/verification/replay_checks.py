@@ -1,5 +1,6 @@
 """Checks that runs which deliver the same step, or the same split, deliver the same rows."""
 
+import sys
 import zlib
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -25,11 +26,13 @@ def compare_steps(first: LoggedRun, second: LoggedRun) -> StepComparison:
     """Compare each step that one run logged on every rank, and the other on at least one."""
     shorter, longer = sorted([first, second], key=lambda run: run.stop_step)
     steps = np.intersect1d(shorter.steps, longer.steps[: longer.complete_step_count])
+    steps = steps[steps < _find_comparable_stop_step(first, second)]
+    with_digests = _get_digest_key(first) == _get_digest_key(second)
     chunk_count = 1 + len(steps) * first.settings.global_batch_size // _ENTRIES_PER_CHUNK
     differing = [steps[_get_step_sizes(shorter, steps) != _get_step_sizes(longer, steps)]]
     for chunk in np.array_split(steps, chunk_count):
-        hashes, entry_steps = _hash_steps(shorter, chunk)
-        complete_hashes = np.sort(_hash_steps(longer, chunk)[0])
+        hashes, entry_steps = _hash_steps(shorter, chunk, with_digests)
+        complete_hashes = np.sort(_hash_steps(longer, chunk, with_digests)[0])
         if not np.array_equal(np.sort(hashes), complete_hashes):
             differing.append(entry_steps[~np.isin(hashes, complete_hashes, assume_unique=True)])
     return StepComparison(steps, np.unique(np.concatenate(differing)))
@@ -38,26 +41,49 @@ def compare_steps(first: LoggedRun, second: LoggedRun) -> StepComparison:
 def iterate_overlapping_runs(run: LoggedRun, others: Sequence[LoggedRun]) -> Iterator[LoggedRun]:
     """Yield those of `others` that must deliver the same rows as `run` in some step."""
     for other in others:
-        if len(run.steps) and len(other.steps) and other.settings_changes == run.settings_changes:
+        if len(run.steps) and len(other.steps):
             is_disjoint = other.steps[0] > run.steps[-1] or run.steps[0] > other.steps[-1]
-            if not is_disjoint:
+            if not is_disjoint and _find_comparable_stop_step(run, other):
                 yield other
+
+
+def _find_comparable_stop_step(first: LoggedRun, second: LoggedRun) -> int:
+    """Another `epoch_count` gives a partial epoch another order."""
+    if first.settings_changes == second.settings_changes:
+        return sys.maxsize
+    if first.base_changes != second.base_changes:
+        return 0
+    return min(first.first_partial_step, second.first_partial_step)
+
+
+def _get_digest_key(run: LoggedRun) -> object:
+    """A reference job may have other transforms, and any run `--no-digests`."""
+    logs, settings = run.logs.values(), run.settings
+    has_digests = all(len(log.entries.digests) == len(log.entries.row_ids) for log in logs)
+    return has_digests, {s.name: s.transform or settings.transform for s in settings.sources}
 
 
 def compare_split_sequences(first: Lineage, second: Lineage) -> list[int] | None:
     """Return the splits whose row sequences differ, whatever the batch sizes.
 
     Returns None if the sequences need not agree: mixing, skipping and `drop_last` change them,
-    as do other `item_settings`.
+    as do other `item_settings`. With different partial epochs, only earlier epochs are compared.
     """
     runs = [span.run for span in (*first.spans, *second.spans)]
-    if len({(run.item_settings, run.fractional_epoch_count) for run in runs}) > 1:
+    if len({run.item_settings for run in runs}) > 1:
         return None
     for lineage in (first, second):
         settings = [span.run.settings for span in lineage.spans]
-        if lineage.skipped_steps or any(s.is_mixture or s.drop_last for s in settings):
+        has_skips = (
+            lineage.skipped_steps or lineage.moved_spans or lineage.unlogged_skipped_unit_count
+        )
+        if has_skips or any(s.is_mixture or s.drop_last for s in settings):
             return None
-    first_sequences, second_sequences = _hash_splits(first), _hash_splits(second)
+    has_one_count = len({run.fractional_epoch_count for run in runs}) == 1
+    first_sequences, second_sequences = (
+        _hash_splits(lineage, sys.maxsize if has_one_count else lineage.last_run.first_partial_step)
+        for lineage in (first, second)
+    )
     return [
         split_id
         for split_id, sequence in first_sequences.items()
@@ -71,7 +97,7 @@ def _get_step_sizes(run: LoggedRun, steps: Column) -> Column:
     return run.longest_log.batches.global_row_count.take(indices, mode="clip")
 
 
-def _hash_steps(run: LoggedRun, steps: Column) -> tuple[Column, Column]:
+def _hash_steps(run: LoggedRun, steps: Column, with_digests: bool) -> tuple[Column, Column]:
     """Return a hash and the step of each entry in `steps`.
 
     The hash covers the step and the entry's index among those of its split in that step. It omits
@@ -85,13 +111,15 @@ def _hash_steps(run: LoggedRun, steps: Column) -> tuple[Column, Column]:
         split_ids = log_slice.get_entries(log_slice.log.entries.split_ids)
         indices = _count_earlier_occurrences(slice_steps * run.split_count + split_ids)
         is_selected = np.isin(slice_steps, steps)
-        hashes.append(_hash_entries(log_slice, slice_steps, indices)[is_selected])
+        digests = [log_slice.get_entries(log_slice.log.entries.digests)] if with_digests else []
+        hashes.append(_hash_entries(log_slice, slice_steps, indices, *digests)[is_selected])
         entry_steps.append(slice_steps[is_selected])
     return np.concatenate(hashes), np.concatenate(entry_steps)
 
 
-def _hash_splits(lineage: Lineage) -> dict[int, Column]:
-    slices = [log_slice for span in lineage.spans for log_slice in iterate_slices(*span)]
+def _hash_splits(lineage: Lineage, stop_step: int) -> dict[int, Column]:
+    spans = ((run, range(steps.start, min(steps.stop, stop_step))) for run, steps in lineage.spans)
+    slices = [log_slice for span in spans for log_slice in iterate_slices(*span)]
     if not slices:
         return {}
     hashes = np.concatenate([_hash_entries(log_slice) for log_slice in slices])

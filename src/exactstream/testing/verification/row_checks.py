@@ -1,6 +1,7 @@
 """Checks that a lineage delivers each good row, or each of its tokens, once per epoch."""
 
 import math
+import sys
 from collections.abc import Iterator
 from itertools import pairwise
 from typing import NamedTuple
@@ -12,23 +13,18 @@ from exactstream.testing.events import LoggedSource, RowsDropped
 from exactstream.testing.verification.delivery_counter import DeliveryCounter
 from exactstream.testing.verification.lineage import Lineage, StepSpan
 from exactstream.testing.verification.log_reader import Column
-from exactstream.testing.verification.report import (
-    EpochSummary,
-    Violation,
-    ViolationKind,
-    create_violations,
-)
+from exactstream.testing.verification.report import Violation, ViolationKind, create_violations
 from exactstream.testing.verification.row_variants import RowVariants
 from exactstream.testing.verification.runs import LogSlice, iterate_slices
 
 
 def check_lineage(
     lineage: Lineage, expected_rows: RowVariants
-) -> tuple[list[Violation], list[EpochSummary]]:
-    """Return the violations in `lineage`, and a summary of each source's epochs."""
+) -> tuple[list[Violation], list[DeliveryCounter]]:
+    """Return the violations in `lineage`, and the counters of each source's epochs."""
     checker = _LineageChecker(lineage, expected_rows)
     violations = list(checker.check_rows())
-    return violations, [checker.counters[key].summary for key in sorted(checker.counters)]
+    return violations, [checker.counters[key] for key in sorted(checker.counters)]
 
 
 class _DropReport(NamedTuple):
@@ -53,10 +49,10 @@ class _LineageChecker:
         for span in self._lineage.spans:
             self._add_rows(span, is_skipped=False)
             self._add_dropped_rows(span)
+            self._finish_epochs(span, is_skipped=False)
         for span in self._lineage.skipped_spans:
             self._add_rows(span, is_skipped=True)
-        for span in (*self._lineage.spans, *self._lineage.skipped_spans):
-            self._finish_epochs(span)
+            self._finish_epochs(span, is_skipped=True)
         for span in self._lineage.moved_spans:
             self._add_rows(span, is_skipped=True, is_moved=True)
         if self._lineage.has_finished:
@@ -94,21 +90,30 @@ class _LineageChecker:
         name, epoch = counter.summary.source, counter.summary.epoch
         previous, following = (self.counters.get((name, epoch + shift)) for shift in (-1, 1))
         epoch_counts = {
-            run: source.epoch_count
-            for run, steps in self._lineage.spans
-            for source in run.settings.sources
+            span: source.epoch_count
+            for span in self._lineage.spans
+            for source in span.run.settings.sources
             if source.name == name
-            and not (previous and steps.stop <= previous.last_step)
-            and not (following and steps.start > following.first_step)
+            and not (previous and span.steps.stop <= previous.last_step)
+            and not (following and span.steps.start > following.first_step)
         }
-        variants = self._expected_rows.list_variants(name, list(epoch_counts))
-        counter.set_variants(variants, next(reversed(epoch_counts.values()), None))
+        start_step = (previous.stop_step if previous else None) or -1
+        stop_step = counter.stop_step or sys.maxsize
+        runs = [run for run, s in epoch_counts if s.stop > start_step and s.start < stop_step]
+        variants = self._expected_rows.list_variants(name, runs or [s.run for s in epoch_counts])
+        # An epoch that has started can only become longer.
+        counts = [n for span, n in epoch_counts.items() if span.steps.stop > counter.first_step]
+        counts = counts or list(epoch_counts.values())[-1:]
+        counter.set_variants(variants, max(counts, key=lambda n: n or math.inf, default=None))
 
     def _add_rows(self, span: StepSpan, *, is_skipped: bool, is_moved: bool = False) -> None:
         for log_slice in iterate_slices(*span):
             for counter, selection in self._group_entries(log_slice):
+                steps = log_slice.get_steps()[selection]
                 if not is_moved:
-                    counter.add_steps(log_slice.get_steps()[selection])
+                    counter.add_steps(steps)
+                elif span.run.epoch_counts != self._lineage.last_run.epoch_counts:
+                    counter.foreign_entry_count += len(steps)
                 row_count = counter.add_entries(
                     log_slice,
                     selection,
@@ -120,12 +125,28 @@ class _LineageChecker:
                 else:
                     counter.summary.delivered_row_count += row_count
 
-    def _finish_epochs(self, span: StepSpan) -> None:
+    def _finish_epochs(self, span: StepSpan, *, is_skipped: bool) -> None:
         settings, batches = span.run.settings, span.run.longest_log.batches
         if not settings.is_mixture:
             is_last = span.select_batches(batches.is_last_in_epoch).astype(bool)
-            for epoch in span.select_batches(batches.epoch)[is_last].tolist():
-                self._get_counter(settings.sources[0].name, epoch).summary.is_finished = True
+            epochs, steps = (span.select_batches(c)[is_last] for c in (batches.epoch, batches.step))
+            for epoch, step in zip(epochs.tolist(), steps.tolist(), strict=True):
+                if self._is_extended(span, epoch):
+                    continue
+                counter = self._get_counter(settings.sources[0].name, epoch)
+                counter.summary.is_finished = True
+                if not is_skipped:
+                    counter.stop_step = step + 1
+
+    def _is_extended(self, span: StepSpan, epoch: int) -> bool:
+        """Return whether `epoch` is partial in `span`, and a later run makes it longer."""
+        name, count = (source := span.run.settings.sources[0]).name, source.epoch_count or math.inf
+        return count < epoch + 1 and any(
+            later.name == name and (later.epoch_count or math.inf) > count
+            for run, steps in self._lineage.spans
+            if steps.start >= span.steps.stop
+            for later in run.settings.sources
+        )
 
     def _group_entries(
         self, log_slice: LogSlice
@@ -181,10 +202,11 @@ class _LineageChecker:
         missing = {}
         for counter in finished_counters:
             reports = (r for r in self._drop_reports if self._can_have_dropped(r, counter))
+            dropped = [row_id for report in reports for row_id in report.row_ids]
             missing[counter] = counter.find_missing_rows(
-                [i for r in reports for i in r.row_ids],
-                has_foreign_ids=self._lineage.last_run.settings.is_mixture,
+                dropped, has_foreign_ids=self._lineage.last_run.settings.is_mixture
             )
+            counter.filtered_row_ids = np.setdiff1d(counter.filtered_row_ids, dropped)
         excess_counts = {
             report.epoch: excess_count
             for report in self._drop_reports
@@ -205,7 +227,7 @@ class _LineageChecker:
                 counter.summary.skipped_row_count += len(row_ids)
                 # The other skipped rows may be in a partial epoch, in place of bad ones.
                 bad_row_count = counter.summary.min_bad_row_count - (skipped_count - unit_count)
-                counter.summary.min_bad_row_count = max(0, bad_row_count)
+                counter.summary.min_bad_row_count = max(0, bad_row_count - len(row_ids))
             else:
                 counter.summary.missing_row_count = len(row_ids)
                 yield from create_violations(

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 from exactstream.checkpoint.names import parse_record_number
 from exactstream.checkpoint.records import ForkRecord, LogRecord, RollbackRecord, StartRecord
 from exactstream.errors import ConfigurationError, DataError
-from exactstream.testing.events import RunJoined
+from exactstream.testing.events import ProcessFinished, RunJoined
 from exactstream.testing.verification.log_reader import WorkerLog
 from exactstream.testing.verification.runs import LoggedRun, select_skip_origin
 
@@ -53,6 +53,10 @@ def group_runs(logs: Iterable[WorkerLog], records: Sequence[LogRecord] = ()) -> 
 
 def _get_join(log: WorkerLog) -> RunJoined:
     return log.get_events(RunJoined)[0]
+
+
+def _is_killed(run: LoggedRun) -> bool:
+    return not all(log.get_events(ProcessFinished) for log in run.logs.values())
 
 
 class _RunHistory:
@@ -132,10 +136,16 @@ class _RunHistory:
         # A fork does not know how far its original went.
         runs = [run for run in runs if len(run.steps) and not run.is_inherited] or [saving_run]
         selected_run = self._runs_by_number.get(record.selected_run_number or 0)
+        recorded_run = self._runs_by_number.get(record.skip_run_number or 0)
         for key in {s.key for s in target.skips} - self._skip_origins.keys():
             parts = [skip for skip in target.skips if skip.key == key]
             steps = range(min(s.start for s in parts), max(s.stop for s in parts))
-            self._skip_origins[key] = selected_run or select_skip_origin(runs, steps)
+            origin = select_skip_origin(runs, steps)
+            # The loader cannot know that a killed run did not reach the steps either.
+            is_reached = (origin.steps >= steps.start).any()
+            if not is_reached and recorded_run in runs and _is_killed(recorded_run):
+                origin = recorded_run
+            self._skip_origins[key] = selected_run or origin
         self._select_checkpoint(saving_run, target.step)
 
     def _select_checkpoint(self, saving_run: LoggedRun, step: int) -> None:

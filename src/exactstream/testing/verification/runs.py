@@ -48,6 +48,8 @@ class LoggedRun:
         exclusions: By source name, those of this run and of every earlier one, even if rolled back.
         settings_changes: Each step of this run's lineage at which a setting that affects the order
             changed, with the new settings. Runs with equal changes must deliver equal steps.
+        base_changes: The same without `fractional_epoch_count`. Runs in which these are equal must
+            deliver equal steps before their `first_partial_step`.
     """
 
     def __init__(
@@ -85,9 +87,16 @@ class LoggedRun:
                 union := self.exclusions.get(source.name, LoggedExclusions()).add_source(source)
             ):
                 self.exclusions[source.name] = union
-        self._epoch_counts = {source.name: source.epoch_count for source in self.settings.sources}
+        self.epoch_counts = {source.name: source.epoch_count for source in self.settings.sources}
         self._earlier_runs, self._skip_origins = earlier_runs, skip_origins
-        self.settings_changes: _Changes = self._add_moved_skips(self._list_settings_changes())
+        changes = self._add_settings(
+            parent.settings_changes if parent else (), self.fractional_epoch_count
+        )
+        moved_skips = self._list_moved_skips(changes)
+        self.settings_changes: _Changes = changes + moved_skips
+        base_changes = self._add_settings(parent.base_changes if parent else (), 0)
+        self.base_changes: _Changes = base_changes + moved_skips
+        self.first_partial_step: int = self._find_first_partial_step()
 
     def __str__(self) -> str:
         return f"run {self.number}"
@@ -121,7 +130,9 @@ class LoggedRun:
     @property
     def fixed_settings(self) -> object:
         """The settings that only a run without a checkpoint can change."""
-        return self.settings.seed, self.split_count, self.settings.separator_token_id
+        settings = self.settings
+        packing = bool(settings.sequence_length), settings.separator_token_id
+        return settings.seed, settings.shuffle, self.split_count, packing
 
     @property
     def fractional_epoch_count(self) -> float:
@@ -172,29 +183,39 @@ class LoggedRun:
             return False
         return self.parent is other.parent or self.parent._descends_from(other)
 
-    def _add_moved_skips(self, changes: _Changes) -> _Changes:
+    def _find_first_partial_step(self) -> int:
+        """Return the step at which this run's lineage first begins a partial epoch."""
+        if self.parent and self.parent.first_partial_step <= self.start_step:
+            return self.parent.first_partial_step
+        if not self.fractional_epoch_count:
+            return sys.maxsize
+        epoch, batches = int(self.fractional_epoch_count), self.longest_log.batches
+        next_epochs = batches.epoch.astype(np.int64) + batches.is_last_in_epoch
+        steps = self.steps + (batches.epoch < epoch)
+        return int(steps[next_epochs >= epoch].min(initial=sys.maxsize))
+
+    def _list_moved_skips(self, changes: _Changes) -> _Changes:
         """Pending skips affect the order if their rows come from another order."""
         parent, skipped = self.parent, self.skipped_steps
-        key = (changes, skipped, self._epoch_counts)
-        if parent and (parent.settings_changes, parent.skipped_steps, parent._epoch_counts) == key:
-            return changes
+        key = (changes, skipped, self.epoch_counts)
+        if parent and (parent.settings_changes, parent.skipped_steps, parent.epoch_counts) == key:
+            return ()
         pending = tuple(steps for steps in skipped if steps.stop > self.start_step)
         ranges = (*pending, *(s for s, _ in self._skip_origins if s.stop > self.start_step))
         bounds = sorted({s[i] for s in ranges for i in (0, -1) if self._is_skipped(s[i])})
         origins = tuple(origin for step in bounds for origin in self.list_skip_origins(step))
-        if all((r.settings_changes, r._epoch_counts) == (changes, key[2]) for r in origins):
-            return changes
-        return (*changes, (self.start_step, (pending, origins)))
+        if all((r.settings_changes, r.epoch_counts) == (changes, key[2]) for r in origins):
+            return ()
+        return ((self.start_step, (pending, origins)),)
 
-    def _list_settings_changes(self) -> _Changes:
+    def _add_settings(self, changes: _Changes, epoch_count: float) -> _Changes:
         settings = self.settings
         order_settings = (
             (settings.global_batch_size, settings.seed, self.split_count, settings.drop_last),
             (settings.sequence_length, settings.separator_token_id),
-            frozenset(settings.sources) if settings.is_mixture else self.fractional_epoch_count,
+            frozenset(settings.sources) if settings.is_mixture else epoch_count,
             (settings.batch_size_changes, self.item_settings),
         )
-        changes = self.parent.settings_changes if self.parent else ()
         if changes and changes[-1][1] == order_settings:
             return changes
         return (*changes, (self.start_step, order_settings))

@@ -19,6 +19,11 @@ def check_run(run: LoggedRun) -> Iterator[Violation]:
             f"{run} resumed checkpoint {run.resumed_checkpoint.checkpoint_id}, but the run that "
             "saved it has no log",
         )
+    if run.parent and run.fixed_settings != run.parent.fixed_settings:
+        yield Violation(
+            ViolationKind.SPLIT_SEQUENCE,
+            f"{run} resumed a checkpoint with another seed, shuffle, split_count or packing",
+        )
     yield from _check_ranks(run)
     yield from _check_step_sizes(run)
 

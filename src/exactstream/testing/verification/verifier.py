@@ -15,6 +15,7 @@ from exactstream.testing.verification.checkpoint_checks import (
     check_checkpoints,
     read_stored_checkpoints,
 )
+from exactstream.testing.verification.delivery_counter import DeliveryCounter
 from exactstream.testing.verification.expected_rows import DataFiles
 from exactstream.testing.verification.lineage import Lineage, build_lineage
 from exactstream.testing.verification.log_reader import read_logs
@@ -148,7 +149,7 @@ class _Verifier:
     def run_checks(self) -> None:
         for run in self.runs:
             self.report.violations += check_run(run)
-        lineage = self._check_last_lineage()
+        lineage, counters = self._check_last_lineage()
         self._check_abandoned_lineages(lineage)
         pairs = [
             (earlier, run)
@@ -156,14 +157,15 @@ class _Verifier:
             for earlier in iterate_overlapping_runs(run, self.runs[:index])
         ]
         self.report.replayed_step_count = self._compare_runs(pairs, ViolationKind.REPLAY_MISMATCH)
-        self._check_checkpoint_location()
+        self._check_checkpoint_location(lineage, counters)
         if self.options.reference_directory is not None:
             self._check_reference(self.options.reference_directory, lineage)
 
-    def _check_last_lineage(self) -> Lineage:
+    def _check_last_lineage(self) -> tuple[Lineage, list[DeliveryCounter]]:
         run = self.runs[-1]
         lineage = build_lineage(run, run.stop_step, self.runs)
-        violations, self.report.epochs = check_lineage(lineage, self.expected_rows)
+        violations, counters = check_lineage(lineage, self.expected_rows)
+        self.report.epochs = [counter.summary for counter in counters]
         self.report.violations += violations
         self.report.skipped_steps = [(steps.start, steps.stop) for steps in lineage.skipped_steps]
         if not lineage.has_finished and not self.options.allow_incomplete:
@@ -178,20 +180,25 @@ class _Verifier:
             self.report.omitted_checks.append("row contents (the workers had --no-digests)")
         elif run.settings.transform_takes_context and any(e.epoch for e in self.report.epochs):
             self.report.omitted_checks.append("row contents after epoch 0 (a random transform)")
-        return lineage
+        return lineage, counters
 
     def _check_abandoned_lineages(self, last_lineage: Lineage) -> None:
         """Check the steps that a resume or rollback discarded.
 
         Of the runs with equal `settings_changes`, only the one with the highest `stop_step` is
         checked against the data. `_compare_runs` checks that the others delivered the same steps.
+        So is each run with steps that another skips, whose rows a lineage counts only once.
         """
         longest = {
             run.settings_changes: run for run in sorted(self.runs, key=lambda run: run.stop_step)
         }
         covered_steps = {span.run.settings_changes: span.steps.stop for span in last_lineage.spans}
-        for settings_changes, run in longest.items():
-            if run.stop_step > covered_steps.get(settings_changes, run.start_step):
+        skips = {steps for run in self.runs for steps in run.skipped_steps}
+        for run in self.runs:
+            change_step = run.settings_changes[-1][0]
+            is_covered = run.stop_step <= covered_steps.get(run.settings_changes, change_step)
+            is_origin = any(((run.steps >= s.start) & (run.steps < s.stop)).any() for s in skips)
+            if is_origin or (longest[run.settings_changes] is run and not is_covered):
                 lineage = build_lineage(run, run.stop_step, self.runs)
                 self.report.violations += check_lineage(lineage, self.expected_rows)[0]
                 if run.fixed_settings == last_lineage.last_run.fixed_settings:
@@ -235,7 +242,7 @@ class _Verifier:
             message = "the reference has other settings or no step in common with the job"
             self.report.violations.append(Violation(kind, message))
 
-    def _check_checkpoint_location(self) -> None:
+    def _check_checkpoint_location(self, lineage: Lineage, counters: list[DeliveryCounter]) -> None:
         location, storage_options = self.options.checkpoint_location, self.options.storage_options
         self.report.violations += check_checkpoints(self.runs, stored := self.stored)
         if location is None or stored is None:
@@ -243,19 +250,27 @@ class _Verifier:
                 "commit log and bad-row list (no --checkpoint-location)"
             )
             return
-        epochs = []
+        epochs, max_filtered_counts = [], {}
         for run in self.runs:
             if stored.latest and stored.latest.run_number == run.number and not run.is_inherited:
                 if any(stored.latest.step in steps for steps in run.skipped_steps):
                     break  # The run may have finished the epoch in steps after the checkpoint.
-                epochs = self.report.epochs
+                epochs = counters
                 if (run, stored.latest.step) != (self.runs[-1], run.stop_step):
                     lineage = build_lineage(run, stored.latest.step, self.runs)
                     epochs = check_lineage(lineage, self.expected_rows)[1]
                 if run.settings.drop_last and not run.settings.is_mixture:
                     # A checkpoint may precede an epoch that has no step.
-                    epochs = [epoch for epoch in epochs if epoch.delivered_row_count]
+                    while epochs and not epochs[-1].summary.delivered_row_count:
+                        epochs = epochs[:-1]
+                if (counts := stored.filtered_row_counts) is not None:
+                    max_filtered_counts = {
+                        name: counts.get(name, 0) + lineage.unlogged_skipped_unit_count
+                        for name in (epoch.summary.source for epoch in epochs)
+                    }
         bad_rows = iterate_bad_rows(location, storage_options=storage_options)
-        violations, listed_count = check_bad_row_list(bad_rows, self.expected_rows, epochs)
+        violations, listed_count = check_bad_row_list(
+            bad_rows, self.expected_rows, epochs, max_filtered_counts
+        )
         self.report.violations += violations
         self.report.listed_bad_row_count = listed_count

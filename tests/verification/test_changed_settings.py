@@ -1,0 +1,261 @@
+"""A changed setting, a skip or a fork excuses no wrong row that the logs can still reveal."""
+
+import pytest
+
+from exactstream import fork_checkpoint, iterate_bad_rows, list_checkpoints
+from exactstream.errors import ConfigurationError
+from exactstream.testing.verification import verifier
+from tests.cli.test_changed_job import NEW_TRANSFORM
+from tests.support.consume_job import ConsumeJob
+from tests.verification.test_branched_histories import get_checkpoint_id, roll_back_job
+from tests.verification.test_injected_violations import edit_logs, get_violation_kinds, swap_entries
+
+FILTER = f"{__name__}:keep_even_rows"
+
+
+def keep_even_rows(row):
+    return row["id"] % 2 == 0
+
+
+@pytest.fixture
+def job(tmp_path):
+    return ConsumeJob(tmp_path).generate_source(row_count=300)
+
+
+def get_kinds(job):
+    return get_violation_kinds(job, other_functions=[FILTER], allow_incomplete=True)
+
+
+def drop_odd_row(logs, run_index):
+    """Shorten a run's last step, which is short anyway, on its only rank."""
+    batch = [event for event in logs.get_log(run_index, 0) if event["type"] == "batch"][-1]
+    index = next(index for index, row_id in enumerate(batch["row_ids"]) if row_id % 2)
+    for name in ("row_ids", "split_ids", "digests"):
+        del batch[name][index]
+    for name in ("row_count", "global_row_count", "max_rank_row_count"):
+        batch[name] -= 1
+
+
+def fork_job(job, step, name):
+    fork_checkpoint(job.checkpoint_location, get_checkpoint_id(job, step), job.directory / name)
+    job.checkpoint_location = job.directory / name
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_kind"),
+    [
+        ("--epoch-count 2.5", "replay_mismatch"),
+        ("--epoch-count 2", "replay_mismatch"),
+        ("--epoch-count 2 --global-batch-size 9", "split_sequence"),
+    ],
+)
+def test_epochs_before_a_partial_one_are_compared(job, options, expected_kind):
+    job.run_threads(1, "--epoch-count 1.5")
+    roll_back_job(job, 5)
+    job.run_threads(1, options)
+    assert not get_kinds(job)
+    with edit_logs(job) as logs:
+        swap_entries(logs.find_event(1, 16), logs.find_event(1, 18))
+    assert expected_kind in get_kinds(job)
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_row_that_repeats_in_skipped_steps_of_one_run(job, is_cancelled):
+    job.run_threads(1, "--stop-step 9")
+    roll_back_job(job, 5, skip_steps=range(6, 8))
+    job.run_threads(1, "--stop-step 12")
+    if is_cancelled:
+        roll_back_job(job, 5, skip_steps=range(0))
+        job.run_threads(1, "--global-batch-size 9")
+    assert not get_kinds(job)
+    with edit_logs(job) as logs:
+        for name in ("row_ids", "digests"):
+            logs.find_event(0, 7)[name][0] = logs.find_event(0, 6)[name][0]
+    assert "duplicate" in get_kinds(job)
+
+
+def test_altered_row_in_a_step_that_was_repeated(job):
+    job.run_threads(2, "--stop-step 9 --no-final-checkpoint")
+    job.run_threads(1, "--stop-step 9 --no-final-checkpoint --no-digests")
+    job.run_threads(1)
+    assert not get_kinds(job)
+    with edit_logs(job) as logs:
+        logs.find_event(0, 7, rank=1)["digests"][0] ^= 1
+    assert get_kinds(job) == {"replay_mismatch"}
+
+
+def test_altered_row_in_a_branch_whose_last_run_has_no_step(job):
+    job.run_threads(1, "--stop-step 5")
+    for _ in range(2):
+        job.run_threads(1, "--stop-step 8 --global-batch-size 9")
+    roll_back_job(job, 5)
+    job.run_threads(1)
+    assert not get_kinds(job)
+    with edit_logs(job) as logs:
+        logs.find_event(1, 7)["digests"][0] ^= 1
+    assert get_kinds(job) == {"wrong_content"}
+
+
+def test_partly_skipped_rows_with_other_tokens(job):
+    options = "--sequence-length 256 --global-batch-size 64"
+    job.run_threads(1, options)
+    step = list_checkpoints(job.checkpoint_location)[-1].step
+    job.run_threads(1, f"{options} --epoch-count 2")
+    roll_back_job(job, step, skip_steps=range(step + 1, step + 2))
+    job.run_threads(1, f"{options} --epoch-count 2 --checkpoint-interval 99 --no-final-checkpoint")
+    options += f" --transform {NEW_TRANSFORM} --transform-version 2 --accepted-transform-version"
+    job.run_threads(1, f"{options} --epoch-count 2")
+    assert "dropped" in {row.stage for row in iterate_bad_rows(job.checkpoint_location)}
+    assert not get_violation_kinds(job, other_functions=[NEW_TRANSFORM])
+
+
+def test_resume_with_another_seed(job):
+    job.run_threads(1)
+    job.run_threads(1, "--epoch-count 2")
+    with edit_logs(job) as logs:
+        logs.get_log(1, 0)[1]["settings"]["seed"] = 1
+    assert get_kinds(job) == {"split_sequence"}
+
+
+def test_logged_skip_excuses_no_row_of_a_partial_epoch(job):
+    job.run_threads(1, "--epoch-count 0.7")
+    roll_back_job(job, 5, skip_steps=range(6, 8))
+    job.run_threads(1, "--epoch-count 0.7 --global-batch-size 25")
+    assert not get_kinds(job)
+    with edit_logs(job) as logs:
+        drop_odd_row(logs, 1)
+    assert get_kinds(job) == {"bad_row_list"}
+
+
+@pytest.mark.parametrize(
+    ("first_options", "second_options", "run_index"),
+    [
+        pytest.param(f"--filter {FILTER} --stop-step 3", "", 1, id="filter-in-this-epoch"),
+        pytest.param(f"--filter {FILTER}", "--epoch-count 2", 1, id="filter-in-previous-epoch"),
+        pytest.param("", "--epoch-count 2 --excluded-row-ids {}", 0, id="exclusion-in-next-epoch"),
+    ],
+)
+def test_dropped_row_that_another_run_omits(job, first_options, second_options, run_index):
+    job.run_threads(1, f"--global-batch-size 25 {first_options}")
+    row_ids = ",".join(map(str, range(1, 300, 2)))
+    job.run_threads(1, f"--global-batch-size 25 {second_options.format(row_ids)}")
+    assert not get_kinds(job)
+    with edit_logs(job) as logs:
+        drop_odd_row(logs, run_index)
+    assert get_kinds(job) == {"gap"}
+
+
+def test_unlisted_bad_row_that_a_later_epoch_excludes(job, monkeypatch):
+    job.run_threads(1)
+    job.run_threads(1, f"--epoch-count 2 --excluded-row-ids {min(job.bad_row_ids['default'])}")
+    assert not get_kinds(job)
+    bad_rows = sorted(iterate_bad_rows(job.checkpoint_location), key=lambda row: row.row_id)
+    monkeypatch.setattr(verifier, "iterate_bad_rows", lambda *_, **__: bad_rows[1:])
+    assert get_kinds(job) == {"bad_row_list"}
+
+
+def test_skipped_steps_after_the_end_of_their_run_have_no_rows(job):
+    job.run_threads(1, "--stop-step 15")
+    roll_back_job(job, 5)
+    job.run_threads(1, "--epoch-count 2")
+    roll_back_job(job, 15, skip_steps=range(18, 22))
+    job.run_threads(1, "--epoch-count 2")
+    report = job.verify_logs()
+    assert (report.violations, report.epochs[1].skipped_row_count) == ([], 0)
+
+
+@pytest.mark.parametrize("options", ["--epoch-count 1", "--epoch-count 2 --stop-step 31"])
+def test_other_epoch_count_after_a_finished_partial_epoch(job, options):
+    job.run_threads(1, "--epoch-count 1.5")
+    job.run_threads(1, options)
+    assert not get_kinds(job)
+    job.run_threads(1, "--epoch-count 2")
+    assert not get_kinds(job)
+    with edit_logs(job) as logs:
+        drop_odd_row(logs, 0)
+    assert get_kinds(job) == {"gap"}
+
+
+def test_fraction_of_a_finished_epoch(job):
+    job.run_threads(1, "--epoch-count 2.5 --stop-step 40")
+    job.run_threads(1, "--epoch-count 1.5")
+    assert not get_kinds(job)
+
+
+def test_skipped_rows_outside_a_partial_epoch(job):
+    job.run_threads(1, "--epoch-count 2")
+    roll_back_job(job, 5, skip_steps=range(22, 36))
+    job.run_threads(1, "--epoch-count 1.5")
+    assert not get_kinds(job)
+
+
+def test_job_ends_before_the_step_numbers_of_its_skip(job):
+    job.run_threads(1)
+    roll_back_job(job, 5, skip_steps=range(12, 14))
+    job.run_threads(1, "--global-batch-size 64")
+    assert not get_kinds(job)
+
+
+def test_skip_of_steps_that_only_a_killed_run_may_have_reached(job):
+    job.run_processes(1, "--wait-for-checkpoints --inject-fault kill:mid-step:5")
+    job.run_threads(1, "--global-batch-size 40 --stop-step 6 --no-final-checkpoint")
+    roll_back_job(job, 5, skip_steps=range(6, 7))
+    job.run_threads(1, "--global-batch-size 40")
+    assert not get_kinds(job)
+    with edit_logs(job) as logs:
+        drop_odd_row(logs, 2)
+    assert get_kinds(job) == {"gap"}
+
+
+def test_partial_checkpoint_of_the_original_of_a_fork(job):
+    job.run_threads(2, "--stop-step 5")
+    fork_job(job, 5, "fork")
+    job.run_threads(1)
+    with edit_logs(job) as logs:
+        logs.get_log(0, 1).remove(logs.find_event(0, 4, rank=1))
+        logs.get_log(0, 1).remove(logs.find_event(0, 5, "checkpoint_requested", 1))
+    assert "partial_checkpoint" in get_kinds(job)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the order shows who passed it")
+def test_dropped_row_that_a_later_run_of_its_epoch_excludes(job):
+    options = "--split-count 1 --global-batch-size 1"
+    job.run_threads(1, f"{options} --stop-step 6 --no-final-checkpoint")
+    with edit_logs(job) as logs:
+        dropped_batch, next_batch = logs.find_event(0, 4), logs.find_event(0, 5)
+        row_ids = ",".join(map(str, dropped_batch["row_ids"] + next_batch["row_ids"]))
+        swap_entries(dropped_batch, next_batch)
+        logs.get_log(0, 0).remove(next_batch)
+    job.run_threads(1, f"--split-count 1 --excluded-row-ids {row_ids}")
+    assert get_kinds(job) == {"gap"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="dropped rests count as gaps")
+def test_unlogged_skip_whose_rows_get_other_tokens(job):
+    options = "--sequence-length 256"
+    job.run_threads(1, f"{options} --stop-step 5")
+    roll_back_job(job, 5, skip_steps=range(8, 9))
+    job.run_threads(1, f"{options} --stop-step 6")
+    options += f" --transform {NEW_TRANSFORM} --transform-version 2 --accepted-transform-version"
+    job.run_threads(1, options)
+    assert not get_violation_kinds(job, other_functions=[NEW_TRANSFORM])
+
+
+@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="logs do not name their job")
+def test_fork_of_a_fork(job):
+    job.run_threads(1, "--stop-step 3")
+    for step in (5, 10):
+        job.run_threads(1, f"--stop-step {step}")
+        fork_job(job, step, f"fork-{step}")
+    job.run_threads(1)
+    assert not get_kinds(job)
+
+
+@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="a fork has no rollback records")
+def test_fork_inherits_a_skip_that_two_orders_reached(job):
+    job.run_threads(1, "--stop-step 9 --no-final-checkpoint")
+    job.run_threads(1, "--stop-step 9 --no-final-checkpoint --global-batch-size 7")
+    roll_back_job(job, 5, skip_steps=range(6, 8))
+    fork_job(job, 5, "fork")
+    job.run_threads(1)
+    assert not get_kinds(job)
