@@ -260,7 +260,7 @@ class Loader:
         Args:
             metadata: A JSON-serializable value. That of rank 0 is stored.
             after_batch: The last batch to record. The default is the last one returned.
-            commit_after: This worker reports only once that future has succeeded.
+            commit_after: The checkpoint is committed only once that future has succeeded.
 
         Returns:
             A future that resolves once the checkpoint is committed. It raises `CheckpointError`
