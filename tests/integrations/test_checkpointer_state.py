@@ -173,6 +173,18 @@ class LossSumJob(StateJob):
         self.optimizer.step()
 
 
+class EmptyGroupJob(StateJob):
+    def create_optimizer(self, parameters):
+        optimizer = torch.optim.Adam([{"params": []}, {"params": parameters}, {"params": []}])
+        self.extra_state["scheduler"] = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+        return optimizer
+
+    def train_step(self, batch):
+        super().train_step(batch)
+        self.extra_state["scheduler"].step()
+        self.optimizer.param_groups[2]["weight_decay"] += 0.1
+
+
 class UnusualBufferJob(StateJob):
     def create_model(self):
         model = super().create_model()
@@ -198,6 +210,7 @@ class UnusualBufferJob(StateJob):
         WeightAliasJob,
         LossSumJob,
         UnusualBufferJob,
+        EmptyGroupJob,
     ],
 )
 def test_state_that_a_new_object_lacks_is_restored(small_corpus, tmp_path, create_job):

@@ -8,7 +8,12 @@ from functools import partial
 import lightning
 import pytest
 import torch
-from lightning.pytorch.callbacks import LearningRateFinder, ModelCheckpoint, OnExceptionCheckpoint
+from lightning.pytorch.callbacks import (
+    BatchSizeFinder,
+    LearningRateFinder,
+    ModelCheckpoint,
+    OnExceptionCheckpoint,
+)
 from lightning.pytorch.plugins import AsyncCheckpointIO
 from lightning.pytorch.plugins.environments import SLURMEnvironment
 from lightning.pytorch.tuner import Tuner
@@ -478,6 +483,65 @@ def test_exception_shifts_no_optimizer_step_of_a_later_resume(
     model = RowCounter()
     create_trainer().fit(model, LoaderDataModule(create_loader), ckpt_path=second.best_model_path)
     assert model.counts.tolist().count(1) == 4 * 3 * 4
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+@pytest.mark.parametrize("hook_name", ["setup", "configure_optimizers", "on_fit_start"])
+def test_hook_that_reads_batches_does_not_disturb_a_resume(
+    create_loader, create_trainer, expected_counts, tmp_path, hook_name, is_named
+):
+    def run_script(model, path):
+        def read_samples(*arguments, **keywords):
+            batches = trainer.datamodule.train_dataloader()
+            assert [batch.is_last_in_epoch for batch in batches].count(True) == 1
+            assert next(iter(batches)).rows
+            return hook(*arguments, **keywords)
+
+        hook = getattr(model, hook_name)
+        setattr(model, hook_name, read_samples)
+        callback = ModelCheckpoint(tmp_path, every_n_train_steps=3, save_last=True)
+        (trainer := create_trainer(callbacks=callback, max_steps=8)).fit(
+            model, LoaderDataModule(create_loader), ckpt_path=path
+        )
+
+    with pytest.raises(RuntimeError, match="injected failure"):
+        run_script(ScheduledRowCounter(5), None)
+    run_script(model := ScheduledRowCounter(2), tmp_path / "last.ckpt" if is_named else "last")
+    assert (model.counts.tolist(), model.lr_schedulers().last_epoch) == (expected_counts, 8)
+
+
+@pytest.mark.parametrize("is_callback", [False, True])
+@pytest.mark.parametrize("saved_step", [3, 7])  # After step 7, the finder exhausts the loader.
+def test_batch_size_finder_does_not_disturb_a_resume(
+    create_loader, create_trainer, expected_counts, tmp_path, saved_step, is_callback
+):
+    def run_script(model):
+        model.batch_size, settings = 1, {"steps_per_trial": 1, "max_trials": 2}
+        callback = ModelCheckpoint(tmp_path, every_n_train_steps=saved_step, save_last=True)
+        trainer = create_trainer(callbacks=[callback] + [BatchSizeFinder(**settings)] * is_callback)
+        data_module = LoaderDataModule(create_loader)
+        if not is_callback:
+            Tuner(trainer).scale_batch_size(model, datamodule=data_module, **settings)
+        trainer.fit(model, data_module, ckpt_path="last")
+
+    with pytest.raises(RuntimeError, match="injected failure"):
+        run_script(ScheduledRowCounter(saved_step))
+    run_script(model := ScheduledRowCounter())
+    assert (model.counts.tolist(), model.lr_schedulers().last_epoch) == (expected_counts, 8)
+
+
+def test_manual_save_is_recorded_beside_the_default_callback(
+    create_loader, create_trainer, expected_counts, tmp_path
+):
+    class SavingRowCounter(RowCounter):
+        def on_train_batch_end(self, *_):
+            self.trainer.save_checkpoint(tmp_path / f"manual-{self.global_step}.ckpt")
+
+    fit_until_failure(create_trainer(), SavingRowCounter(2), create_loader)
+    with pytest.raises(CheckpointError, match=r"manual-2\.ckpt"):
+        create_trainer().fit(RowCounter(), LoaderDataModule(create_loader))
+    create_trainer().fit(model := RowCounter(1), LoaderDataModule(create_loader), ckpt_path="last")
+    assert model.counts.tolist() == expected_counts
 
 
 def roll_back_to_first_checkpoint(location):

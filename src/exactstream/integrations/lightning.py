@@ -14,7 +14,6 @@ from lightning.pytorch import LightningDataModule, Trainer
 from lightning.pytorch.plugins.environments import SLURMEnvironment  # type: ignore[attr-defined]
 from lightning.pytorch.trainer.connectors.signal_connector import _HandlersCompose
 from lightning.pytorch.trainer.states import TrainerFn
-from lightning.pytorch.tuner.lr_finder import _LRCallback
 
 from exactstream.batch import Batch
 from exactstream.errors import CheckpointError, ConfigurationError
@@ -285,8 +284,11 @@ class LoaderDataModule(LightningDataModule):
         if self._request.is_data_setup_early:
             return iter(())
         if self._progress is None:
+            self._training_cleanup.close()
             loader = self._open_training_loader()
             self._training_cleanup.push(loader)
+            if self._request.is_outside_loop:  # A hook reads samples. The loop opens a new loader.
+                return _iterate_untracked_epoch(loader)
             writer = CheckpointWriter(self.trainer, loader, type(self).__qualname__)
             self._training_cleanup.enter_context(writer.intercept_calls())
             self._progress = _TrainingProgress(loader, self.trainer)
@@ -309,8 +311,8 @@ class LoaderDataModule(LightningDataModule):
             try:
                 self._resume_loader(loader)
             except WrongModelError as error:
-                if any(isinstance(c, _LRCallback) for c in cast(Any, trainer).callbacks):
-                    # The learning rate finder undoes its steps, so it needs no saved model.
+                if self._request.is_setting_up:
+                    # A hook trains on no batch and a tuner undoes its steps, so they need no model.
                     loader.load_state_dict(create_state_dict(loader.resumed_checkpoint))
                 else:
                     self._restore_other_checkpoint(error)
@@ -355,6 +357,13 @@ class LoaderDataModule(LightningDataModule):
         self._progress = None
         for cleanup in (self._validation_cleanup, self._training_cleanup):
             cleanup.__exit__(type(error) if error else None, error, None)
+
+
+def _iterate_untracked_epoch(loader: Loader) -> Iterator[Batch]:
+    for batch in loader:
+        yield batch
+        if batch.is_last_in_epoch:
+            return
 
 
 def _defer_requeue_signal(loader: Loader, trainer: Trainer) -> Callable[[], object] | None:

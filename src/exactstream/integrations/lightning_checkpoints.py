@@ -34,13 +34,16 @@ class ResumeRequest:
         weights_only: The argument of that name.
         is_data_setup_early: Whether Lightning is iterating the data before its fit loop, as for
             `estimated_stepping_batches`. The loop and the optimizers are not restored yet.
+        is_setting_up: Whether `fit` is running its setup hooks and tuners, which precede the
+            restore of `global_step`.
+        is_outside_loop: Whether `fit` is running, but neither its own fit loop nor a tuner's.
     """
 
     def __init__(self, trainer: Trainer) -> None:
         self.is_explicit, self.asks_for_last = True, False
         self.path: Any = None
         self.weights_only: bool | None = None
-        self.is_data_setup_early = False
+        self.is_data_setup_early = self.is_setting_up = self.is_outside_loop = False
         connector = trainer._checkpoint_connector
         select_path, run_trainer, overrides = connector._select_ckpt_path, trainer._run, ExitStack()
 
@@ -58,7 +61,7 @@ class ResumeRequest:
         def observe_run(*args: Any, **kwargs: Any) -> Any:
             overrides.close()
             self.weights_only = kwargs.get("weights_only")
-            with self._observe_data_setup(trainer.fit_loop):
+            with self._observe_data_setup(trainer):
                 return run_trainer(*args, **kwargs)
 
         overrides.enter_context(
@@ -67,7 +70,8 @@ class ResumeRequest:
         overrides.enter_context(override_attribute(trainer, "_run", observe_run))
 
     @contextmanager
-    def _observe_data_setup(self, loop: Any) -> Iterator[None]:
+    def _observe_data_setup(self, trainer: Trainer) -> Iterator[None]:
+        loop, run_stage = trainer.fit_loop, trainer._run_stage
         set_up_data, run_loop = loop.setup_data, loop.run
 
         def set_up_data_early() -> None:
@@ -76,10 +80,22 @@ class ResumeRequest:
 
         def run_with_new_iterator() -> None:
             loop._combined_loader = None
-            with override_attribute(loop, "setup_data", set_up_data):
+            with (
+                override_attribute(loop, "setup_data", set_up_data),
+                override_attribute(self, "is_outside_loop", False),
+            ):
                 run_loop()
+            if self.is_setting_up:  # A tuner that reaches the loader's end must not stop `fit`.
+                trainer.should_stop = False
+
+        def run_after_setup() -> Any:
+            self.is_setting_up = False
+            return run_stage()
 
         with (
+            override_attribute(self, "is_setting_up", True),
+            override_attribute(self, "is_outside_loop", True),
+            override_attribute(trainer, "_run_stage", run_after_setup),
             override_attribute(loop, "setup_data", set_up_data_early),
             override_attribute(loop, "run", run_with_new_iterator),
         ):
@@ -225,9 +241,9 @@ def _is_selected_by_restart(trainer: Trainer, path: Any) -> bool:
             or (c.save_last == "link" and path in (c.best_model_path, *c.best_k_models))
             for c in last_callbacks
         )
-    if periodic_callbacks := [c for c in callbacks if c.monitor is None and c.save_top_k]:
-        return any(path == callback.best_model_path for callback in periodic_callbacks)
-    return True
+    # The default callback has no file before an epoch ends, so other saves count until then.
+    periodic_paths = {c.best_model_path for c in callbacks if c.monitor is None} - {""}
+    return path in periodic_paths or not periodic_paths
 
 
 def _find_remote_last_file(trainer: Trainer) -> str | None:

@@ -9,7 +9,12 @@ from torch.distributed.checkpoint.storage import StorageReader
 
 from exactstream.errors import CheckpointError, ConfigurationError
 from exactstream.integrations.model_reader import ModelReader, Request
-from exactstream.integrations.model_state import ModelState, get_hyperparameters, get_parameter_keys
+from exactstream.integrations.model_state import (
+    EMPTY_GROUPS_KEY,
+    ModelState,
+    get_hyperparameters,
+    get_parameter_keys,
+)
 from exactstream.integrations.replica_keys import Processes, StatePath
 
 _VERSION_1_GROUPS_PATH = ("optimizer", "param_groups")
@@ -84,7 +89,10 @@ def _merge_optimizer(
         merged |= values.get(("optimizer", "attributes", key), {})
     merged["state"] |= {n: values.get(("optimizer", "state", key), {}) for n, key in keys.items()}
     version_1_groups = {n: g for g in values.get(_VERSION_1_GROUPS_PATH, ()) for n in g["params"]}
-    for group in merged["param_groups"]:
+    empty_groups = merged.pop(EMPTY_GROUPS_KEY, {})
+    for index, group in enumerate(merged["param_groups"]):
+        if not group["params"]:
+            group.update(empty_groups.get(index, {}))
         for name in group["params"]:  # Each parameter has a copy of its group's values.
             path = ("optimizer", "hyperparameters", keys[name])
             if saved_group := values.get(path, version_1_groups.get(name)):

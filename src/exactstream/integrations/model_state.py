@@ -27,6 +27,9 @@ from exactstream.integrations.attributes import override_attribute
 from exactstream.integrations.replica_keys import StatePath
 from exactstream.integrations.state_structure import SplitValue, map_memory_owners, split_value
 
+# Among an optimizer's attributes: the hyperparameters of groups without a parameter, by index.
+EMPTY_GROUPS_KEY = "exactstream_empty_groups"
+
 
 class ModelState:
     """The objects of one process that a model checkpoint holds.
@@ -56,7 +59,9 @@ class ModelState:
         }
         states = [self.get_optimizer_state(optimizer) for optimizer in self.optimizers]
         for state, keys in zip(states, get_parameter_keys(states, weight_keys), strict=True):
-            for group in state.pop("param_groups"):
+            for index, group in enumerate(state.pop("param_groups")):
+                if not group["params"]:
+                    state.setdefault(EMPTY_GROUPS_KEY, {})[index] = get_hyperparameters(group)
                 hyperparameters = split_value(get_hyperparameters(group))
                 for name in group["params"]:
                     values["optimizer", "hyperparameters", keys[name]] = hyperparameters

@@ -1,0 +1,10 @@
+# Manual Lightning saves were not recorded
+
+- **Found by:** A model acting as the second tester of the trainer fixes.
+- **Symptom:** A job that saved only with `trainer.save_checkpoint` restarted at step 0 without an error if the restart
+  did not name its file.
+- **Cause:** Only the files of a periodic `ModelCheckpoint` counted. Lightning adds one by default, which saves nothing
+  before an epoch ends.
+- **Fix:** Such a callback excludes other saves only once it has a file.
+- **Cost:** After a manual save, a new trial needs another `checkpoint_location`, as after any other save.
+- **Test:** `test_manual_save_is_recorded_beside_the_default_callback` in `tests/integrations/test_lightning.py`.
