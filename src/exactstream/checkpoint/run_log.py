@@ -111,6 +111,7 @@ class RunLog:
         self._may_have_unused_manifests = True  # After an earlier run, or any failure in this one.
         self._location_error: CheckpointLocationLostError | None = None
         self._predecessor: LogRecord | None = None
+        self._first_unused_start: StartRecord | None = None  # Of the same loader's earlier runs.
         self._refused_log: RunLog | None = None  # The loader's first, while none has started.
 
     def set_predecessor(self, previous: "RunLog") -> None:
@@ -120,6 +121,8 @@ class RunLog:
         """
         self._predecessor = previous._last if previous.run_number else previous._predecessor
         self._refused_log = None if self._predecessor else previous._refused_log or previous
+        if isinstance(self._predecessor, StartRecord):
+            self._first_unused_start = previous._first_unused_start or self._predecessor
 
     def read_resume_point(self) -> ResumePoint:
         """Return where the run would start now. Raise if its settings contradict the checkpoint."""
@@ -313,8 +316,8 @@ class RunLog:
             raise self._location_error
 
     def _find_exclusion_record(self) -> LogRecord | None:
-        """This loader's unused earlier run may have applied its row IDs to another build."""
-        if isinstance(start := self._predecessor, StartRecord):
+        """This loader's unused earlier runs may have applied its row IDs to another build."""
+        if start := self._first_unused_start:
             return read_record(self.store, start.number - 1) if start.number > 1 else None
         return self._last
 
