@@ -47,7 +47,8 @@ def test_coordinator_relay_and_local_leader_raise_their_limit(start_worker, rela
 
 def test_local_leader_answers_after_a_backlog_of_abandoned_requests(start_worker, capfd):
     program = """
-import asyncio
+import asyncio, socket
+socket.SOMAXCONN = 128  # As in a Python that was built with old headers, such as conda's.
 from contextlib import closing
 from exactstream.coordination.transport.lookup import SharedAddressLookup
 from exactstream.coordination.transport.rendezvous import StoreRendezvous

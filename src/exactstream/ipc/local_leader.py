@@ -69,7 +69,8 @@ def check_peer_user(peer: socket.socket) -> None:
 
 
 def _listen_at(address: str) -> socket.socket:
-    listener = socket.create_server(address, family=socket.AF_UNIX, backlog=socket.SOMAXCONN)
+    # Linux caps this at net.core.somaxconn. `socket.SOMAXCONN` is only 128 in some builds.
+    listener = socket.create_server(address, family=socket.AF_UNIX, backlog=1 << 16)
     close_in_forks(listener)
     return listener
 
