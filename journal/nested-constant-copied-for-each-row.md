@@ -5,7 +5,10 @@ Each result that referred to one large dict of lists had its own copy of it.
 
 **Cause.** Only flat containers were compared with their previous copy.
 
-**Fix.** Nested built-in containers are compared by their pickles. Other classes are not, because a pickle may omit state.
+**Fix.** Nested built-in containers are compared by their pickles. So are arrays, tensors and plain instances inside them,
+by their bytes and `__dict__`, because their own pickles may omit state.
+
+**Still open:** instances that hold instances. With parent pointers, each list of a tree would pickle the whole tree.
 
 **Cost.** Two pickles of the constant per row.
 

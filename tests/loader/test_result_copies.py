@@ -118,8 +118,16 @@ def create_array_table():
     return [{key: np.zeros(1000) for key in range(100)}]
 
 
+def create_instance_table():
+    return [{key: Node(values=np.zeros(1000), weight=np.float32(key)) for key in range(100)}]
+
+
+def create_nested_instance_table():
+    return [{key: Node(child=Node(values=np.zeros(1000))) for key in range(100)}]
+
+
 IS_NOT_COMPARED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only nested built-in values are compared"
+    strict=True, raises=AssertionError, reason="instances that hold instances are not compared"
 )
 
 
@@ -128,7 +136,9 @@ IS_NOT_COMPARED = pytest.mark.xfail(
     [
         create_large_values,
         create_nested_table,
-        pytest.param(create_array_table, marks=IS_NOT_COMPARED),
+        create_array_table,
+        create_instance_table,
+        pytest.param(create_nested_instance_table, marks=IS_NOT_COMPARED),
     ],
 )
 def test_the_rows_of_a_step_share_large_constants(index_location, create_values):
@@ -255,9 +265,68 @@ def test_a_large_nested_value_may_change_in_some_calls(index_location):
         assert repr(row["values"][0][0]) == ["0", "0.0", "-0.0"][row_id % 3]
 
 
+def test_a_large_table_of_instances_may_change_in_some_calls(index_location):
+    [table] = create_instance_table()
+
+    def transform_row(row):
+        table[7].values[3], table[8].weight = row["id"] % 2, np.float32(row["id"] % 3)
+        return table
+
+    with Loader(index_location, global_batch_size=16, transform=transform_row) as loader:
+        batch = next(loader)
+    for row_id, row in zip(batch.row_ids, batch.rows, strict=True):
+        assert (row[7].values[3], row[8].weight) == (row_id % 2, row_id % 3)
+
+
+@pytest.mark.parametrize("process_count", [None, 0])
+def test_array_views_keep_their_layout(arguments, process_count):
+    buffer = np.zeros(4)
+
+    def transform_row(row):
+        buffer[:], array = row["id"], np.arange(8)
+        return array, array[1:], np.broadcast_to(buffer, (9, 4)), np.frombuffer(buffer.data)[1:]
+
+    rows = read_rows(arguments, transform_row, process_count=process_count)
+    assert sorted(rows) == GOOD_IDS
+    for row_id, (array, view, broadcast, wrapper) in rows.items():
+        assert {*broadcast.flat, *wrapper} == {row_id}
+        assert np.shares_memory(array, view) == (process_count == 0)  # A pickle has no views.
+        assert broadcast.strides == (0 if process_count == 0 else 32, 8)
+
+
+class TextNode(str):
+    """Like BeautifulSoup's `NavigableString`."""
+
+    def __copy__(self):
+        result = TextNode(self)
+        result.parent = None
+        return result
+
+
+def test_a_string_keeps_its_attributes(arguments):
+    text = TextNode("a")
+
+    def transform_row(row):
+        text.parent = row["id"]
+        return text
+
+    rows = read_rows(arguments, transform_row, process_count=0)
+    assert {row.parent for row in rows.values()} == set(GOOD_IDS)
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the parts of a native container are not replaced"
 )
+def test_a_new_iterator_may_refer_to_a_reused_list(arguments):
+    buffer = [0]
+
+    def transform_row(row):
+        buffer[0] = row["id"]
+        return iter(buffer)
+
+    assert sorted(map(next, read_rows(arguments, transform_row).values())) == GOOD_IDS
+
+
 def test_a_new_xml_element_may_hold_a_reused_one(arguments):
     child = ElementTree.Element("child")
 

@@ -3,16 +3,16 @@
 import builtins
 import copy
 import gc
-import io
 import pickle
 import sys
 from collections import deque
 from contextlib import suppress
 from operator import is_
-from types import MappingProxyType, MemberDescriptorType
-from typing import Any, NoReturn
+from types import MappingProxyType, MemberDescriptorType, SimpleNamespace
+from typing import Any
 
 import numpy as np
+import xxhash
 
 from exactstream.formats.images import is_image_file, is_open_image
 from exactstream.memory_errors import find_memory_phrase
@@ -53,7 +53,8 @@ def copy_result(holder: list[Any], row: object, large_copies: Copies) -> Any:
     result = copier.copy_value(holder[0])
     while copier.unfilled_copies:
         copier.fill_copy(*copier.unfilled_copies.pop())
-    large_copies.update(copier.new_large_copies)  # An exception would have left them unfilled.
+    # An exception would have left them unfilled. A container is evicted after its parts.
+    large_copies.update(reversed(copier.new_large_copies.items()))
     while len(large_copies) > _MAX_LARGE_COPY_COUNT:
         del large_copies[next(iter(large_copies))]
     return result
@@ -61,6 +62,14 @@ def copy_result(holder: list[Any], row: object, large_copies: Copies) -> Any:
 
 def _is_tensor(value: object) -> bool:
     return issubclass(type(value), getattr(sys.modules.get("torch"), "Tensor", ()))
+
+
+def _copy_broadcast_array(value: Any) -> Any:
+    """`copy.copy` would repeat the data, and in Fortran order."""
+    if value.flags.writeable or value.flags.c_contiguous or value.dtype.hasobject:
+        return value.copy()
+    index = tuple(slice(None if stride else 1) for stride in value.strides)
+    return np.broadcast_to(value[index].copy(), value.shape)
 
 
 def _copy_tensor(value: Any) -> Any:
@@ -71,26 +80,54 @@ def _copy_tensor(value: Any) -> Any:
     return result.requires_grad_() if value.requires_grad else result
 
 
-class _BuiltinPickler(pickle.Pickler):
-    def reducer_override(self, value: object) -> NoReturn:
-        raise TypeError(f"the pickle of a {type(value).__name__} may omit some of its state")
+class _DigestPickler(pickle.Pickler):
+    def reducer_override(self, value: Any) -> Any:
+        if value is list:
+            return NotImplemented
+        if _is_tensor(value) and not vars(value):
+            state = [value.numpy()]
+        elif type(value) in (np.ndarray, *IMMUTABLE_TYPES) and not value.dtype.hasobject:
+            state = [str(value.dtype), value.shape, value.ravel().view(np.uint8).data]
+            state[-1] = pickle.PickleBuffer(state[-1].toreadonly())
+        elif _is_flat_instance(value):
+            state = list(vars(value).items())
+        else:
+            raise TypeError(f"the pickle of a {type(value).__name__} may omit some of its state")
+        return list, ([id(type(value)), *state],)
 
 
-def _pickle_builtins(value: object) -> bytes:
-    """Return the pickle of nested built-in containers, or nothing if they hold another type."""
+def _is_flat_instance(value: Any) -> bool:
+    """Return whether all state of `value` is in its `__dict__`, and holds no other instance."""
+    value_type: Any = type(value)
+    is_plain = value_type is SimpleNamespace or value_type.__new__ is object.__new__
+    if not is_plain or _list_slots(value) or not (attributes := get_attributes(value)):
+        return False
+    return all(
+        is_flat(item) if type(item) in (list, tuple, dict) else type(item) is np.ndarray
+        for item in attributes.values()
+        if type(item) not in IMMUTABLE_TYPES
+    )
+
+
+def _compute_digest(value: object) -> tuple[int, bytes]:
+    """Return the size and hash of a nested container's pickle. The size is 0 if there is none."""
+    parts: list[Any] = []
     try:
-        _BuiltinPickler(stream := io.BytesIO(), protocol=5).dump(value)
-    except (TypeError, RuntimeError):
-        return b""
-    return stream.getvalue()
+        _DigestPickler(SimpleNamespace(write=parts.append), protocol=5).dump(value)
+    except (AttributeError, TypeError, ValueError, RuntimeError):
+        return 0, b""
+    hasher = xxhash.xxh3_128()
+    for part in parts:
+        hasher.update(part)
+    return sum(memoryview(part).nbytes for part in parts), hasher.digest()
 
 
 def _is_large(value: Any) -> bool:
-    """Return whether `value` is a large array, tensor or container of built-in values."""
+    """Return whether `value` is a large array, tensor or container that can be compared."""
     if type(value) in (list, dict):
         if is_flat(value):
             return sys.getsizeof(value) >= _MIN_LARGE_VALUE_BYTES
-        size = len(_pickle_builtins(value))
+        size, _ = _compute_digest(value)
         return size > 0 and size + sys.getsizeof(value) >= _MIN_LARGE_VALUE_BYTES
     is_array = type(value) is np.ndarray and not value.dtype.hasobject
     is_dense = _is_tensor(value) and str(value.layout) == "torch.strided" and not value.is_nested
@@ -100,7 +137,7 @@ def _is_large(value: Any) -> bool:
 def _is_unchanged(earlier: Any, value: Any) -> bool:
     """Compare a large value with its copy. `==` would confuse 0.0 with -0.0, and reject NaN."""
     if type(value) in (list, dict) and not is_flat(value):
-        return b"" != _pickle_builtins(value) == _pickle_builtins(earlier)
+        return (0, b"") != _compute_digest(value) == _compute_digest(earlier)
     if type(value) is dict and not all(map(is_, value.values(), earlier.values())):
         return False
     if type(value) in (list, dict):
@@ -143,10 +180,15 @@ class _ResultCopier:
         elif issubclass(result_type, np.ndarray) and result.dtype == object:
             for index, item in np.ndenumerate(value):
                 result[index] = self.copy_value(item)
+        elif issubclass(result_type, getattr(sys.modules.get("_elementtree"), "Element", ())):
+            result[:] = list(map(self.copy_value, result))
+            result.attrib = self.copy_value(result.attrib)
         if (attributes := get_attributes(result)) is not None:
             originals = get_attributes(value) or {}
             if attributes is originals and result is not value:  # `__setstate__` has adopted it.
                 object.__setattr__(result, "__dict__", attributes := attributes.copy())
+            if issubclass(result_type, str):  # BeautifulSoup's `__copy__` resets `parent`.
+                attributes.update(originals)
             for name, item in {**originals, **attributes}.items():
                 attributes[name] = self.copy_value(item)
         for slot in _list_slots(result):
@@ -184,6 +226,8 @@ class _ResultCopier:
                 return tuple.__new__(value_type, items)
             if value_type is memoryview:
                 return np.array(value).data
+            if value_type is np.ndarray and 0 in value.strides:
+                return _copy_broadcast_array(value)
             if _is_tensor(value):
                 return _copy_tensor(value)
             if is_image_file(value):

@@ -116,6 +116,8 @@ class ResultReferences:
         """Return whether only the result refers to `value` and to the memory that it holds."""
         if self.is_shared(value) or id(value) in self._opaque_ids:
             return False
+        if type(value) is np.ndarray:
+            return value.flags.owndata or self.is_private(value.base)
         return (attributes := get_attributes(value)) is None or not self.is_shared(attributes)
 
     def _add_values(self, root: object) -> None:
@@ -129,6 +131,10 @@ class ResultReferences:
             ):
                 pending += (referents := _list_mutable_values(gc.get_referents(value)))
                 self._add_keys(value)
+            elif type(value) is np.ndarray and not value.dtype.hasobject:
+                pending += (referents := [value.base] if type(value.base) is np.ndarray else [])
+                if not referents and not value.flags.owndata:
+                    self._opaque_ids.add(id(value))
             else:
                 self._opaque_ids.add(id(value))
                 referents = _list_direct_referents(value) if callable(value) else []

@@ -1,0 +1,13 @@
+# Outcomes of the leads on transforms and `verify`
+
+A model ran one program with a real `Loader` on 503a2e6, 4c9f779 and aa472ab, with `process_count` None and 0. Its transforms returned
+an array with a view of it, a broadcast array, and a BeautifulSoup string.
+
+| [Lead](leads-from-tests-of-fixes.md) | Outcome |
+|---|---|
+| Array views lose their aliasing. | Reproduced on aa472ab with `process_count=0`, and [fixed](views-and-native-parts-of-results.md). A child process loses it in every version. |
+| Broadcast arrays are expanded. | The same. aa472ab also delivered them in Fortran order in both modes. Fixed. |
+| BeautifulSoup's strings lose `parent`. | Reproduced on aa472ab in both modes. Fixed. |
+| A change of the filter or of `columns` discards the sample rows. | Not run. |
+| `foreign_entry_count` counts entries, not rows. | Not run. |
+| `_is_extended` may hide a gap until its epoch ends. | Not run. |
