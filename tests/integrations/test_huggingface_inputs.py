@@ -277,20 +277,7 @@ def test_trainer_refuses_a_model_that_ignores_boundaries(tmp_path, model_type, i
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
-@pytest.mark.parametrize(
-    "attention_offset",
-    [
-        1,
-        pytest.param(
-            0,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="after attention, a new recurrent layer's effect is below the limit",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("attention_offset", [1, 0])
 def test_new_hybrid_model_is_refused(attention_offset, dtype):
     torch.manual_seed(0)
     layers = {"attn_layer_period": 2, "attn_layer_offset": attention_offset, "num_experts": 2}

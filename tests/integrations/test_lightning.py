@@ -548,9 +548,6 @@ def roll_back_to_first_checkpoint(location):
     roll_back_to_checkpoint(location, list_checkpoints(location)[0].checkpoint_id)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an object store's write cannot be fenced by the log"
-)
 @pytest.mark.parametrize(
     ("method_name", "file_name"), [("save_checkpoint", "model"), ("remove_checkpoint", "{step}")]
 )
@@ -571,3 +568,50 @@ def test_superseded_run_changes_no_model_on_an_object_store(
     url = callback.format_checkpoint_name({"step": 2})
     assert callback.file_exists(url, trainer)
     assert plugin.load_checkpoint(url)["global_step"] == 2
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_late_request_does_not_lose_the_model_of_a_successor(
+    create_loader, create_trainer, expected_counts, model_url, is_deleted
+):
+    def create_saving_trainer():
+        return create_trainer(
+            callbacks=ModelCheckpoint(
+                model_url, "last", every_n_train_steps=2, enable_version_counter=False
+            )
+        )
+
+    file_system, url = pytest.importorskip("s3fs").S3FileSystem(), f"{model_url}/last.ckpt"
+    fit_until_failure(create_saving_trainer(), RowCounter(3), create_loader)
+    outdated_model = file_system.cat_file(url)
+    fit_until_failure(create_saving_trainer(), RowCounter(7), create_loader, ckpt_path="last")
+    file_system.rm_file(url) if is_deleted else file_system.pipe_file(url, outdated_model)
+    model = RowCounter(failing_step=5)
+    create_saving_trainer().fit(model, LoaderDataModule(create_loader), ckpt_path="last")
+    assert model.counts.tolist() == expected_counts
+    assert len(file_system.ls(f"{model_url}/.exactstream-backups", refresh=True)) == 1
+
+
+def test_restart_restores_a_replaced_rollback_target(
+    create_loader, create_trainer, expected_counts, tmp_path, monkeypatch
+):
+    def create_saving_trainer():
+        return create_trainer(
+            callbacks=ModelCheckpoint(
+                tmp_path, "last", every_n_train_steps=2, enable_version_counter=False
+            )
+        )
+
+    def fail_after_rename(path):
+        if trainer.global_step == 4:
+            raise RuntimeError("injected failure")
+
+    with monkeypatch.context() as patch:
+        patch.setattr("exactstream.integrations.model_directory.sync_entry", fail_after_rename)
+        fit_until_failure(trainer := create_saving_trainer(), RowCounter(), create_loader)
+    roll_back_to_first_checkpoint(tmp_path / "data")
+    with pytest.raises(CheckpointError, match=r"pass ckpt_path=.*last\.ckpt"):
+        create_saving_trainer().fit(RowCounter(), LoaderDataModule(create_loader), ckpt_path="last")
+    model, path = RowCounter(failing_step=1), tmp_path / "last.ckpt"
+    create_saving_trainer().fit(model, LoaderDataModule(create_loader), ckpt_path=path)
+    assert model.counts.tolist() == expected_counts

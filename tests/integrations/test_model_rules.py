@@ -85,10 +85,9 @@ def test_replacement_keeps_the_target_of_a_rollback(
     assert (models.path / name).read_text() == target_id
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the superseded run undoes its replacement"
-)
-def test_interrupted_replacement_keeps_the_target_of_a_rollback(saved_run, tmp_path, monkeypatch):
+def test_interrupted_replacement_keeps_the_target_of_a_rollback(
+    saved_run, create_loader, tmp_path, monkeypatch
+):
     def roll_back_and_exit_after_rename():
         roll_back_to_checkpoint(tmp_path / "data", states[0]["checkpoint_id"])
         monkeypatch.setattr(f"{ModelDirectory.__module__}.sync_entry", sys.exit)
@@ -102,6 +101,8 @@ def test_interrupted_replacement_keeps_the_target_of_a_rollback(saved_run, tmp_p
         models.publish_entries(staging_directory, "last")
     monkeypatch.undo()
     restore_replaced_models(models.path)
+    with create_loader() as loader:
+        ModelDirectory(models.path, loader).fence_earlier_runs()
     assert (models.path / "last").read_text() == states[0]["checkpoint_id"]
 
 

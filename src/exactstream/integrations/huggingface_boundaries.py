@@ -1,6 +1,8 @@
 """Checks that a Hugging Face model applies the document boundaries of `PackedCollator`."""
 
 from collections.abc import Callable
+from contextlib import ExitStack
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -32,8 +34,21 @@ def check_document_boundaries(
         token_ids[:length] = first_token_id
         sequences = [PackedSequence(token_ids, boundaries, zeros, zeros, 0)] * shape[0]
         inputs = prepare_inputs(PackedCollator(shift_labels=False)(sequences))
-        outputs = model(**inputs, output_hidden_states=True)
-        tensors = {"logits": outputs["logits"]}
+        tensors: dict[str, torch.Tensor] = {}
+
+        def record_output(name: str, module: Any, arguments: Any, output: Any) -> None:
+            output = output[0] if isinstance(output, tuple) and output else output
+            if type(output) is torch.Tensor and output.ndim == 3 and output.shape[:2] == shape:
+                tensors[f"output of {name}"] = output[:1, : 2 * length].clone()
+
+        with ExitStack() as hooks:
+            # Mamba and linear attention mix tokens with a convolution before their recurrence.
+            for name, module in model.named_modules():
+                if any(isinstance(child, torch.nn.Conv1d) for child in module.children()):
+                    hooks.enter_context(module.register_forward_hook(partial(record_output, name)))
+                    break  # The first has the least rounding noise in its input.
+            outputs = model(**inputs, output_hidden_states=True)
+        tensors["logits"] = outputs["logits"]
         # In a new hybrid model, the attention layers hide a recurrent layer's effect on the logits.
         for state in (outputs.get("hidden_states") or ())[1:2]:
             if state.shape[:2] == shape:

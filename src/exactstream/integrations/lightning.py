@@ -20,6 +20,7 @@ from exactstream.errors import CheckpointError, ConfigurationError
 from exactstream.integrations.lightning_checkpoints import (
     CheckpointWriter,
     ResumeRequest,
+    fence_earlier_runs,
     find_checkpoint_file,
 )
 from exactstream.integrations.trainer_state import (
@@ -315,6 +316,7 @@ class LoaderDataModule(LightningDataModule):
                     # A hook trains on no batch and a tuner undoes its steps, so they need no model.
                     loader.load_state_dict(create_state_dict(loader.resumed_checkpoint))
                 else:
+                    fence_earlier_runs(trainer, loader)
                     self._restore_other_checkpoint(error)
                     self._resume_loader(loader)
             cleanup.pop_all()

@@ -3,22 +3,29 @@
 import os
 import re
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Any
-from zipfile import BadZipFile, ZipFile
 
 from fsspec.core import url_to_fs  # type: ignore[import-untyped]
 from lightning.fabric.utilities.cloud_io import _is_local_file_protocol
 from lightning.pytorch import Trainer
 from lightning.pytorch.callbacks import ModelCheckpoint, OnExceptionCheckpoint
 from lightning.pytorch.plugins import AsyncCheckpointIO, TorchCheckpointIO
+from lightning.pytorch.strategies import Strategy
 
 from exactstream.errors import CheckpointError, redact_secrets
 from exactstream.integrations.attributes import override_attribute
 from exactstream.integrations.model_directory import ModelDirectory, restore_replaced_models
 from exactstream.integrations.model_files import sync_entry, sync_tree
+from exactstream.integrations.model_objects import (
+    BACKUP_DIRECTORY,
+    ModelObject,
+    is_object_url,
+    list_files,
+    read_pickle,
+)
 from exactstream.integrations.saved_models import check_fence
 from exactstream.integrations.trainer_state import get_checkpoint_store, mark_model_saved
 from exactstream.loader import Loader
@@ -169,6 +176,22 @@ class CheckpointWriter:
                 self._trainer.strategy.barrier()
                 if not is_first_process and self._trainer.local_rank == 0:
                     directory.publish_node_entry(staging_directory, local_path.name)
+        elif self._is_standard and is_first_process and self._is_single_object(path):
+            self._check_fence()
+            model = ModelObject(str(path), self._loader)
+            if str(path) in self._resumable_paths:
+                save(checkpoint, backup_url := model.create_backup_url(), **kwargs)
+                self._confirm_file(backup_url, state["checkpoint_id"])
+                model.publish_backup(backup_url)
+                mark_model_saved(self._loader, state, path)
+                model.delete_other_backups(backup_url)
+            else:
+                with model.guard_change():
+                    save(checkpoint, path, **kwargs)
+                self._confirm_file(path, state["checkpoint_id"])
+            if not self._async_plugin:
+                self._trainer.strategy.barrier()
+            return None
         else:
             self._check_fence()
             write_checkpoint(path)
@@ -182,7 +205,7 @@ class CheckpointWriter:
         if (local_path := _get_local_path(path)) and local_path.exists():
             sync_tree(local_path)
             sync_entry(local_path)
-        elif self._is_standard and checkpoint_id.encode() not in _read_pickle(path):
+        elif self._is_standard and checkpoint_id.encode() not in read_pickle(path):
             raise CheckpointError(
                 f"Lightning has not written {redact_secrets(str(path))}. Check the permissions, "
                 "because it ignores a PermissionError"
@@ -193,11 +216,19 @@ class CheckpointWriter:
         if self._async_plugin and self._async_plugin._error:
             raise self._async_plugin._error
         is_standard = type(self._plugin).remove_checkpoint is TorchCheckpointIO.remove_checkpoint
-        if not (is_standard and (path := _get_local_path(filepath))):
+        if is_standard and self._trainer.is_global_zero and self._is_single_object(filepath):
+            with ModelObject(str(filepath), self._loader).guard_change():
+                remove(filepath)
+        elif not (is_standard and (path := _get_local_path(filepath))):
             self._check_fence()
             remove(filepath)
         elif self._trainer.is_global_zero and os.path.lexists(path):
             self._open_directory(path.parent).delete_entries(path.name)
+
+    def _is_single_object(self, path: Any) -> bool:
+        """A strategy that overrides `save_checkpoint` may write a directory of shards."""
+        save = type(self._trainer.strategy).save_checkpoint
+        return is_object_url(path) and save is Strategy.save_checkpoint
 
     def _wait_for_writes(self) -> None:
         if self._async_plugin and (executor := self._async_plugin._executor):
@@ -215,14 +246,31 @@ class CheckpointWriter:
         return self._directories[path]
 
 
+def fence_earlier_runs(trainer: Trainer, loader: Loader) -> None:
+    """Restore a rollback's target that a killed run has replaced. Every process calls this."""
+    if trainer.local_rank == 0 and loader._resources.saves_checkpoints:
+        directories = {*map(_get_local_path, _list_directories(trainer))}
+        if trainer.ckpt_path and (path := _get_local_path(trainer.ckpt_path)):
+            directories.add(path.parent)
+        for directory in filter(None, directories):
+            ModelDirectory(directory, loader).fence_earlier_runs()
+    trainer.strategy.barrier()
+
+
 def find_checkpoint_file(
     trainer: Trainer, checkpoint_ids: Sequence[str], recorded_path: str | None
 ) -> str | None:
     """Return the file that holds the first of these loader checkpoints that any file holds."""
     paths = [path for directory in _list_directories(trainer) for path in _list_files(directory)]
     found: dict[str, str] = {}
-    for path in filter(None, [*paths, recorded_path]):
-        data = _read_pickle(path)
+    directories = {*_list_directories(trainer), (recorded_path or "").rpartition("/")[0]}
+    backup_urls = [
+        url
+        for directory in sorted(filter(is_object_url, directories))
+        for url in list_files(f"{directory.rstrip('/')}/{BACKUP_DIRECTORY}", ".ckpt")
+    ]
+    for path in filter(None, [*paths, recorded_path, *backup_urls]):
+        data = read_pickle(path)
         for checkpoint_id in checkpoint_ids:
             if checkpoint_id.encode() in data and b"lr_schedulers" in data:  # Not only weights.
                 found.setdefault(checkpoint_id, path)
@@ -273,28 +321,8 @@ def _get_directory(trainer: Trainer, callback: Any) -> str:
 
 
 def _list_files(directory: str) -> list[str]:
-    file_system, root = url_to_fs(directory)
-    file_system.invalidate_cache()
-    try:
-        names = sorted(path.rpartition("/")[2] for path in file_system.ls(root, detail=False))
-    except FileNotFoundError:
-        return []
-    extension = ModelCheckpoint.FILE_EXTENSION
-    return [f"{directory.rstrip('/')}/{name}" for name in names if name.endswith(extension)]
+    return list_files(directory, ModelCheckpoint.FILE_EXTENSION)
 
 
 def _get_local_path(path: Any) -> Path | None:
     return Path(url_to_fs(str(path))[1]) if _is_local_file_protocol(path) else None
-
-
-def _read_pickle(path: Any) -> bytes:
-    """Return the bytes of a checkpoint without its tensors, or none if it is incomplete."""
-    file_system, name = url_to_fs(str(path))
-    file_system.invalidate_cache()
-    with (
-        suppress(FileNotFoundError, IsADirectoryError, BadZipFile),
-        file_system.open(name) as file,
-        ZipFile(file) as archive,
-    ):
-        return b"".join(archive.read(n) for n in archive.namelist() if n.endswith("/data.pkl"))
-    return b""

@@ -4,6 +4,7 @@ A run writes to a staging directory of its own, checks that it is not superseded
 result. It deletes by renaming into such a directory. Its successor removes these directories when
 it starts, so a rename also fails if the run was paused after its check. A rollback removes no
 directory, so the run checks again after its renames, and restores what they have displaced.
+If it is killed before that, its successor does so.
 """
 
 import errno
@@ -52,9 +53,13 @@ class ModelDirectory:
             match = re.match(rf"{re.escape(self._prefix)}(\d+)-", path.name)
             if match and int(match[1]) < self._run_number:
                 # Renamed first, so that its run cannot publish a partly deleted model.
-                unused_path = self._get_unique_path()
+                # The name keeps the run number and checkpoint ID, in case this run is killed too.
+                suffix = path.name.removeprefix(match[0]).rpartition("~")[2]
+                unused_path = self.path / f"{match[0]}{os.urandom(8).hex()}~{suffix}"
                 with suppress(FileNotFoundError):
                     _move_path(path, unused_path)
+                    if self._is_discarded(unused_path, int(match[1])):
+                        _restore_entries(unused_path, replaces_entries=True)
                     _restore_entries(unused_path)
                     shutil.rmtree(unused_path, ignore_errors=True)
 
@@ -83,9 +88,11 @@ class ModelDirectory:
         except FileNotFoundError as error:
             self._check_writable()
             raise CheckpointError(f"the trainer has not written {error.filename}") from error
-        if (staging_directory / _REPLACED_NAME).exists() and self._is_discarded(staging_directory):
+        if self._is_discarded(staging_directory, self._run_number):
             _restore_entries(staging_directory, replaces_entries=True)
             self._check_writable()
+        with suppress(FileNotFoundError):  # A partly deleted entry must not be restorable.
+            _move_path(staging_directory / _REPLACED_NAME, staging_directory / ".deleted")
         shutil.rmtree(staging_directory, ignore_errors=True)  # Otherwise the next run does.
 
     def publish_node_entry(self, staging_directory: Path, name: str) -> None:
@@ -127,10 +134,12 @@ class ModelDirectory:
     def _get_unique_path(self) -> Path:
         return self.path / f"{self._prefix}{self._run_number}-{os.urandom(8).hex()}"
 
-    def _is_discarded(self, staging_directory: Path) -> bool:
-        """Return whether a rollback has selected another model than the staged one."""
+    def _is_discarded(self, staging_directory: Path, run_number: int) -> bool:
+        """Return whether the staged model replaces an entry, and a rollback selected another."""
+        if not (staging_directory / _REPLACED_NAME).exists():
+            return False
         store = self._checkpoint_store
-        target = find_rollback_target(store, read_last_record(store), self._run_number)
+        target = find_rollback_target(store, read_last_record(store), run_number)
         return target is not None and not staging_directory.name.endswith(target.checkpoint_id)
 
     def _check_writable(self) -> None:
