@@ -5,17 +5,16 @@ so the trainer never exited.
 
 **Cause.** The fork inherited the monitor's handler, which does nothing outside the loader's process.
 
-**First fix.** A fork got the handlers that preceded the block. A model that tested it showed a regression: a signal to the process
-group ended a forked pool that wrote the model, and the preemption checkpoint was refused.
+**Fix.** A fork gets the handlers that preceded the block, also under nested monitors. The signals are blocked during the fork,
+because Python discards one that arrives before the handlers are restored.
 
-**Fix.** A fork ignores the signal, unless the program has sent it to that fork, or the monitor's block or process has ended. It then
-gets the previous handler. A Python handler cannot see the sender, so an audit hook records each `os.kill` and `os.killpg` in memory that the
-forks share. The signals are blocked during the fork, because Python discards one that arrives before the fork's hooks run.
+**Cost.** A signal to the whole process group now ends such a fork, as it ends one that was started before the block.
+A model that tested this fix showed the effect: a forked pool that writes the model dies, and the preemption checkpoint is refused. That
+remains open (`test_forked_model_writer_survives_a_signal_to_the_process_group`). A Python handler cannot see who sent a signal, and
+`sigwaitinfo` needs a blocked signal, which the fork's own subprocesses would inherit. Such a pool needs an initializer that ignores SIGTERM.
 
-Not chosen: `sigwaitinfo` needs a blocked signal, which the fork's own subprocesses would inherit. Asking whether the trainer
-got the signal too needs a timeout, because a scheduler may signal the children first.
+**Test.** `tests/coordination/test_forks.py::test_fork_inside_preemption_monitors_has_the_earlier_handlers`.
 
-**Cost.** After the first fork inside a monitor, every audit event of the process calls the hook. A fork that is inside a native call
-handles `terminate()` only when that call returns. `kill()` ends it at once.
-
-**Tests.** The first three in `tests/coordination/test_forks.py`.
+**A later attempt,** not kept. An audit hook recorded each `os.kill` and `os.killpg` in shared memory, and a fork ignored a signal
+that the program had not sent to it. Both tests passed. But the hook runs on every audit event of the trainer and cannot be removed,
+and a fork inside a native call handles `terminate()` only when that call returns.
