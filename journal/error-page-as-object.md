@@ -13,8 +13,7 @@ must be absent, because a proxy can remove the ETag. An endpoint that names a we
 for `retry_timeout_seconds` before it fails.
 
 A page with one of those headers is still taken for the object. Its `Content-Type` proves nothing, since data can be
-uploaded with any. On GCS, a page also passes for a deletion's success. A check with a retry could delete an object
-that another process has created meanwhile.
+uploaded with any. Deletions on GCS have [their own check](error-page-as-deletion.md).
 
 **Test.** `tests/storage/test_error_pages.py::test_outage_of_any_length_is_retried`.
-`test_page_with_an_etag_is_no_object` and the GCS case of `test_page_confirms_no_deletion` are expected to fail.
+`test_page_with_an_etag_is_no_object` is expected to fail.

@@ -89,14 +89,47 @@ def test_page_with_an_etag_is_no_object(bucket):
         assert open_store(bucket.url, options).read_object("a") == DATA
 
 
-IGNORES_BODY = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="obstore accepts any status 2xx for DELETE"
-)
-
-
-@pytest.mark.parametrize("scheme", ["s3", "az", pytest.param("gs", marks=IGNORES_BODY)])
+@pytest.mark.parametrize("scheme", ["s3", "az", "gs"])
 def test_page_confirms_no_deletion(scheme):
     with run_http_server(lambda request, body: (200, {}, PAGE)) as endpoint:
         options = create_options(scheme, endpoint, retry_timeout_seconds=0)
         with pytest.raises(StorageError, match="cannot delete"):
             open_store(f"{scheme}://bucket", options).delete_objects(["a"])
+
+
+@pytest.mark.parametrize("status", [200, 404])
+def test_gcs_deletion_that_a_gateway_answered_is_repeated(status):
+    names, intercepted_names = {"a", "b", "kept"}, ["b", "b"]
+
+    def respond(request, body):
+        name = request.path.rpartition("/")[2]
+        if name not in names:
+            return 404, {}, b"<Error><Code>NoSuchKey</Code></Error>"
+        if request.command != "DELETE":
+            return 200, OBJECT_HEADERS, DATA
+        if name in intercepted_names:
+            intercepted_names.remove(name)
+            return status, {}, PAGE
+        names.discard(name)
+        return 204, {}, b""
+
+    with run_http_server(respond) as endpoint:
+        store = open_store("gs://bucket", create_options("gs", endpoint, retry_timeout_seconds=60))
+        store.delete_objects(["a", "b"])
+        assert names == {"kept"}
+        store.delete_objects(["a", "absent"])
+
+
+def test_gcs_object_that_is_written_again_is_deleted_once():
+    deleted_paths = []
+
+    def respond(request, body):
+        if request.command == "DELETE":
+            deleted_paths.append(request.path)
+            return 204, {}, b""
+        return 200, OBJECT_HEADERS | {"x-goog-generation": str(1 + len(deleted_paths))}, DATA
+
+    with run_http_server(respond) as endpoint:
+        options = create_options("gs", endpoint, retry_timeout_seconds=5)
+        open_store("gs://bucket", options).delete_objects(["a"])
+    assert len(deleted_paths) == 1

@@ -26,6 +26,7 @@ from exactstream.storage.remote_listing import confirm_listing, list_keys
 from exactstream.storage.retry import Result, RetryingStore, TransientError
 from exactstream.storage.urls import parse_url
 from exactstream.storage.write_check import confirm_write
+from exactstream.threads import map_requests
 
 if TYPE_CHECKING:
     from pathlib import Path
@@ -135,7 +136,7 @@ class RemoteStore(RetryingStore):
         for start in range(0, len(names), _DELETE_BATCH_SIZE):
             self._check_writable(names[start])
             keys = [self._get_key(name) for name in names[start : start + _DELETE_BATCH_SIZE]]
-            self._run_request("delete", names[start], partial(self._request_delete, keys))
+            self._run_request("delete", names[start], partial(self._delete_keys, keys))
 
     def _list_directory(self, prefix: str, *, confirms_end: bool) -> list[ObjectVersion]:
         prefix = prefix.removesuffix("/")
@@ -278,6 +279,28 @@ class RemoteStore(RetryingStore):
         if is_multipart:
             self._multipart_timeout_multiplier = multiplier
         return result
+
+    def _delete_keys(self, keys: list[str]) -> None:
+        # obstore parses a deletion's response only on S3 and Azure.
+        checked_keys = keys if self.url.service == "gcs" else []
+        find_all = partial(map_requests, self._find_metadata, checked_keys, is_concurrent=True)
+        previous_metadata = find_all()
+        self._request_delete(keys)
+        for previous, current in zip(previous_metadata, find_all(), strict=True):
+            if current and current == previous:  # Another generation is a later write.
+                raise TransientError(f"{current['path']} still exists after its deletion")
+
+    def _find_metadata(self, key: str) -> "ObjectMeta | None":
+        """Return None only if the store's own error code reports that `key` is absent."""
+        self._count_request()
+        try:
+            metadata = self._backend.get(key).meta
+        except FileNotFoundError as error:
+            if client_errors.is_absent_object_error(error):
+                return None
+            raise
+        self._get_size(metadata)  # Rejects an error page.
+        return metadata
 
     def _request_delete(self, keys: list[str]) -> None:
         try:
