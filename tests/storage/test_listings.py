@@ -161,3 +161,18 @@ def test_full_temporary_directory_raises_storage_error():
         os.dup2(full_device.fileno(), file.fileno())
         with pytest.raises(StorageError, match="TMPDIR"):
             file.write(bytes(1 << 20))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy has another inode")
+def test_file_that_moves_by_copy_and_delete_is_listed_once(tmp_path, monkeypatch):
+    (store := open_store(tmp_path)).write_object("a", b"x")
+    walk_directory = posix._walk_directory
+
+    def walk_and_move(*arguments):
+        yield from walk_directory(*arguments)
+        if (tmp_path / "a").exists():
+            (tmp_path / "b").write_bytes(b"x")
+            (tmp_path / "a").unlink()
+
+    monkeypatch.setattr(posix, "_walk_directory", walk_and_move)
+    assert len(store.list_objects()) == 1

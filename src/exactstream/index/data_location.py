@@ -51,6 +51,7 @@ def _add_credentials(root: Root, index_store: Store, options: StorageOptions, lo
 
     A token can be limited to the index's directory, and is then rejected even for public data.
     """
+    locations_without_file = []
     if (
         credential_location := copy_credentials(location, index_store.unredacted_location)
     ) != location:
@@ -59,9 +60,11 @@ def _add_credentials(root: Root, index_store: Store, options: StorageOptions, lo
         options = replace(options, retry_timeout_seconds=timeout_seconds)
         for candidate in credential_location, location:
             with suppress(StorageError), closing(open_store(candidate, options)) as store:
-                find_file_size(store, root.first_path)
-                return candidate
-    return credential_location
+                if find_file_size(store, root.first_path) is not None:
+                    return candidate
+                # Status 404 means a deleted file, or on some servers a rejected token.
+                locations_without_file.append(candidate)
+    return next(iter(locations_without_file), credential_location)
 
 
 def _compute_moved_location(root: Root, index_location: str) -> str | None:
