@@ -1,4 +1,4 @@
-"""Open bugs of a rollback beside a run that commits between the rollback's requests."""
+"""A rollback beside a run that commits between the rollback's requests."""
 
 import pytest
 
@@ -29,10 +29,23 @@ def test_rollback_ends_a_run_that_commits_within_each_round_trip(store, monkeypa
     assert list(steps), "the rollback waited for the run's last commit"
 
 
-@pytest.mark.xfail(strict=True, raises=RunSupersededError, reason="the fence precedes the check")
 def test_rollback_to_a_checkpoint_that_expires_meanwhile_ends_no_run(store, monkeypatch):
     target = commit_step(run_log := start_run(store, retained_count=1), 1)
     commit_before_each_append(monkeypatch, run_log, iter([2]))
     with pytest.raises(CheckpointError):
         roll_back_to_checkpoint(store.location, target.checkpoint_id)
     assert commit_step(run_log, 3).step == 3
+
+
+@pytest.mark.xfail(strict=True, raises=RunSupersededError, reason="the fence precedes the check")
+def test_rollback_whose_target_expired_before_the_last_commit_ends_no_run(store, monkeypatch):
+    def append_after_two_commits(store, record):
+        commit_step(run_log, 2)
+        commit_step(run_log, 3)
+        return log.append_record(store, record)
+
+    target = commit_step(run_log := start_run(store, retained_count=1), 1)
+    monkeypatch.setattr(history, "append_record", append_after_two_commits)
+    with pytest.raises(CheckpointError):
+        roll_back_to_checkpoint(store.location, target.checkpoint_id)
+    assert commit_step(run_log, 4).step == 4

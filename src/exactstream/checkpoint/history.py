@@ -127,7 +127,7 @@ def append_rollback(
         if append_record(store, record):
             write_hint(store, record)
             return entry
-        last = fence_run(store, read_record(store, record.number), writer_id)
+        last = fence_run(store, read_record(store, record.number), writer_id, checkpoint_id)
 
 
 def list_checkpoints(

@@ -9,7 +9,13 @@ from typing import cast
 from exactstream.checkpoint import names
 from exactstream.checkpoint.encoding import encode_object, read_object
 from exactstream.checkpoint.names import get_record_name
-from exactstream.checkpoint.records import CommitRecord, FenceRecord, LogRecord, TakeoverRecord
+from exactstream.checkpoint.records import (
+    CommitRecord,
+    ExpiryRecord,
+    FenceRecord,
+    LogRecord,
+    TakeoverRecord,
+)
 from exactstream.errors import DamagedCheckpointError
 from exactstream.storage import Store
 from exactstream.storage.posix import check_new_location
@@ -25,15 +31,20 @@ def append_record(store: Store, record: LogRecord) -> bool:
     return store.create_object(get_record_name(record.number), encode_object(record))
 
 
-def fence_run(store: Store, record: LogRecord, writer_id: str) -> LogRecord:
+def fence_run(
+    store: Store, record: LogRecord, writer_id: str, target_id: str | None = None
+) -> LogRecord:
     """Return the end of the log, after `record` has taken the number that `writer_id` tried.
 
     If a run's commit took it, end that run first. It may commit again in less time than the caller
     needs to prepare a start or a rollback, but a fence record needs no preparation.
+    The run continues if the last record expires `target_id`, the checkpoint of a rollback.
     """
     while True:
         last = read_last_record(store) or record
         if isinstance(record, TakeoverRecord) or last.writer_id != record.writer_id:
+            return last
+        if isinstance(last, ExpiryRecord) and target_id in last.expired_ids:
             return last
         fence = FenceRecord(
             last.number + 1,
