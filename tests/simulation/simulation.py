@@ -13,6 +13,7 @@ from tests.simulation.workload import Workload
 
 _MAX_LAUNCH_COUNT = 5
 _HANG_SECONDS = 1000  # Longer than any chain of faults and timeouts.
+FIRST_VERSION_4_SEED = 1_000_000_000  # Smaller seeds keep their schedules.
 
 
 class Simulation:
@@ -26,7 +27,8 @@ class Simulation:
         self.trace = []
         self.launches = []
         self.addresses = {}
-        self.workload = Workload(self.random, self.order_versions)
+        order_versions = (4,) if seed >= FIRST_VERSION_4_SEED else self.order_versions
+        self.workload = Workload(self.random, order_versions)
         self.monitor = Monitor(self)
         self.faults = FaultInjector(self)
         self._max_latency_seconds = self.random.choice([0.002, 0.02, 0.06])

@@ -1,14 +1,17 @@
 """A corpus whose files are added, renamed, appended to and taken down while a job reads it."""
 
 import itertools
+import re
 import tempfile
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from unittest.mock import patch
 
 import numpy as np
 
 import exactstream
+from exactstream.errors import DataError
 from tests.promises import client, corpus
 from tests.promises.programs import read_subset
 
@@ -30,6 +33,8 @@ class Dataset:
         self.row_count = self.file_count = 0
         self.rows, self.subset_row_ids, self.fingerprints = {}, {}, {}
         self.erased_keys = set()
+        self.has_unread_file = False  # Whether a rebuild has added a file that `rows` lacks.
+        self.unconfirmed_indexes = set()  # Locations with a deletion since their last build.
         self.add_source("default", [self.generate_file() for _ in range(generator.choice([7, 20]))])
         self.add_source("code", [self.generate_file() for _ in range(5)])
 
@@ -81,9 +86,26 @@ class Dataset:
             )
         # A resume uses the checkpoint's block records only if the pages are outside the root.
         with patch("exactstream.index.publish._MAX_INLINE_TABLE_BYTES", choose([0, 0, 1 << 19])):
-            return exactstream.build_index(
-                f"{self.location}/{name}", self.get_index_location(name), process_count=1, **options
-            )
+            return self.build_and_confirm(name, options)
+
+    def build_and_confirm(self, name, options):
+        """Every build has a new file, so it needs a confirmation exactly after a deletion."""
+        location = self.get_index_location(name)
+        build = partial(
+            exactstream.build_index, f"{self.location}/{name}", location, process_count=1, **options
+        )
+        key = None
+        omits_file = "previous_index" in options and self.has_unread_file
+        if omits_file or options.get("previous_index", location) in self.unconfirmed_indexes:
+            try:
+                key = build().confirmation_key
+            except DataError as error:
+                key = re.search(r"--confirm-deletions[ =](\w+)", str(error))[1]
+            assert key, "new rows were accepted after an unconfirmed deletion"
+        summary = build(confirm_deletions=key)
+        assert not summary.confirmation_key
+        self.unconfirmed_indexes.discard(location)
+        return summary
 
     def add_source(self, name, files, **options):
         self.write_files(name, files)
@@ -110,6 +132,7 @@ class Dataset:
         """Publish a build with other row IDs and groups, which a started job must not read."""
         self.write_files(name, [self.generate_file()])
         self.build_index(name)
+        self.has_unread_file = True
 
     def damage_index(self, name):
         """The next build must restore the damaged one, which jobs may still name."""
@@ -124,4 +147,5 @@ class Dataset:
         for name, rows in self.find_file_versions(file_key).items():
             client.open_object_store(f"{self.location}/{name}").delete(rows[0].path)
             exactstream.remove_file_copies(self.get_index_location(name), [rows[0].path])
+            self.unconfirmed_indexes.add(self.get_index_location(name))
             self.erased_keys |= {row.first_token_id for row in rows}

@@ -2,8 +2,10 @@
 
 import random
 from collections import Counter, defaultdict
+from functools import partial
 
 import exactstream
+from exactstream.errors import ConfigurationError
 from tests.promises import corpus, records
 from tests.promises.lifecycles.checks import Branch, Checker, Settings, Step, check_step_equality
 from tests.promises.lifecycles.data import SUBSETS, Dataset
@@ -36,6 +38,8 @@ class Job:
         self.exclusions = defaultdict(dict)  # Keywords of `Source`, until a run has recorded them.
         self.excluded_file_keys = []
         self.batch_sizes = {0: self.settings.global_batch_size}  # None after a plain number.
+        self.run_number = None  # That of the run with `branch`.
+        self.run_orders = []  # The settings and skips of each run.
         self.violations, self.counts = [], Counter()
 
     def create_arguments(self, replica_count, step_seconds):
@@ -114,6 +118,8 @@ class Job:
         if resumed_id not in ([self.required_id] if self.required_id else allowed_ids):
             self.violations.append(("resume", f"{resumed_id}, not {self.required_id, allowed_ids}"))
         old_branch, parent = self.branch, self.saved_branches[resumed_id]
+        self.run_number = joins[0].run_number
+        self.run_orders.append((self.settings, parent.skips))
         steps = self.merge_steps(logs, replica_count, parent.skips)
         if repeated_numbers := steps.keys() & parent.steps.keys():
             self.violations.append(("step_numbers", f"{repeated_numbers} were consumed"))
@@ -208,12 +214,24 @@ class Job:
             for n in skip_steps or ()
         }
         print(f"rollback to {target_id} with {skip_steps=}", flush=True)
-        exactstream.roll_back_to_checkpoint(
-            self.checkpoint_location, target_id, skip_steps=skip_steps
+        roll_back = partial(
+            exactstream.roll_back_to_checkpoint, self.checkpoint_location, target_id
         )
+        try:
+            roll_back(skip_steps=skip_steps)
+        except ConfigurationError as error:
+            if "is ambiguous" not in str(error) or not self.can_be_ambiguous(skip_steps):
+                raise
+            roll_back(skip_steps=skip_steps, run_number=self.run_number)
+            self.counts["ambiguous_skips"] += 1
         self.saved_branches[target_id] = saved._replace(skips=skips | saved.skips)
         self.required_id = target_id
         self.counts.update(rollbacks=1, skipped_steps=len(skips))
+
+    def can_be_ambiguous(self, skip_steps):
+        """No checkpoint proves that the killed run delivered `skip_steps`, and runs differ."""
+        is_saved = skip_steps.stop <= self.saved_steps[self.acknowledged_id]
+        return not is_saved and any(order != self.run_orders[-1] for order in self.run_orders)
 
     def fork_job(self):
         target_id = self.required_id or self.generator.choice(self.branch.checkpoint_ids[-3:])
