@@ -20,7 +20,7 @@ from exactstream.transform.consistency_check import (
     list_outcomes,
 )
 from exactstream.transform.executor import TransformPool
-from exactstream.transform.failures import FILTERED, Failure, FailureKind
+from exactstream.transform.failures import FILTERED, Failure, FailureKind, FailureKind
 from exactstream.transform.results import load_transform
 
 _REPLICA_DIFFERENCE_MESSAGE = (
@@ -118,8 +118,9 @@ class ChildPool(TransformPool):
         has_plain_filter, has_plain_transform = caller.find_plain_callables(source_name)
         if not (has_plain_filter if failure.is_in_filter else has_plain_transform):
             return None
-        if (result := self._run_in_trainers(create_task()))[1].get(0, FILTERED) != FILTERED:
-            return None
+        result = self._run_in_trainers(create_task())
+        if (trainer_failure := result[1].get(0, FILTERED)) != FILTERED:
+            return None if trainer_failure.kind is FailureKind.BAD_ROW else result
         if failure.cause not in self._copy_only_causes:
             self._copy_only_causes.add(failure.cause)
             logger.warning(

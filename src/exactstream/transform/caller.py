@@ -223,7 +223,8 @@ class TransformCaller:
                 continue
             _check_results(results, len(batch))
             results = [[value] for value in results]
-            for index, holder in zip(batch, results, strict=False):
+            _check_results(results, len(batch))
+            for index, holder in zip(batch, results, strict=True):
                 try:
                     values[index] = self._copy_result(holder, rows[index])
                 except Exception as error:
@@ -264,7 +265,9 @@ def _get_token_ids(row: Any, _context: object = None) -> Any:
 
 
 def _check_results(results: Any, row_count: int) -> None:
-    is_sequence = hasattr(results, "__len__") and not hasattr(results, "keys")
+    # A table's length counts its rows, but it iterates over its columns.
+    has_columns = hasattr(results, "keys") or hasattr(results, "columns")
+    is_sequence = hasattr(results, "__len__") and not has_columns
     if not is_sequence or len(results) != row_count:
         actual = f"{len(results)} results" if is_sequence else type(results).__name__
         raise TransformError(

@@ -183,8 +183,14 @@ class FailureClassifier:
         self._attempt_counts.setdefault(failure.cause, 1)
         create_task = partial(self._create_task, [row])
         with suppress(RecursionError):  # As in `check_sample`.
-            if result := self.pool.check_failure(self._source_name, create_task, failure):
-                return RowResult(result[0][0], result[1].get(0))
+            while result := self.pool.check_failure(self._source_name, create_task, failure):
+                if (trainer_failure := result[1].get(0, FILTERED)) == FILTERED:
+                    return RowResult(result[0][0], result[1].get(0))
+                if _check_quotation(trainer_failure, row).kind is FailureKind.BAD_ROW:
+                    break
+                self._check_retryable(row, trainer_failure, retry_count)
+                _sleep_before_retry(retry_count)
+                retry_count += 1
         return RowResult(None, failure)
 
     def find_good_row(

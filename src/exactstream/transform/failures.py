@@ -20,6 +20,8 @@ _ENVIRONMENT_CLASS_NAME = re.compile(
 )
 # Their subclasses of OSError report a system call or a request, even without an errno.
 _IO_PACKAGES = {"builtins", "exactstream", "requests", "socket", "ssl", "urllib"}
+# PERM, BUSY, LOCKED, NOMEM, READONLY, IOERR, FULL, CANTOPEN and PROTOCOL.
+_SQLITE_ENVIRONMENT_CODES = {3, 5, 6, 7, 8, 10, 13, 14, 15}
 _EXIT_TYPES = (SystemExit, KeyboardInterrupt, GeneratorExit)
 _VALUE_ERROR_TYPES = (ValueError, KeyError, TypeError, AssertionError)
 _MAX_CHAIN_LENGTH = 64
@@ -107,6 +109,8 @@ def _is_exit(error: BaseException) -> bool:
 def _has_environment_type(error: BaseException) -> bool:
     if is_data_error(error):
         return False
+    if isinstance(code := vars(error).get("sqlite_errorcode"), int):
+        return code & 0xFF in _SQLITE_ENVIRONMENT_CODES
     bases = type(error).__mro__
     if isinstance(error, OSError):
         subclasses = [base for base in bases if issubclass(base, OSError) and base is not OSError]

@@ -1,0 +1,58 @@
+"""Results and errors of a transform that must cost no good row."""
+
+import os
+import sqlite3
+from contextlib import closing
+
+import pyarrow
+import pytest
+
+from exactstream import LoaderOptions, TransformFactory, TransformOptions
+from exactstream.errors import TransformError
+from tests.loader.test_error_causes import GOOD_IDS, check_row_is_bad, check_row_is_kept
+from tests.support.transform_jobs import TransformJob
+
+
+@pytest.mark.parametrize("is_square", [False, True])
+def test_a_table_is_no_list_of_results(arguments, is_square):
+    def create_table(rows):
+        column_count = len(rows) if is_square else 1
+        return pyarrow.table({str(index): [1] * len(rows) for index in range(column_count)})
+
+    options = LoaderOptions(transform=TransformOptions(batch_size=4))
+    worker = {"transform": TransformFactory(lambda: create_table), "options": options}
+    with pytest.raises(TransformError, match=r"must return a list.*got Table"):
+        TransformJob(arguments).run_workers([worker])
+
+
+def test_a_locked_database_makes_no_row_bad(arguments, tmp_path):
+    path = tmp_path / "captions.db"
+    with closing(sqlite3.connect(path)) as database:
+        database.execute("begin exclusive")
+        query = "select * from sqlite_master"
+        check_row_is_kept(
+            TransformJob(arguments), lambda: sqlite3.connect(path, timeout=0).execute(query)
+        )
+
+
+def test_an_invalid_query_makes_the_row_bad(arguments):
+    def run_query():
+        return sqlite3.connect(":memory:").execute("select json('{')")
+
+    check_row_is_bad(TransformJob(arguments), run_query, "OperationalError")
+
+
+def test_an_environment_error_of_the_trainer_confirms_no_failure(arguments, tmp_path):
+    trainer_id, marker_path = os.getpid(), tmp_path / "has-failed"
+
+    def transform_row(row):
+        if row["id"] == 213 and os.getpid() != trainer_id:
+            raise ValueError("a setting of the trainer is missing")
+        if row["id"] == 213 and not marker_path.exists():
+            marker_path.touch()
+            raise ConnectionError("the server is unavailable")
+        return True
+
+    job = TransformJob(arguments)
+    assert sorted(job.run_workers([{"transform": transform_row}])) == GOOD_IDS
+    assert marker_path.exists() and job.list_failures() == []
