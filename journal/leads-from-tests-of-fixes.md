@@ -1,6 +1,6 @@
 # Leads from the tests of the fixes
 
-The models that tested the fixes since 4c9f779 left these leads. None has been reproduced on the real programs.
+The models that tested the fixes since 4c9f779 left these leads. The other `leads-` files have the outcomes of those that were tried.
 
 - **Checkpoints:** exit may abort the callbacks of a garbage-collected loader. `fork.py` suppresses every `ConfigurationError` of
   `upgrade_skips` if the entry has `skip_settings`. A new skip over a run of 0.1 without a checkpoint may guess its settings.

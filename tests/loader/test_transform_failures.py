@@ -6,8 +6,9 @@ from contextlib import closing
 
 import pyarrow
 import pytest
+from PIL import Image
 
-from exactstream import LoaderOptions, TransformFactory, TransformOptions
+from exactstream import Loader, LoaderOptions, TransformFactory, TransformOptions
 from exactstream.errors import TransformError
 from tests.loader.test_error_causes import GOOD_IDS, check_row_is_bad, check_row_is_kept
 from tests.support.transform_jobs import TransformJob
@@ -56,3 +57,12 @@ def test_an_environment_error_of_the_trainer_confirms_no_failure(arguments, tmp_
     job = TransformJob(arguments)
     assert sorted(job.run_workers([{"transform": transform_row}])) == GOOD_IDS
     assert marker_path.exists() and job.list_failures() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Pillow pickles one frame")
+def test_an_animated_image_keeps_its_frames(arguments, tmp_path):
+    first, *others = (Image.new("L", (4, 4), value) for value in (0, 100, 200))
+    first.save(path := tmp_path / "frames.gif", save_all=True, append_images=others)
+    transform = TransformFactory(lambda: lambda row: Image.open(path))
+    with Loader(**arguments | {"transform": transform}) as loader:
+        assert getattr(next(iter(loader)).rows[0], "n_frames", 1) == 3

@@ -20,7 +20,7 @@ from exactstream.transform.consistency_check import (
     list_outcomes,
 )
 from exactstream.transform.executor import TransformPool
-from exactstream.transform.failures import FILTERED, Failure, FailureKind, FailureKind
+from exactstream.transform.failures import FILTERED, Failure, FailureKind
 from exactstream.transform.results import load_transform
 
 _REPLICA_DIFFERENCE_MESSAGE = (
