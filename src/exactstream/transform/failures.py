@@ -13,6 +13,7 @@ from exactstream.memory_errors import find_memory_phrase
 from exactstream.transform.data_errors import is_data_error
 from exactstream.transform.program_code import find_program_module
 from exactstream.transform.request_errors import is_request_error
+from exactstream.transform.service_errors import find_system_error_phrase, is_service_error
 
 # Libraries such as httpx and PyTorch derive these from neither OSError nor MemoryError.
 _ENVIRONMENT_CLASS_NAME = re.compile(
@@ -20,8 +21,6 @@ _ENVIRONMENT_CLASS_NAME = re.compile(
 )
 # Their subclasses of OSError report a system call or a request, even without an errno.
 _IO_PACKAGES = {"builtins", "exactstream", "requests", "socket", "ssl", "urllib"}
-# PERM, BUSY, LOCKED, NOMEM, READONLY, IOERR, FULL, CANTOPEN and PROTOCOL.
-_SQLITE_ENVIRONMENT_CODES = {3, 5, 6, 7, 8, 10, 13, 14, 15}
 _EXIT_TYPES = (SystemExit, KeyboardInterrupt, GeneratorExit)
 _VALUE_ERROR_TYPES = (ValueError, KeyError, TypeError, AssertionError)
 _MAX_CHAIN_LENGTH = 64
@@ -109,8 +108,6 @@ def _is_exit(error: BaseException) -> bool:
 def _has_environment_type(error: BaseException) -> bool:
     if is_data_error(error):
         return False
-    if isinstance(code := vars(error).get("sqlite_errorcode"), int):
-        return code & 0xFF in _SQLITE_ENVIRONMENT_CODES
     bases = type(error).__mro__
     if isinstance(error, OSError):
         subclasses = [base for base in bases if issubclass(base, OSError) and base is not OSError]
@@ -121,16 +118,18 @@ def _has_environment_type(error: BaseException) -> bool:
         isinstance(error, MemoryError | ImportError)
         or any(_ENVIRONMENT_CLASS_NAME.search(base.__name__) for base in bases)
         or is_request_error(error, format_message(error))
+        or is_service_error(error)
     )
 
 
 def _find_memory_text(chain: list[BaseException]) -> str:
-    """Return the text that a row must contain for a memory message to be a quotation."""
+    """Return the text that a row must contain for a fault's message to be a quotation."""
     error = chain[0]
     if type(error) is ValueError and error.__suppress_context__ and len(chain) == 1:
         return ""  # `raise ValueError(...) from None` skips the row, whatever the message.
     messages = (format_message(part) for part in chain if not _is_about_value(part))
-    return next(filter(None, map(find_memory_phrase, messages)), "")
+    phrases = (find_memory_phrase(text) or find_system_error_phrase(text) for text in messages)
+    return next(filter(None, phrases), "")
 
 
 def _is_about_value(error: BaseException) -> bool:

@@ -20,7 +20,7 @@ _CLIENT_MODULE = re.compile(
 # These classes say that the row names an invalid or deleted object.
 _ROW_ERROR_NAME = re.compile(
     r"Invalid(URL|Url\w*|PathError)|LocationValueError|NonHttpUrl\w*|ParamValidationError"
-    r"|UnsupportedProtocol"
+    r"|UnsupportedProtocol|DataError"
 )
 _MISSING_OBJECT_STATUSES = (404, 410)
 _STORE_FAULT_STATUSES = (401, 403, 407, 408, 429, *range(500, 600))
