@@ -27,6 +27,7 @@ from exactstream.errors import TransformError
 from exactstream.transform.failures import FailureKind, classify_error, reclassify_quotation
 from tests.loader.test_request_errors import (
     StoreHandler,
+    read_with_aiohttp,
     read_with_httpx,
     read_with_urllib,
     server,  # noqa: F401
@@ -190,7 +191,8 @@ def test_a_store_reports_a_missing_object_and_a_missing_bucket(bucket, operation
         ("google.api_core.exceptions", {"Server": "gateway"}, FailureKind.ENVIRONMENT),
         ("azure.core.exceptions", {"x-ms-error-code": "BlobNotFound"}, FailureKind.BAD_ROW),
         ("azure.core.exceptions", {"Server": "gateway"}, FailureKind.ENVIRONMENT),
-        ("httpx", {}, FailureKind.BAD_ROW),
+        ("httpx", {"x-amz-request-id": "1"}, FailureKind.BAD_ROW),
+        ("httpx", {"Server": "gateway"}, FailureKind.ENVIRONMENT),
     ],
 )
 def test_the_headers_identify_the_answer_of_other_stores(module_name, headers, kind):
@@ -256,7 +258,23 @@ def test_a_log_record_can_hold_any_value(job, caplog):
     assert (record.sizes, record.keys) == ({"a": [1]}, "{(1,): 2}")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a web server's 404 looks the same")
 def test_a_gateway_makes_no_row_of_a_plain_http_client_bad(server):  # noqa: F811
     server.status, server.error_code = 404, ""
     assert classify_call(partial(read_with_httpx, server.endpoint)) is FailureKind.ENVIRONMENT
+
+
+@pytest.mark.parametrize("read_image", [read_with_httpx, read_with_aiohttp])
+def test_a_transform_decides_whether_a_plain_404_makes_the_row_bad(job, server, read_image):  # noqa: F811
+    def skip_missing_image(endpoint=server.endpoint):
+        try:
+            read_image(endpoint)
+        except Exception:
+            raise ValueError("the image is missing") from None
+
+    server.status = 410
+    assert classify_call(partial(read_image, server.endpoint)) is FailureKind.BAD_ROW
+    server.status = 404
+    with pytest.raises(TransformError, match=r"(?s)row ID 213.*from None.*404"):
+        job.run_workers([create_worker(partial(read_image, server.endpoint))])
+    job.run_workers([create_worker(skip_missing_image)])
+    assert job.list_failures() == [(213, "ValueError")]

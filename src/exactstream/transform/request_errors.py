@@ -7,6 +7,7 @@ Known-good rows therefore cannot distinguish such a fault from bad data.
 import re
 import traceback
 from contextlib import suppress
+from http import HTTPStatus
 from operator import attrgetter
 from typing import Any
 
@@ -26,13 +27,13 @@ _MISSING_OBJECT_STATUSES = (404, 410)
 _STORE_FAULT_STATUSES = (401, 403, 407, 408, 429, *range(500, 600))
 _MISSING_BUCKET_PHRASE = re.compile("NoSuchBucket|ContainerNotFound|bucket does not exist")
 # A gateway without a backend also answers with 404. An object store's own answer has its error code
-# or, as HEAD has no body, its request ID. A web server's answer has nothing of the kind.
+# or, as HEAD has no body, its request ID. A web server's 404 has nothing of the kind.
 _STORE_CLIENT_MODULE = re.compile(
     r"(adlfs|aiobotocore|azure|boto|botocore|gcsfs|google|minio|oss|s3fs|s3transfer)\d?(\.|$)"
 )
 _STORE_ANSWER_PHRASE = re.compile(
     r"NoSuch(Key|Version)|(Blob|Path)NotFound|No such object"
-    r"|x-(amz|ms|oss)-request-id|x-guploader-uploadid",
+    r"|x-(amz|ms|oss)-request-id|x-guploader-uploadid|EntryNotFound",
     re.IGNORECASE,
 )
 # The native clients of PyArrow, Polars and obstore raise a plain OSError without an errno.
@@ -49,7 +50,7 @@ def is_request_error(error: BaseException, message: str) -> bool:
     status = _find_http_status(error, has_http_code=is_client_class)
     if is_client_class:
         if status in _MISSING_OBJECT_STATUSES:
-            return not _reports_missing_object(error, message)
+            return not _reports_missing_object(error, message, status)
         return not any(_ROW_ERROR_NAME.fullmatch(base.__name__) for base in bases)
     if not isinstance(error, OSError):
         return status in _STORE_FAULT_STATUSES
@@ -59,13 +60,13 @@ def is_request_error(error: BaseException, message: str) -> bool:
     return bool(is_from_client) or status in _STORE_FAULT_STATUSES
 
 
-def _reports_missing_object(error: BaseException, message: str) -> bool:
+def _reports_missing_object(error: BaseException, message: str, status: int) -> bool:
     """Return whether a response with status 404 or 410 is about the requested object."""
     text = f"{message} {_find_response_headers(error)}"
     if _MISSING_BUCKET_PHRASE.search(text):
         return False
     is_store = any(_STORE_CLIENT_MODULE.match(base.__module__) for base in type(error).__mro__)
-    return not is_store or bool(_STORE_ANSWER_PHRASE.search(text))
+    return (status == HTTPStatus.GONE and not is_store) or bool(_STORE_ANSWER_PHRASE.search(text))
 
 
 def _find_response_headers(error: Any) -> dict[str, str]:
@@ -73,6 +74,8 @@ def _find_response_headers(error: Any) -> dict[str, str]:
         return dict(error.response["ResponseMetadata"]["HTTPHeaders"])  # botocore
     with suppress(Exception):
         return dict(error.response.headers)
+    with suppress(Exception):
+        return dict(error.headers)  # aiohttp
     return {}
 
 
