@@ -2,9 +2,11 @@
 
 import logging
 import os
+import shlex
 from collections.abc import Collection, Iterable
 from contextlib import ExitStack, closing
 from dataclasses import dataclass
+from fnmatch import fnmatchcase
 
 from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.redaction import redact_location
@@ -20,6 +22,8 @@ from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.storage.remnants import clean_remnants
 
 logger = logging.getLogger(__name__)
+
+_MAX_LISTED_FILE_COUNT = 20
 
 
 @dataclass(frozen=True)
@@ -46,7 +50,7 @@ class TakedownReport:
 
 
 class IncompleteTakedownError(StorageError):
-    """The current objects are erased, but a bucket may keep earlier versions. See `report`."""
+    """The named rows are erased, but other files or object versions may keep them. See `report`."""
 
     report: TakedownReport
 
@@ -58,6 +62,7 @@ def remove_copies(
     row_ids: Iterable[int] = (),
     checkpoint_locations: Collection[Location] = (),
     fingerprint: str | None = None,
+    checked_paths: Collection[str] = (),
     allow_unchecked_versions: bool = False,
     supersede: bool = False,
     storage_options: StorageOptions | None = None,
@@ -77,6 +82,8 @@ def remove_copies(
         fingerprint: The build to which `row_ids` refer, and to which `paths` are limited. By
             default, `paths` cover the latest build, all that it replaced, and those that failed.
             If several files have had a path, this build's file is erased from every build.
+        checked_paths: Relative paths or `fnmatch` patterns of files that may have other versions of
+            the rows. The caller confirms that they need no further takedown.
         allow_unchecked_versions: Whether to only warn if earlier versions or incomplete uploads
             cannot be listed, as on GCS and Azure. The caller has then checked them by other means.
         supersede: Whether to proceed although another takedown has no end record. Its process must
@@ -88,14 +95,18 @@ def remove_copies(
             other rows need the same copy. Nothing is erased then.
         CoordinationError: Another takedown is running or was interrupted.
         DataError: An object that the takedown needs is damaged, and has no backup.
-        IncompleteTakedownError: A bucket keeps earlier versions of the erased objects, or they
-            cannot be listed.
+        IncompleteTakedownError: A file outside `checked_paths` may keep a version of a row, or a
+            bucket keeps earlier versions of the erased objects, or they cannot be listed.
         StorageError: An object still holds a row when it is read back.
 
     Example:
         remove_copies("s3://data/index", row_ids=[17], checkpoint_locations=["s3://runs/base"])
     """
-    for name, value in (("paths", paths), ("checkpoint_locations", checkpoint_locations)):
+    for name, value in (
+        ("paths", paths),
+        ("checkpoint_locations", checkpoint_locations),
+        ("checked_paths", checked_paths),
+    ):
         if isinstance(value, str | os.PathLike):
             raise ConfigurationError(f"{name} must be a list of paths, got {value!r}")
     with ExitStack() as resources:
@@ -128,11 +139,12 @@ def remove_copies(
                 )
                 redacted_urls += urls
         original_files, warnings = scope.find_original_files()
-        if targets := scope.list_related_paths():
-            warnings.append(
-                f"the rows may have moved to or from {len(targets)} other file(s), such as "
-                f"{targets[:10]}, which keep them; take those down too"
-            )
+        unresolved_files = [
+            (path, description)
+            for path, description in scope.unresolved_files
+            if not any(path == glob or fnmatchcase(path, glob) for glob in checked_paths)
+        ]
+        warnings += (description for _, description in unresolved_files)
         report = TakedownReport(
             sorted(names.union(scope.sidecars)),
             redacted_urls,
@@ -143,6 +155,8 @@ def remove_copies(
             warnings,
         )
         _check_versions(store_prefixes, report, allow_unchecked_versions)
+        if unresolved_files:
+            raise _create_unresolved_error(unresolved_files, report)
         return report
 
 
@@ -177,6 +191,20 @@ def _redact_store(
                 "exclude the rows in every live job, and repeat the takedown"
             )
     return [f"{store.location}/{name}" for name in changed_names], prefixes
+
+
+def _create_unresolved_error(
+    files: list[tuple[str, str]], report: TakedownReport
+) -> IncompleteTakedownError:
+    paths, descriptions = zip(*files[:_MAX_LISTED_FILE_COUNT], strict=True)
+    options = shlex.join(f"--checked-path={path}" for path in dict.fromkeys(paths))
+    error = IncompleteTakedownError(
+        f"the takedown is incomplete: the named rows are erased, but {len(dict(files))} file(s) "
+        "may keep other versions of them. Take those rows or files down too. If a file has none, "
+        f"repeat the takedown with checked_paths ({options}):\n  " + "\n  ".join(descriptions)
+    )
+    error.report = report
+    return error
 
 
 def _check_versions(

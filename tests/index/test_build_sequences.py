@@ -13,6 +13,7 @@ from exactstream import Source, compile_excluded_row_ids, remove_copies
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.index import layout
 from exactstream.index.file_table import IndexedFile, decode_file_table, encode_file_table
+from exactstream.takedown import IncompleteTakedownError
 from tests.support.marker_search import find_markers
 from tests.support.rebuilds import (
     build_and_confirm,
@@ -197,8 +198,9 @@ def test_takedown_follows_an_append_between_builds_of_version_2():
         convert_to_version(location, 2)
     shutil.copytree("first/tables", "index/tables", dirs_exist_ok=True)
     shutil.copy(f"first/{layout.ROOT_NAME}", f"index/tables/{fingerprint}/root")
-    report = remove_copies("index", row_ids=[7, 207], fingerprint=fingerprint)
-    assert sorted(report.excluded_row_ids.values()) == [[7], [7, 207]]
+    with pytest.raises(IncompleteTakedownError, match=r"\(--checked-path=b.jsonl\)") as error:
+        remove_copies("index", row_ids=[7, 207], fingerprint=fingerprint)
+    assert sorted(error.value.report.excluded_row_ids.values()) == [[7], [7, 207]]
     build_copy()
     assert find_markers("index") & {"a7", "b8"} == {"b8"}
 

@@ -109,7 +109,9 @@ def test_takedown_in_a_diverged_file_is_not_inherited(later_keys):
         rebuild_index(always_copy=True, previous_index="old")
     write_keys("a.jsonl", A + list_keys("other"), "old-data")
     rebuild_index("old", "old-data", always_copy=True)
-    remove_copies("old", row_ids=[700], fingerprint=open_index("old").fingerprint)
+    remove_copies(
+        "old", row_ids=[700], fingerprint=open_index("old").fingerprint, checked_paths=["b.jsonl"]
+    )
     with pytest.raises(DataError, match="grown differently"):
         rebuild_index(always_copy=True, previous_index="old")
     assert read_keys() == {*keys, *B}

@@ -16,6 +16,7 @@ from exactstream.index.file_table import (
     decode_file_table,
     encode_file_table,
 )
+from exactstream.takedown import IncompleteTakedownError
 from tests.promises.rebuilds.files import RangeHandler, serve_directory
 from tests.support.marker_search import find_markers
 from tests.support.rebuilds import (
@@ -88,9 +89,9 @@ def test_earlier_takedown_does_not_hide_a_version_that_keeps_the_row():
     write_keys("a.jsonl", A, score=1)
     fingerprints.append(rebuild_index(always_copy=True).fingerprint)
     for fingerprint in fingerprints:
-        remove_copies("index", row_ids=[1], fingerprint=fingerprint)
-    report = remove_copies("index", row_ids=[3], fingerprint=fingerprints[0])
-    assert "['a.jsonl'], which keep them" in report.warnings[-1]
+        remove_copies("index", row_ids=[1], fingerprint=fingerprint, checked_paths=["*"])
+    with pytest.raises(IncompleteTakedownError, match=rf"a.jsonl.*{fingerprints[1]}.*\[3\]"):
+        remove_copies("index", row_ids=[3], fingerprint=fingerprints[0])
 
 
 def test_report_names_an_original_that_has_changed():

@@ -82,7 +82,7 @@ def test_takedown_completes_a_build_that_was_killed_after_its_record():
 
 
 @pytest.mark.parametrize("other_command", ["unchanged build", "takedown"])
-@pytest.mark.parametrize("call", [("write_object", "samples/"), ("create_object", "-log/")])
+@pytest.mark.parametrize("call", [("write_object", "keys/"), ("create_object", "-log/")])
 def test_build_is_refused_if_another_command_deleted_its_sidecar(monkeypatch, call, other_command):
     build_in_place(pattern="a*")
     write_keys("b.jsonl.gz", keys := list_keys("b", 3000))
@@ -133,7 +133,7 @@ def test_build_with_an_edited_file_is_refused_after_a_concurrent_takedown(monkey
     assert find_markers("index") == set(A) - {"a7"}
 
 
-@pytest.mark.parametrize("pattern", ["samples/", r"\.blocks", "exactstream-index"])
+@pytest.mark.parametrize("pattern", ["keys/", r"\.blocks", "exactstream-index"])
 def test_build_inherits_a_concurrent_takedown_of_previous_index(monkeypatch, pattern):
     build_copy("old")
     inject_call(monkeypatch, "write_object", pattern, partial(remove_copies, "old", row_ids=[7]))

@@ -48,7 +48,7 @@ def test_rebuild_equals_a_first_build(tmp_path, run_build):
     files.write_mds(tmp_path / "data/samples.mds", [text.encode() for text in TEXTS])
     options = {"prefer_in_place": True, "exclude": "index.json"}
     run_build(**options)
-    write_file(tmp_path, "3-added.jsonl", 5)
+    write_texts(tmp_path / "data/3-added.jsonl", range(5), ["added"] * 5)
     (tmp_path / f"data/5.{EXTENSIONS[0]}").unlink()
     assert run_build(**options) == ["3-added.jsonl"]
     assert len(run_build("first", **options)) == 11

@@ -18,12 +18,12 @@ import zstandard
 from exactstream import Source, build_index, list_checkpoints, roll_back_to_checkpoint
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.index import open_index
-from exactstream.takedown import remove_copies
+from exactstream.takedown import IncompleteTakedownError, remove_copies
 from tests.loader.test_row_identity import STORED_CORPORA, run_job
 from tests.support.rebuilds import build_and_confirm
 from tests.token_formats.files import write_mds, write_megatron, write_tar
 
-ROW_COUNT = 1500  # The sample has every eighth of the last rows.
+ROW_COUNT = 1500
 # These tests are about the moves that a build finds, which no confirmation clears.
 rebuild_index = partial(build_and_confirm, "data", "index", pattern="*", process_count=1)
 
@@ -141,7 +141,11 @@ def test_unrelated_file_with_duplicate_rows_is_accepted(row_count):
     write_files({"a.jsonl": [], "x.jsonl": new_rows})
     rebuild_index()
     assert run_job(validation, location=None).keys() > {k for k in held_out if k and k[0] != "a"}
-    assert run_job("index").total() == len(new_rows) + 2 * (row_count + 40)
+    # Only the rows that no other file has are those of the excluded one.
+    row_ids = [2 * (row_count + 40) + i for i in range(80 + row_count, len(new_rows))]
+    with pytest.raises(ConfigurationError, match=f"row_ids instead: {str(row_ids)[1:-1]}$"):
+        run_job("index")
+    assert run_job({"new": Source("index", excluded_row_ids=row_ids)}).total() == row_ids[0]
 
 
 def test_thinly_scattered_rows_mark_every_new_file():
@@ -212,8 +216,8 @@ def test_takedown_after_a_move_names_the_files_that_keep_the_rows():
     rebuild_index(always_copy=True)
     write_files({"a.jsonl": []} | MOVES["split"])
     rebuild_index(always_copy=True)
-    (warning,) = remove_copies("index", paths=["a.jsonl", "x.parquet"]).warnings
-    assert "['y.parquet']" in warning
+    with pytest.raises(IncompleteTakedownError, match=r"\(--checked-path=y.parquet\)"):
+        remove_copies("index", paths=["a.jsonl", "x.parquet"])
     assert not remove_copies("index", paths=["a.jsonl", *MOVES["split"]]).warnings
 
 
@@ -228,11 +232,11 @@ def test_takedown_of_a_moved_row_erases_it_in_both_builds_or_names_the_file(move
     row_ids = [901, texts.index(A[901]["text"])]
     arguments = {"row_ids": [row_ids[named_build]], "fingerprint": fingerprints[named_build]}
     for _ in range(2):
-        report = remove_copies("index", **arguments)
         if move == "other columns":
-            (warning,) = report.warnings
-            assert ["['x.parquet']", "['a.jsonl']"][named_build] in warning
+            with pytest.raises(IncompleteTakedownError, match=rf"\[{row_ids[1 - named_build]}\]"):
+                remove_copies("index", **arguments)
             continue
+        report = remove_copies("index", **arguments)
         assert not report.warnings
         for fingerprint, row_id in zip(fingerprints, row_ids, strict=True):
             assert report.excluded_row_ids[fingerprint] == [row_id]
@@ -258,9 +262,8 @@ def test_rows_are_found_in_sample_and_token_formats(extension):
 
 
 @pytest.mark.parametrize(("world_size", "process_count"), [(1, 2), (3, 1)])
-def test_ranks_share_a_search_with_thinned_samples(monkeypatch, world_size, process_count):
-    monkeypatch.setattr("exactstream.index.moved_rows._MAX_TASK_BYTES", 1)
-    monkeypatch.setattr("exactstream.index.moved_rows._MAX_SEARCHED_ROW_COUNT", 50)
+def test_ranks_share_a_search(monkeypatch, world_size, process_count):
+    monkeypatch.setattr("exactstream.index.moved_rows.MAX_TABLE_ROW_COUNT", 500)
     rebuild_index()
     write_files({"a.jsonl": [], "z.jsonl": NEW} | MOVES["split"])
     options = {"world_size": world_size, "process_count": process_count}
@@ -270,9 +273,9 @@ def test_ranks_share_a_search_with_thinned_samples(monkeypatch, world_size, proc
     assert list_edited_paths() == ["x.parquet", "y.parquet"]
 
 
-def test_every_new_file_is_marked_if_a_sample_is_damaged():
+def test_every_new_file_is_marked_if_keys_are_damaged():
     rebuild_index()
-    for path in Path("index/samples").iterdir():
+    for path in Path("index/keys").iterdir():
         path.write_bytes(path.read_bytes()[:-1])
     write_files({"a.jsonl": [], "x.jsonl": A[1:], "z.jsonl": NEW})
     build_index("data", "index")

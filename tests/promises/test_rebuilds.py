@@ -3,6 +3,7 @@
 import pytest
 
 from exactstream.index.moved_rows import MoveSearch
+from tests.promises.rebuilds.copies import check_copies
 from tests.promises.rebuilds.job import Job, check_job
 
 
@@ -16,13 +17,18 @@ def test_moves_that_no_sample_shows_keep_subsets_and_exclusions(seed, tmp_path):
     assert check_job(seed, tmp_path, has_hidden_moves=True)["refused_files"]
 
 
+@pytest.mark.parametrize("seed", range(2))
+def test_copied_rows_keep_subsets_exclusions_and_takedowns(seed, tmp_path):
+    assert check_copies(seed, tmp_path)["copied_rows"]
+
+
 def test_server_without_etags_keeps_subsets_and_exclusions(tmp_path):
     assert check_job(5, tmp_path, build_count=2)["rows"]
 
 
 @pytest.mark.parametrize("violation_name", ["subset_leak", "excluded_row_delivered"])
 def test_unnoticed_moves_violate_the_promises(tmp_path, monkeypatch, violation_name):
-    monkeypatch.setattr(MoveSearch, "find_moves", lambda *_: [])
+    monkeypatch.setattr(MoveSearch, "record_matches", lambda *_: [])
     job = Job(1, tmp_path, url=None)
     check_build = job.check_subsets if violation_name == "subset_leak" else job.check_exclusions
     with pytest.raises(AssertionError, match=violation_name):

@@ -25,6 +25,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     add("--fingerprint", help="the build of the row IDs, and the only one for paths (default: all)")
     add(
+        "--checked-path",
+        action="append",
+        default=[],
+        metavar="GLOB",
+        help="confirm that these files keep no other version of the rows; repeatable",
+    )
+    add(
         "--allow-unchecked-versions",
         action="store_true",
         help="succeed although earlier object versions cannot be listed, as on GCS and Azure",
@@ -48,6 +55,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             row_ids=row_ids,
             checkpoint_locations=arguments.checkpoint_location,
             fingerprint=arguments.fingerprint,
+            checked_paths=arguments.checked_path,
             allow_unchecked_versions=arguments.allow_unchecked_versions,
             supersede=arguments.supersede,
             storage_options=create_storage_options(arguments),

@@ -22,6 +22,8 @@ from exactstream.cli.output import (
 )
 from exactstream.cli.token_arguments import add_token_options, create_token_options
 from exactstream.index import open_index
+from exactstream.index.file_table import read_file_table
+from exactstream.index.matched_rows import load_inherited_values
 from exactstream.index.reader import read_root
 from exactstream.order.state import DEFAULT_SOURCE_NAME
 from exactstream.storage import open_store
@@ -102,7 +104,9 @@ def _describe_data(location: str, arguments: argparse.Namespace) -> DataFiles:
             closing(open_store(location, options)) as store,
         ):
             if not arguments.source or index.data_location == store.location:
-                files, copy = index.list_files(), read_root(index.index_store).copy
+                table = read_file_table(index.index_store, index.fingerprint)
+                files = load_inherited_values(table, index.index_store).files
+                copy = read_root(index.index_store).copy
                 copied_columns = copy.columns if copy else None
                 if index_location in arguments.allow_damaged:
                     row_limits = {file.path: file.row_count for file in files if file.damage}

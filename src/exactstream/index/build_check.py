@@ -53,8 +53,7 @@ class BuildCheck:
             if missing := select_missing_tombstones(other, own):
                 pairs.append((missing, recover_build(other_store, allow_damaged_index=True)[1]))
         return [
-            UncheckedTombstones(tombstones, {file.file_id for file in table.files}, table.moves)
-            for tombstones, table in pairs
+            UncheckedTombstones(tombstones, table.files, table.moves) for tombstones, table in pairs
         ]
 
     def check_takedowns(self, has_copy: bool) -> None:

@@ -16,11 +16,13 @@ from exactstream.index.file_table import FileTable, IndexedFile, RowMove
 from exactstream.index.index_log import read_index_log
 from exactstream.index.layout import encode_object
 from exactstream.index.lost_files import apply_confirmation, find_successor_ids, list_assumed_moves
-from exactstream.index.moved_rows import MoveSearch, SearchTask
+from exactstream.index.matched_rows import copy_match_objects
+from exactstream.index.moved_rows import MoveSearch
+from exactstream.index.origin_search import KeyTask, SearchTask
 from exactstream.index.previous_build import read_previous_files
 from exactstream.index.publish import publish_index
 from exactstream.index.recovery import restore_tables
-from exactstream.index.row_samples import read_samples, write_samples
+from exactstream.index.row_keys import copy_file_keys
 from exactstream.index.scan import (
     SCAN_DIRECTORY,
     Result,
@@ -41,7 +43,6 @@ from exactstream.index.takedown import erase_copied_rows
 from exactstream.index.tombstone_list import read_tombstones
 from exactstream.storage import Store, open_store
 from exactstream.storage.urls import copy_credentials
-from exactstream.threads import map_requests
 
 logger = logging.getLogger(__name__)
 
@@ -52,7 +53,7 @@ ReportProgress = Callable[[int, int], object]
 
 @dataclass
 class RankBuilder:
-    """Runs the phases of `plan`: old digests, the scan, the search for moved rows, and the copy.
+    """Runs the phases of `plan`: old digests, the scan, missing keys, their search, the copy.
 
     Attributes:
         finished_names: The tasks that had finished before the plan was made.
@@ -129,7 +130,8 @@ class RankBuilder:
             self._wait_for_tasks(plan.tasks)
             self._copy_and_publish(previous_files)
         else:
-            searches = self._receive_work("searches", list[SearchTask], plan.tasks)
+            self._run_own_tasks(key_tasks := self._receive_work("keys", list[KeyTask], plan.tasks))
+            searches = self._receive_work("searches", list[SearchTask], key_tasks)
             self._run_own_tasks(searches)
             copy_tasks = _list_copy_tasks(self._receive_work("groups", list[GroupInput], searches))
             self._run_own_tasks(copy_tasks)
@@ -184,30 +186,33 @@ class RankBuilder:
             successor_ids=find_successor_ids(previous, files, prefix_digests),
             confirmation_count=previous.confirmation_count,
         )
-        row_moves = self._find_moves(previous, files)
+        row_moves = self._find_moves(previous, table, prefix_digests)
         row_moves += list_assumed_moves(previous, table, row_moves)
-        table.files = mark_edited_files(files, row_moves, previous)
+        untracked_moves = [move for move in row_moves if not move.is_tracked]
+        table.files = mark_edited_files(table.files, untracked_moves, previous)
         table.moves = [*previous.moves, *moves, *row_moves]
         return apply_confirmation(table, self.plan.confirmation_key)
 
-    def _find_moves(self, previous: PreviousFiles, files: Sequence[IndexedFile]) -> list[RowMove]:
+    def _find_moves(
+        self, previous: PreviousFiles, table: FileTable, prefix_digests: Sequence[Sequence[int]]
+    ) -> list[RowMove]:
         build, store = self.plan.previous_build, self.index_store
         if build and build.location == store.location:
             build = build.other_build
         if build:
-            keys = {file.sample_key for file in previous.list_absent_files(files)}
             location = copy_credentials(build.location, self.inputs.previous_index)
             with closing(open_store(location, self.inputs.storage_options)) as source:
-                map_requests(
-                    lambda key: write_samples(store, read_samples(source, key)),
-                    list(keys),
-                    is_concurrent=True,
-                )
-        search = MoveSearch(self.plan, previous, files, store)
-        self._send_work("searches", tasks := search.plan_tasks())
+                copy_file_keys(source, store, (file.digest for file in table.absent_files))
+                copy_match_objects(source, store, build.table.match_hashes)
+        search = MoveSearch(self.plan, previous, table.files, prefix_digests, store)
+        self._distribute_tasks("keys", search.plan_key_tasks())
+        self._distribute_tasks("searches", tasks := search.plan_tasks())
+        return search.record_matches(tasks, table)
+
+    def _distribute_tasks(self, phase: str, tasks: Sequence[Task]) -> None:
+        self._send_work(phase, tasks)
         self._run_own_tasks(tasks)
         self._wait_for_tasks(tasks)
-        return search.find_moves(tasks)
 
     def _needs_copy(self, summaries: Sequence[ScannedFile]) -> bool:
         """A copy saves requests on an object store. Elsewhere it replaces the seekable copies."""

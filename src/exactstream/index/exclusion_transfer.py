@@ -3,12 +3,21 @@
 from dataclasses import dataclass, field
 
 import numpy as np
+from numpy.typing import NDArray
 
 from exactstream.errors import ConfigurationError
+from exactstream.index.excluded_matches import (
+    find_excluded_matches,
+    list_grown_paths,
+    read_unshared_matches,
+)
 from exactstream.index.exclusions import MAX_UNCOMPILED_RANGE_COUNT
 from exactstream.index.overlap import BuildFiles, FileMatcher
 from exactstream.order.row_ranges import RowRanges
+from exactstream.order.shuffle import IntArray
 from exactstream.order.state import CompiledRowIds, Exclusions
+
+_MAX_LISTED_ROW_COUNT = 10_000
 
 
 @dataclass
@@ -17,11 +26,13 @@ class ExclusionTransfer:
 
     Attributes:
         edited_paths: The files that may hold excluded rows at unknown indices.
+        matched_row_ids: By path, the rows that match excluded ones, and are not excluded.
     """
 
     target: Exclusions
     paths: set[str] = field(default_factory=set)
     edited_paths: set[str] = field(default_factory=set)
+    matched_row_ids: dict[str, set[int]] = field(default_factory=dict)
     ranges: RowRanges = field(default_factory=RowRanges)
     lists: dict[str, CompiledRowIds] = field(default_factory=dict)  # By checksum.
 
@@ -57,7 +68,7 @@ class ExclusionTransfer:
             i for i, file in enumerate(old_files) if file.path in old_paths and file.row_count
         ]
         versions = {file.path for index in indices for file in matcher.list_versions(index)}
-        self.edited_paths |= matcher.find_move_targets(indices, needs_evidence=False)
+        self.edited_paths |= matcher.find_untracked_targets(old_files[i].file_id for i in indices)
         self.edited_paths.update(f.path for i in indices for f in matcher.list_similar_files(i))
         # A version that has received the rows of other files cannot be excluded without them.
         other_indices = set(range(len(old_files))).difference(indices)
@@ -91,26 +102,36 @@ class ExclusionTransfer:
             range_count += len(bounds) // 2
             if exclusions.compiled_lists and range_count > MAX_UNCOMPILED_RANGE_COUNT:
                 raise self._create_long_list_error(exclusions)
-        self.edited_paths |= matcher.find_move_targets(indices, needs_evidence=False)
+        self.edited_paths |= matcher.find_untracked_targets(old.files[i].file_id for i in indices)
         self.ranges = RowRanges.from_union(parts)
+        if not (old_paths or old_rows.ranges.row_count or exclusions.compiled_lists):
+            return
+        if (matched_rows := read_unshared_matches(old, new)) is None:
+            self.edited_paths |= list_grown_paths(old, new)
+            return
+        matches, file_ids = find_excluded_matches(
+            matched_rows,
+            matcher,
+            old_rows.contains_rows,
+            lambda row_ids: self.ranges.contains_rows(row_ids) | new_rows.contains_rows(row_ids),
+        )
+        self.edited_paths |= matcher.find_untracked_targets(file_ids)
+        for path, row_id in matches:
+            self.matched_row_ids.setdefault(path, set()).add(row_id)
 
     def subtract_transfer(self, other: "ExclusionTransfer") -> None:
         self.paths -= other.paths
         self.edited_paths -= other.edited_paths
+        for path, row_ids in self.matched_row_ids.items():
+            row_ids.difference_update(other.matched_row_ids.get(path, ()))
         self.ranges = self.ranges.subtract_rows(other.ranges)
         self.lists = {key: header for key, header in self.lists.items() if key not in other.lists}
 
     def extend_target(self) -> Exclusions:
-        """Return the union with `target`. Raises `ConfigurationError` for an edited file."""
+        """Return the union with `target`. Raises `ConfigurationError` if it may miss a row."""
         target, paths = self.target, self.paths.union(self.target.paths)
-        if edited_paths := sorted(self.edited_paths - paths):
-            raise ConfigurationError(
-                f"the job excludes rows that {len(edited_paths)} edited, converted or resharded "
-                f"files may hold, at unknown row IDs of the index {target.fingerprint}. Add "
-                f"{edited_paths[:10]} to excluded_paths, or start in a new checkpoint_location. If "
-                "their build warned of deleted files, repeat it with the confirm_deletions it names"
-            )
         ranges = RowRanges.from_union([self.ranges, RowRanges.decode(target.row_ranges)])
+        self._check_unexcluded_rows(paths, ranges)
         checksums = {header.checksum for header in target.compiled_lists}
         lists = target.compiled_lists + tuple(
             h for c, h in self.lists.items() if c not in checksums
@@ -118,6 +139,32 @@ class ExclusionTransfer:
         return Exclusions(
             target.fingerprint, tuple(sorted(paths)), ranges.encode(), ranges.row_count, lists
         )
+
+    def _check_unexcluded_rows(self, paths: set[str], ranges: RowRanges) -> None:
+        refused_paths, row_ids = self.edited_paths - paths, []
+        for path in self.matched_row_ids.keys() - paths:
+            ids = np.array(list(self.matched_row_ids[path]), np.int64)
+            if len(ids := ids[~ranges.contains_rows(ids)]):
+                refused_paths.add(path)
+                row_ids += ids.tolist()
+        fingerprint = self.target.fingerprint
+        remedy = (
+            f"Add {sorted(refused_paths)[:10]} to excluded_paths, or start in a new "
+            "checkpoint_location"
+        )
+        if self.edited_paths - paths:
+            raise ConfigurationError(
+                f"the job excludes rows that {len(refused_paths)} edited, converted or resharded "
+                f"files may hold, at unknown row IDs of the index {fingerprint}. {remedy}. If "
+                "their build warned of deleted files, repeat it with the confirm_deletions it names"
+            )
+        if row_ids:
+            raise ConfigurationError(
+                f"{len(row_ids)} row(s) in {len(refused_paths)} file(s) of the index {fingerprint} "
+                f"are moved or copied rows that the job excludes. {remedy}. To keep the other rows "
+                "of those files, add these to excluded_row_ids instead: "
+                + ", ".join(map(str, sorted(row_ids)[:_MAX_LISTED_ROW_COUNT]))
+            )
 
     def _create_long_list_error(self, exclusions: Exclusions) -> ConfigurationError:
         return ConfigurationError(
@@ -141,13 +188,18 @@ class _FileRowReader:
 
     def read_rows(self, file_index: int) -> RowRanges:
         start, stop = self._row_offsets[file_index : file_index + 2]
-        if not (lists := self._exclusions.compiled_lists):
+        if not self._exclusions.compiled_lists:
             return self.ranges.slice_rows(start, stop)
+        indices = self.contains_rows(np.arange(start, stop)).nonzero()[0]
+        return RowRanges(indices, indices + 1)
+
+    def contains_rows(self, row_ids: IntArray) -> NDArray[np.bool_]:
+        if not ((lists := self._exclusions.compiled_lists) and len(row_ids)):
+            return self.ranges.contains_rows(row_ids)
         if self._rows is None:
             raise ConfigurationError(
                 f"it shares files with the index {self._exclusions.fingerprint}, which is needed "
                 f"to read the job's compiled list {lists[-1].location}; add that index to the "
                 "mixture with weight=0"
             )
-        indices = self._rows.contains_rows(np.arange(start, stop)).nonzero()[0]
-        return RowRanges(indices, indices + 1)
+        return self._rows.contains_rows(row_ids)

@@ -32,6 +32,7 @@ class PreviousFiles:
     deleted_ids: frozenset[int] = frozenset()
     successor_ids: Mapping[int, int] = field(default_factory=dict)
     confirmation_count: int = 0
+    match_hashes: Sequence[int] = ()
     histories: Sequence["PreviousFiles"] = ()
 
     @cached_property
@@ -65,6 +66,11 @@ class PreviousFiles:
         if origin and find_format_by_extension(origin.path) != find_format_by_extension(file.path):
             return origin
         return None
+
+    def find_original(self, file: IndexedFile, prefix_digests: Sequence[int]) -> IndexedFile | None:
+        """Return the longest file whose rows `file` begins with, or else its conversion origin."""
+        original = next(map(self.files_by_digest.get, reversed(prefix_digests)), None)
+        return original or self.find_conversion_origin(file)
 
     def select_new_files(
         self, files: Sequence[IndexedFile], origin_ids: Collection[int]
@@ -117,8 +123,7 @@ def identify_files(
             used_ids.add(file_id)
         # An edited file is another file, but the rows at unchanged indices keep their values.
         # So do the rows of a duplicate or a conversion, whose original a later build may lack.
-        original = next(map(previous.files_by_digest.get, reversed(prefix_digests[index])), None)
-        original = predecessor or original or previous.find_conversion_origin(file)
+        original = predecessor or previous.find_original(file, prefix_digests[index])
         origin = original or replaced
         identified_files.append(
             replace(
@@ -128,6 +133,7 @@ def identify_files(
                 is_edited=bool(original and original.is_edited),
                 may_be_edited=bool(original and original.may_be_edited),
                 earlier_versions=versions,
+                inherited_values=original.inherited_values if original else b"",
             )
         )
     return identified_files

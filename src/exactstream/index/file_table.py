@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Protocol
 
 import msgspec
@@ -43,9 +43,10 @@ class IndexedFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
         is_edited: Whether it may hold rows that had other subset values in an earlier build. For
             an absent file without a digest, whether the search for it was incomplete.
         sample_digest: Of the row count and the sampled rows' values. A conversion keeps it.
-        sample_key: Names the object with the file's sample. See `index/row_samples.py`.
+        sample_key: Names the object with the file's sample, which only index version 3 wrote.
         may_be_edited: Like `is_edited`, but only by an assumed move, so a confirmation clears it.
         earlier_versions: The row count and the digest before each append, from version 4 on.
+        inherited_values: The subset values of rows that match earlier ones. See `index/subsets.py`.
     """
 
     path: str
@@ -63,19 +64,22 @@ class IndexedFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
     sample_key: int = 0
     may_be_edited: bool = False
     earlier_versions: tuple[tuple[int, int], ...] = ()
+    inherited_values: bytes = b""
 
 
 class RowMove(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """Each file of `target_ids` may hold rows of each absent file of `origin_ids`.
+    """Each file of `target_ids` may hold rows of each file of `origin_ids`.
 
     Without `has_evidence`, the build could only not rule that out. If the move `is_assumed`, its
-    only sign is that the origins are lost. See `index/lost_files.py`.
+    only sign is that the origins are lost. See `index/lost_files.py`. If it `is_tracked`, the
+    objects of `FileTable.match_hashes` list its rows.
     """
 
     origin_ids: tuple[int, ...]
     target_ids: tuple[int, ...]
     has_evidence: bool = True
     is_assumed: bool = False
+    is_tracked: bool = False
 
 
 def reverse_moves(moves: Sequence[RowMove]) -> list[RowMove]:
@@ -93,13 +97,21 @@ def subtract_moves(moves: Iterable[RowMove], others: Iterable[RowMove]) -> list[
     return remaining
 
 
-def follow_moves(file_ids: Iterable[int], moves: Iterable[RowMove]) -> set[int]:
-    """Return the IDs of the files to which a series of `moves` may take rows of `file_ids`."""
+def follow_moves(
+    file_ids: Iterable[int],
+    moves: Iterable[RowMove],
+    is_required: Callable[[RowMove], bool] = lambda _: True,
+) -> set[int]:
+    """Return the IDs of the files to which a series of `moves` may take rows of `file_ids`.
+
+    `is_required` must hold for at least one move on the way.
+    """
     reached_ids, target_ids = set(file_ids), set[int]()
     for move in moves:
         if not reached_ids.isdisjoint(move.origin_ids):
             reached_ids.update(move.target_ids)
-            target_ids.update(move.target_ids)
+            if is_required(move) or not target_ids.isdisjoint(move.origin_ids):
+                target_ids.update(move.target_ids)
     return target_ids
 
 
@@ -141,6 +153,8 @@ class FileTable(msgspec.Struct):
     deleted_ids: list[int] = []  # The confirmed deletions. See `index/lost_files.py`.
     successor_ids: dict[int, int] = {}  # By an absent file's ID, that of a file with all its rows.
     confirmation_count: int = 0
+    match_hashes: list[int] = []  # Of this build and its ancestors. See `index/matched_rows.py`.
+    value_hash: int = 0  # If set, the files' `inherited_values` need `load_inherited_values`.
     data_location: str = ""  # Only in the copy that a checkpoint location has.
 
 

@@ -1,5 +1,6 @@
 """Merges the history of an index location with that of a `previous_index` that has changed."""
 
+from collections import Counter
 from collections.abc import Iterable
 from operator import attrgetter
 
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 from exactstream.errors import DataError
 from exactstream.index.file_identity import PreviousFiles
 from exactstream.index.file_table import IndexedFile, subtract_moves
-from exactstream.index.subsets import have_equal_subset_values
+from exactstream.index.subsets import have_equal_subset_parts, have_equal_subset_values
 
 
 def check_common_files(first: Iterable[IndexedFile], second: Iterable[IndexedFile]) -> None:
@@ -20,7 +21,7 @@ def check_common_files(first: Iterable[IndexedFile], second: Iterable[IndexedFil
         shorter, longer = sorted((file, other), key=attrgetter("row_count"))
         digests = {**dict(longer.earlier_versions), longer.row_count: longer.digest}
         known_digests = {shorter.digest, digests.get(shorter.row_count, 0)} - {0}
-        if len(known_digests) > 1 or not have_equal_subset_values(file, other):
+        if len(known_digests) > 1 or not have_equal_subset_parts(file, other):
             raise DataError(
                 f"{other.path!r} has grown differently in the builds of index_location and of "
                 "previous_index, so they disagree on its rows or their subset values. Omit "
@@ -37,7 +38,9 @@ def merge_histories(first: PreviousFiles, second: PreviousFiles) -> PreviousFile
         if other := files.get(file.file_id):
             files[file.file_id] = replace(
                 max(other, file, key=lambda entry: (entry.row_count, bool(entry.digest))),
-                is_edited=file.is_edited or other.is_edited,
+                is_edited=file.is_edited
+                or other.is_edited
+                or not have_equal_subset_values(file, other),
                 may_be_edited=file.may_be_edited or other.may_be_edited,
             )
             continue
@@ -60,5 +63,6 @@ def merge_histories(first: PreviousFiles, second: PreviousFiles) -> PreviousFile
         (first.deleted_ids | second.deleted_ids).difference(*kept_ids),
         {**second.successor_ids, **first.successor_ids},
         max(first.confirmation_count, second.confirmation_count),
+        list((Counter(first.match_hashes) | Counter(second.match_hashes)).elements()),
         (first, second),
     )

@@ -21,11 +21,14 @@ ROOT_NAME = "exactstream-index"
 BACKUP_NAME = "exactstream-backup"
 COPY_DIRECTORY = "copies"
 SIDECAR_DIRECTORY = "sidecars"
+KEY_DIRECTORY = "keys"
+MATCH_DIRECTORY = "matches"
 TOMBSTONES_NAME = "exactstream-tombstones"
 LOG_DIRECTORY = "exactstream-log"
 INDEX_OBJECT_PATH = re.compile(
     rf"(^|/)({ROOT_NAME}|(tables|sidecars|scans)/[0-9a-f]{{32}}(/files|/root|/blocks-\d+)?"
-    rf"|{COPY_DIRECTORY}/[0-9a-f]{{32}}/(\d+(\.blocks)?|files)|samples/[0-9a-f]{{16}}"
+    rf"|{COPY_DIRECTORY}/[0-9a-f]{{32}}/(\d+(\.blocks)?|files)"
+    rf"|({KEY_DIRECTORY}|samples)/[0-9a-f]{{16}}|{MATCH_DIRECTORY}/[0-9a-f]{{16}}(-backup)?"
     rf"|{LOG_DIRECTORY}/[\w-]+|tables/[0-9a-f]{{32}}/backup-[0-9a-f]{{16}}"
     rf"|{BACKUP_NAME}|{TOMBSTONES_NAME}(-backup)?|exactstream-takedown-lock)\Z"
 )
@@ -129,6 +132,10 @@ def get_build_backup_prefix(fingerprint: str) -> str:
 
 def get_copy_name(group_key: str, object_number: int) -> str:
     return f"{COPY_DIRECTORY}/{group_key}/{object_number}"
+
+
+def get_key_name(object_hash: int) -> str:
+    return f"{KEY_DIRECTORY}/{object_hash:016x}"
 
 
 def get_sample_name(sample_key: int) -> str:

@@ -42,6 +42,7 @@ def list_assumed_moves(
 ) -> list[RowMove]:
     """Return the move from all lost files to all files with new rows, less `found_moves`."""
     lost_ids = _find_lost_ids(table)
+    found_moves = [move for move in found_moves if not move.is_tracked]  # Others may be rewritten.
     found_ids = {i for m in found_moves if lost_ids.issubset(m.origin_ids) for i in m.target_ids}
     files = [f for f in table.files if previous.count_new_rows(f) and f.file_id not in found_ids]
     # A file that returns keeps its subset values, but a lost file may have had some of its rows.
@@ -83,6 +84,6 @@ def describe_confirmation(table: FileTable) -> str:
         return ""
     return (
         f"{len(paths)} file(s) of earlier builds are gone, such as {paths[:5]}, so all files with "
-        "new rows count as edited. If those rows come from elsewhere, build with confirm_deletions "
-        f"(--confirm-deletions={compute_confirmation_key(table)})"
+        "new rows count as edited. If none is a rewritten row of those, build with "
+        f"confirm_deletions (--confirm-deletions={compute_confirmation_key(table)})"
     )

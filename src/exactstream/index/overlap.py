@@ -2,6 +2,7 @@
 
 from collections import defaultdict, deque
 from collections.abc import Callable, Hashable, Iterable
+from contextlib import suppress
 from functools import cached_property
 from operator import eq
 from posixpath import basename
@@ -22,9 +23,11 @@ from exactstream.index.file_table import (
     reverse_moves,
     subtract_moves,
 )
+from exactstream.index.layout import decode_object, get_sample_name
+from exactstream.index.matched_rows import load_inherited_values
 from exactstream.index.reader import Index
-from exactstream.index.row_samples import iterate_samples
-from exactstream.index.subsets import select_subset
+from exactstream.index.row_keys import CONTENT_KEY, iterate_file_keys
+from exactstream.index.subsets import select_subset, slice_inherited_values
 from exactstream.order.row_ranges import RowRanges
 from exactstream.storage import Store
 
@@ -45,6 +48,7 @@ class BuildFiles:
         self.row_offsets = compute_file_offsets(self.files).tolist()
         self.absent_files = {file.file_id: file for file in table.absent_files}
         self.moves, self.confirmation_count = table.moves, table.confirmation_count
+        self.match_hashes, self._table = table.match_hashes, table
         self.has_digests = any(file.digest for file in self.files)
 
     def get_url(self, file: IndexedFile) -> str | None:
@@ -64,10 +68,30 @@ class BuildFiles:
             if not (m.is_assumed and file_ids.issuperset(m.origin_ids + m.target_ids))
         ]
 
+    def select_subset(self, subset: tuple[float, float], other: "BuildFiles") -> RowRanges:
+        """Without `index`, only the files that `other` has too get the values of `value_hash`."""
+        build, files = self if self.index else other, self.files
+        if self._table.value_hash and subset != (0, 1) and build.index:
+            table = load_inherited_values(build._table, build.index.index_store)
+            values = defaultdict(bytes, {f.file_id: f.inherited_values for f in table.files})
+            parts = (slice_inherited_values(values[f.file_id], 0, f.row_count) for f in files)
+            files = [replace(f, inherited_values=v) for f, v in zip(files, parts, strict=True)]
+        return select_subset(files, subset)
+
     def has_uniform_head(self, file: IndexedFile) -> bool:
-        """Return whether the file's sample shows that its first 16 rows are all equal."""
-        samples = iterate_samples(self.index.index_store, [file]) if self.index else ()
-        return any(len(np.unique(sample[:16, 0])) == 1 for _, sample in samples)
+        """Return whether the index shows that the file's first 16 rows are all equal."""
+        if self.index is None:
+            return False
+        store, head = self.index.index_store, RowRanges(np.array([0]), np.array([16]))
+        with suppress(FileNotFoundError, DataError):
+            if file.sample_key:  # Index version 3 has two keys per sampled row.
+                data = store.read_object(name := get_sample_name(file.sample_key))
+                sample = decode_object(data, dict[int, bytes], name).get(file.digest, b"")
+                keys = np.frombuffer(sample, "<i8")[::2]
+            else:
+                keys = next(iterate_file_keys(store, file.digest, head))[1][:, CONTENT_KEY]
+            return len(np.unique(keys[:16])) == 1
+        return False
 
     def find_files(self, key: Hashable) -> list[int]:
         """Return file indices by URL, stem, head digest, sample digest or `(size, row_count)`."""
@@ -205,6 +229,11 @@ class FileMatcher:
         target_ids = follow_moves((self.old.files[index].file_id for index in old_indices), moves)
         return {file.path for file in self.new.files if file.file_id in target_ids}
 
+    def find_untracked_targets(self, file_ids: Iterable[int]) -> set[str]:
+        """Return the new build's paths that may have rows of `file_ids` at unknown indices."""
+        target_ids = follow_moves(file_ids, self.move_steps, lambda move: not move.is_tracked)
+        return {file.path for file in self.new.files if file.file_id in target_ids}
+
     def _select_unmatched(self, new_indices: list[int]) -> list[IndexedFile]:
         return [self._unmatched[index] for index in new_indices if index in self._unmatched]
 
@@ -299,7 +328,7 @@ def find_shared_file(
 ) -> str | None:
     """Return the path in `new` of a file that may have a row in both subsets, or None."""
     matcher = FileMatcher(old, new)
-    old_rows, new_rows = select_subset(old.files, old_subset), select_subset(new.files, new_subset)
+    old_rows, new_rows = old.select_subset(old_subset, new), new.select_subset(new_subset, old)
     unmatched_indices = []
     for old_index in (index for index, file in enumerate(old.files) if file.row_count):
         if (new_index := matcher.find_match(old_index)) is None:

@@ -22,10 +22,10 @@ from exactstream.index.file_identity import PreviousFiles
 from exactstream.index.file_table import FileTable, IndexedFile
 from exactstream.index.history_merge import merge_histories
 from exactstream.index.listing import DataFile
+from exactstream.index.matched_rows import load_inherited_values
 from exactstream.index.reader import Index, open_index
 from exactstream.index.recovery import recover_build
 from exactstream.index.row_digests import RowHasher
-from exactstream.index.row_samples import write_samples
 from exactstream.index.scan import (
     SCAN_DIRECTORY,
     TaskContext,
@@ -110,6 +110,7 @@ def find_previous_build(
 
 def _read_build(store: Store, allow_damaged_index: bool) -> PreviousBuild:
     root, table = recover_build(store, allow_damaged_index)
+    table = load_inherited_values(table, store)
     return PreviousBuild(store.location, root, table, table.imported_fingerprint)
 
 
@@ -133,7 +134,7 @@ class DigestTask(NamedTuple):
         return sum(file.size for file in self.files)
 
     def compute_results(self, context: TaskContext) -> list[IndexedFile]:
-        results, samples, row_id = [], {}, self.first_row_id
+        results, row_id = [], self.first_row_id
         with (
             self._open_index(context, None) as old_index,
             self._open_index(context, context.inputs.data_location) as moved_index,
@@ -141,18 +142,20 @@ class DigestTask(NamedTuple):
             for file in self.files:
                 paths = self._iterate_candidate_paths(file)
                 candidates = chain([(old_index, file.path)], ((moved_index, p) for p in paths))
-                hashers = (_try_hashing_file(*pair, file, row_id) for pair in candidates)
+                hashers = (
+                    _try_hashing_file(*pair, file, row_id, context.index_store)
+                    for pair in candidates
+                )
                 if hasher := next(filter(None, hashers), None):
                     results.append(replace(file, **hasher.get_digests()))
-                    samples[hasher.digest] = hasher.encode_sample()
+                    hasher.write_keys()
                 else:
                     last_files = self.added_files[-_MAX_LARGER_CANDIDATE_COUNT - 1 :]
                     count = sum(added.size > file.size for added in last_files)
                     results.append(replace(file, is_edited=count > _MAX_LARGER_CANDIDATE_COUNT))
                 row_id += file.row_count
                 context.report_bytes(file.size)
-        sample_key = write_samples(context.index_store, samples)
-        return [replace(file, sample_key=sample_key) for file in results]
+        return results
 
     def _open_index(self, context: TaskContext, data_location: Location | None) -> Index:
         return open_index(
@@ -173,11 +176,11 @@ class DigestTask(NamedTuple):
 
 
 def _try_hashing_file(
-    index: Index, path: str, file: IndexedFile, first_row_id: int
+    index: Index, path: str, file: IndexedFile, first_row_id: int, key_store: Store
 ) -> RowHasher | None:
     """Hash the rows of `file`. Return None unless its copy and `path` hold all of its blocks."""
     # A file that was copied whole needs no original.
-    size, hasher = find_file_size(index.data_store, path) or 0, RowHasher({})
+    size, hasher = find_file_size(index.data_store, path) or 0, RowHasher({}, key_store)
     blocks = iterate_file_blocks(index, first_row_id, first_row_id + file.row_count)
     blocks = (replace(block, file=replace(block.file, path=path, size=size)) for block in blocks)
     batch_size = 1  # The first block rejects most wrong paths.
@@ -243,4 +246,5 @@ def _create_history(build: PreviousBuild, files: list[IndexedFile]) -> PreviousF
         frozenset(table.deleted_ids),
         table.successor_ids,
         table.confirmation_count,
+        table.match_hashes,
     )

@@ -18,6 +18,7 @@ from exactstream.index.build_plan import BuildPlan, iterate_scanned_files
 from exactstream.index.distributed import check_published_key, create_conflict_error
 from exactstream.index.file_table import FileTable, encode_file_table
 from exactstream.index.index_log import read_index_log
+from exactstream.index.matched_rows import store_inherited_values
 from exactstream.index.pages import RECORD_SIZE, ROW_COUNT, pack_columns
 from exactstream.index.reader import read_root
 from exactstream.index.recovery import encode_backup, restore_tables, write_latest_build
@@ -76,11 +77,12 @@ def publish_index(
     root.page_alignment = root.blocks_per_segment
     contents = [(f.path, f.size, f.row_count, f.checksum, f.file_id, f.subset_parts) for f in files]
     copy_contents = [(summary.sidecar_name, summary.checksum) for summary in summaries if copy]
-    root.fingerprint = compute_key(root.blocks_per_segment, contents, copy_contents)
+    inherited = [(file.file_id, file.inherited_values) for file in files if file.inherited_values]
+    root.fingerprint = compute_key(root.blocks_per_segment, contents, copy_contents, *inherited)
 
     blocks_per_page = root.blocks_per_segment * root.segments_per_page
     _write_pages(_iterate_pages(objects, blocks_per_page), root, store)
-    table_data = encode_file_table(table)
+    table_data = encode_file_table(store_inherited_values(table, store))
     _append_publication(plan, root, table_data, store, check_build)
     write_latest_build(store, root, table_data)
     restore_tables(store)  # A later build may have been published during those writes.

@@ -31,6 +31,7 @@ from exactstream.index.file_table import (
     read_encoded_file_table,
     read_file_table,
 )
+from exactstream.index.matched_rows import load_inherited_values
 from exactstream.index.pages import LoadedPage
 from exactstream.index.row_selection import IDENTITY_MAP, ExcludedRows, RowSelection
 from exactstream.index.shuffled.blocks import decode_block
@@ -261,7 +262,8 @@ class Index:
     def set_subset(self, subset: tuple[float, float], file_table: bytes | None = None) -> None:
         """Limit `selection`, also in `find_build`. Call it first. It needs the file table."""
         if subset != WHOLE_SUBSET and self.row_count:
-            files = decode_file_table(file_table or self.encode_file_table(), self.location).files
+            table = decode_file_table(file_table or self.encode_file_table(), self.location)
+            files = load_inherited_values(table, self.index_store).files
             self.edited_paths = [f.path for f in files if f.is_edited or f.may_be_edited]
             self.selection = RowSelection(
                 self.row_count, self.row_map, subset, select_subset(files, subset)

@@ -18,13 +18,17 @@ from exactstream.formats.json_rows import WHITESPACE, JsonLinesDecoder, decode_l
 from exactstream.formats.registry import load_format
 from exactstream.formats.sized_rows import SampleDecoder
 from exactstream.formats.token_blocks import TokenLayout
-from exactstream.index.row_samples import compute_value_digests, get_sample_stride
+from exactstream.index.row_keys import CONTENT_KEY, KeyWriter, compute_value_digests
+from exactstream.storage import Store
+
+# `sample_digest` covers the rows whose index has at most this many significant bits.
+_SIGNIFICANT_BITS = 8
 
 _encode_row = msgspec.msgpack.Encoder(enc_hook=np.ndarray.tobytes).encode
 
 
 class RowHasher:
-    """Computes a file's digest and sample, and finds the earlier files whose rows it begins with.
+    """Computes a file's digests and keys, and finds the earlier files whose rows it begins with.
 
     Attributes:
         digest: Of all rows so far.
@@ -32,9 +36,11 @@ class RowHasher:
         prefix_digests: The keys of `previous_row_counts` that matched, shortest prefix first.
     """
 
-    def __init__(self, previous_row_counts: Mapping[int, int]) -> None:
+    def __init__(
+        self, previous_row_counts: Mapping[int, int], key_store: Store | None = None
+    ) -> None:
         """`previous_row_counts` maps the digest of each earlier file to its row count."""
-        self._previous_row_counts = previous_row_counts
+        self._previous_row_counts, self._key_store = previous_row_counts, key_store
         self.reset_digests()
 
     def reset_digests(self) -> None:
@@ -43,16 +49,18 @@ class RowHasher:
         self.digest = 0
         self.head_digests: tuple[int, ...] = ()
         self.prefix_digests: list[int] = []
-        self._sample: list[tuple[int, int]] = []
+        self._key_writer = KeyWriter(self._key_store) if self._key_store else None
+        self._sample: list[int] = []
         self._next_sampled_index = 0
 
-    def encode_sample(self) -> bytes:
-        """Return the file's entry of `Samples`."""
-        return np.array(self._sample, "<i8").tobytes()
+    def write_keys(self) -> None:
+        """Complete the file's keys in `key_store`, after its last row."""
+        assert self._key_writer
+        self._key_writer.finish_file(self.digest)
 
     def get_digests(self) -> dict[str, Any]:
         """Return the fields of `IndexedFile` that the rows determine."""
-        row_digests = np.array([self.row_count, *(pair[0] for pair in self._sample)], "<i8")
+        row_digests = np.array([self.row_count, *self._sample], "<i8")
         return {
             "digest": self.digest,
             "head_digests": self.head_digests,
@@ -87,9 +95,16 @@ class RowHasher:
     def add_rows(self, contents: Sequence[bytes], decode_row: Callable[[int], Any]) -> None:
         """Hash the file's next rows. `decode_row` takes an index into `contents`."""
         digest, row_count = self.digest, self.row_count
-        while (index := self._next_sampled_index - row_count) < len(contents):
-            self._sample.append(compute_value_digests(contents, index, decode_row))
-            self._next_sampled_index += get_sample_stride(self._next_sampled_index)
+        for index in range(len(contents)):
+            is_sampled = row_count + index == self._next_sampled_index
+            if self._key_writer or is_sampled:
+                digests = compute_value_digests(contents, index, decode_row)
+            if self._key_writer:
+                self._key_writer.add_row(digests)
+            if is_sampled:
+                self._sample.append(digests[CONTENT_KEY])
+                shift = self._next_sampled_index.bit_length() - _SIGNIFICANT_BITS
+                self._next_sampled_index += 1 << max(0, shift)
         find_row_count = self._previous_row_counts.get
         for content in contents:
             digest = xxh3_64_intdigest(content, digest)

@@ -39,7 +39,6 @@ from exactstream.index.layout import (
 from exactstream.index.listing import DataFile
 from exactstream.index.pages import COLUMN_COUNT, describe_block
 from exactstream.index.row_digests import RowHasher
-from exactstream.index.row_samples import write_samples
 from exactstream.index.scan_reads import DataReader, ProgressReader
 from exactstream.index.scan_reads import ReportBytes as ReportBytes
 from exactstream.storage import (
@@ -113,16 +112,15 @@ class ScanTask(NamedTuple):
         return sum(file.size for file in self.files)
 
     def compute_results(self, context: TaskContext) -> list[ScannedFile]:
-        """Scan the files, and store their sidecars and samples."""
+        """Scan the files, and store their sidecars and keys."""
         inputs, data_store, index_store, report_bytes = context
-        results, samples = [], {}
+        results = []
         for file in self.files:
-            hasher = RowHasher(inputs.previous_row_counts)
+            hasher = RowHasher(inputs.previous_row_counts, index_store)
             arguments = (self.options, hasher, data_store, index_store, report_bytes)
             results.append(scan_file(file, *arguments))
-            samples[hasher.digest] = hasher.encode_sample()
-        sample_key = write_samples(index_store, samples)
-        return [msgspec.structs.replace(result, sample_key=sample_key) for result in results]
+            hasher.write_keys()
+        return results
 
 
 class ScannedFile(msgspec.Struct, array_like=True, gc=False):

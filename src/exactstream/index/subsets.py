@@ -3,7 +3,9 @@
 A file's rows form *parts*: those of its first build, and those that each later build found
 appended. A part is cut into *chunks*, of which only the last is short. The rows of a chunk get
 evenly spaced values from 0 to 1, rotated by a hash of the part's key and the chunk. A subset
-therefore has its share of each chunk, in one or two ranges. See journal/changing-a-job.md.
+therefore has its share of each chunk, in one or two ranges. A row that matched an earlier one
+when it was first indexed has that row's value instead, as an *inherited value*.
+See journal/changing-a-job.md.
 """
 
 from collections.abc import Sequence
@@ -13,7 +15,7 @@ from typing import NamedTuple
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from exactstream.index.file_table import IndexedFile, SubsetParts
+from exactstream.index.file_table import IndexedFile, SubsetParts, compute_file_offsets
 from exactstream.order.ragged import expand_ranges
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray, compute_offsets, derive_keys
@@ -58,9 +60,54 @@ def compute_subset_chunks(files: Sequence[IndexedFile]) -> SubsetChunks:
     return SubsetChunks(first_row_ids, lengths, (keys >> 64 - VALUE_BITS).view(np.int64))
 
 
+def encode_inherited_values(row_indices: IntArray, values: IntArray) -> bytes:
+    """Return `IndexedFile.inherited_values` for ascending `row_indices`."""
+    return np.stack([row_indices, values], axis=1).astype("<i8").tobytes()
+
+
+def _decode_inherited_values(data: bytes) -> IntArray:
+    return np.frombuffer(data, "<i8").reshape(-1, 2).T
+
+
+def slice_inherited_values(data: bytes, start: int, stop: int) -> bytes:
+    """Keep the row indices from `start` up to `stop`."""
+    pairs = _decode_inherited_values(data)
+    return encode_inherited_values(*pairs[:, (start <= pairs[0]) & (pairs[0] < stop)])
+
+
+def compute_row_values(file: IndexedFile, row_indices: IntArray) -> IntArray:
+    """Return the subset values of rows of `file`, as integers of `VALUE_BITS` bits."""
+    chunks = compute_subset_chunks([file])
+    chunk_ids = chunks.first_row_ids.searchsorted(row_indices, "right") - 1
+    first_indices, lengths, rotations = (column[chunk_ids] for column in chunks)
+    stops = row_indices - first_indices + 1 << VALUE_BITS
+    values: IntArray = ((stops - 1) // lengths - rotations) % (1 << VALUE_BITS)
+    indices, inherited_values = _decode_inherited_values(file.inherited_values)
+    is_inherited = np.isin(row_indices, indices)
+    values[is_inherited] = inherited_values[indices.searchsorted(row_indices[is_inherited])]
+    return values
+
+
 def select_subset(files: Sequence[IndexedFile], subset: tuple[float, float]) -> RowRanges:
     """Return the row IDs whose value is at least `subset[0]` and below `subset[1]`."""
-    first_row_ids, lengths, rotations = compute_subset_chunks(files)
+    rows = select_chunk_rows(compute_subset_chunks(files), subset)
+    parts = [
+        _decode_inherited_values(file.inherited_values) + np.array([[offset], [0]])
+        for file, offset in zip(files, compute_file_offsets(files).tolist(), strict=False)
+        if file.inherited_values
+    ]
+    if not parts:
+        return rows
+    row_ids, values = np.concatenate(parts, axis=1)
+    start, stop = (round(bound * 2**VALUE_BITS) for bound in subset)
+    added_ids = row_ids[(start <= values) & (values < stop)]
+    rows = rows.subtract_rows(RowRanges(row_ids, row_ids + 1))
+    return RowRanges.from_union([rows, RowRanges(added_ids, added_ids + 1)])
+
+
+def select_chunk_rows(chunks: SubsetChunks, subset: tuple[float, float]) -> RowRanges:
+    """Like `select_subset`, but without inherited values."""
+    first_row_ids, lengths, rotations = chunks
     # The second row describes the part of a range that wraps around to the chunk's start.
     rotations = np.stack([rotations, rotations - (1 << VALUE_BITS)])
     starts, stops = (
@@ -73,4 +120,10 @@ def select_subset(files: Sequence[IndexedFile], subset: tuple[float, float]) -> 
 
 def have_equal_subset_values(first: IndexedFile, second: IndexedFile) -> bool:
     """Return whether the rows of the shorter file have the values of the other's first rows."""
+    row_count = min(first.row_count, second.row_count)
+    inherited = {slice_inherited_values(f.inherited_values, 0, row_count) for f in (first, second)}
+    return len(inherited) == 1 and have_equal_subset_parts(first, second)
+
+
+def have_equal_subset_parts(first: IndexedFile, second: IndexedFile) -> bool:
     return all(map(eq, get_subset_parts(first), get_subset_parts(second)))

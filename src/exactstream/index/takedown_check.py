@@ -1,18 +1,27 @@
 """Refuses a build that may restore erased rows under another file ID."""
 
 import shlex
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from fnmatch import fnmatchcase
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from exactstream.errors import DataError
 from exactstream.formats.registry import remove_extension
 from exactstream.index.build_plan import BuildPlan
 from exactstream.index.file_identity import PreviousFiles
-from exactstream.index.file_table import FileTable, IndexedFile, RowMove, subtract_moves
+from exactstream.index.file_table import (
+    FileTable,
+    IndexedFile,
+    RowMove,
+    follow_moves,
+    subtract_moves,
+)
 from exactstream.index.index_log import read_index_log
 from exactstream.index.lost_files import describe_confirmation
 from exactstream.index.recovery import iterate_intact_files
+from exactstream.index.restored_rows import find_restored_rows
 from exactstream.index.scan import ScannedFile
 from exactstream.index.shuffled.repair import delete_unpublished_groups
 from exactstream.index.tombstone_list import Tombstones, read_tombstones
@@ -25,7 +34,7 @@ class UncheckedTombstones(NamedTuple):
     """Erased rows, with the files and moves that a takedown or a build has accounted for."""
 
     tombstones: Tombstones
-    checked_ids: Collection[int]
+    checked_files: Sequence[IndexedFile]
     checked_moves: Sequence[RowMove]
 
 
@@ -38,15 +47,17 @@ def check_edited_files(
     options: StorageOptions | None,
     unshared_tombstones: Sequence[UncheckedTombstones],
 ) -> None:
-    """Raise `DataError` for a file outside `plan.cleaned_paths` that may hold erased rows.
+    """Raise `DataError` for a file that has erased rows, or may and is not in `cleaned_paths`.
 
     Unpublished copies of such files are deleted first. `unshared_tombstones` are those that only
     one of `store` and `plan.previous_index` has.
     """
     state = read_index_log(store).state
-    own = UncheckedTombstones(
-        read_tombstones(store, state), previous.latest_row_counts, previous.moves
-    )
+    latest_files = [
+        replace(previous.files_by_id[file_id], row_count=row_count)
+        for file_id, row_count in previous.latest_row_counts.items()
+    ]
+    own = UncheckedTombstones(read_tombstones(store, state), latest_files, previous.moves)
     entries = [own, *unshared_tombstones]
     erased_ids = {file_id for entry in entries for file_id in entry.tombstones}
     if not (erased_ids or state.erased_paths):
@@ -67,16 +78,26 @@ def check_edited_files(
         for path, origin in all_origins.items()
         if not any(path == glob or fnmatchcase(path, glob) for glob in plan.cleaned_paths)
     }
-    if not origins:
+    restored: dict[str, list[int]] = {}
+    for tombstones, checked_files, _ in entries:
+        restored |= find_restored_rows(
+            store, table.files, old_files, checked_files, tombstones, all_origins
+        )
+    reasons = {
+        path: f"rows of the earlier {origin} were erased" for path, origin in origins.items()
+    }
+    for path, indices in restored.items():
+        reasons[path] = f"the rows at the zero-based indices {indices} match erased rows"
+    if not reasons:
         return
-    delete_unpublished_groups(store, options, {f.file_id for f in table.files if f.path in origins})
-    paths = sorted(origins)[:_MAX_LISTED_FILES]
+    delete_unpublished_groups(store, options, {f.file_id for f in table.files if f.path in reasons})
+    paths = sorted(reasons)[:_MAX_LISTED_FILES]
     raise DataError(
-        f"{len(origins)} edited or new file(s) under {plan.data_location} may hold rows that a "
+        f"{len(reasons)} edited or new file(s) under {plan.data_location} may hold rows that a "
         "takedown erased. Delete them, omit them with exclude (--exclude), or remove those rows "
         "from them and confirm that with cleaned_paths "
         f"({shlex.join(f'--cleaned-path={path}' for path in paths)}):\n"
-        + "\n".join(f"  {path}: rows of the earlier {origins[path]} were erased" for path in paths)
+        + "\n".join(f"  {path}: {reasons[path]}" for path in paths)
         + f"\n{describe_confirmation(table)}".rstrip()
     )
 
@@ -111,9 +132,10 @@ def _find_erased_origins(
     summaries: Sequence[ScannedFile],
 ) -> dict[str, str]:
     """Map the path of each file that may derive from one with tombstones to that file's path."""
+    checked_ids = {file.file_id for file in unchecked.checked_files}
     files_by_key: dict[str | int, list[IndexedFile]] = {}
     for file, summary in zip(table.files, summaries, strict=True):
-        if file.row_count and file.file_id not in unchecked.checked_ids:
+        if file.row_count and file.file_id not in checked_ids:
             for key in {*_list_match_keys(file), *summary.prefix_digests}:
                 files_by_key.setdefault(key, []).append(file)
     origins: dict[str, str] = {}
@@ -122,8 +144,10 @@ def _find_erased_origins(
         matches = [file for key in _list_match_keys(old) for file in files_by_key.get(key, ())]
         origins.update((file.path, old.path) for file in matches if file.file_id != old.file_id)
         erased_paths[old.file_id] = old.path
-    paths = {file.file_id: file.path for file in table.files}
-    for move in subtract_moves(table.moves, unchecked.checked_moves):
+    moves = subtract_moves(table.moves, unchecked.checked_moves)
+    target_ids = follow_moves(erased_paths, moves, lambda move: not move.is_tracked)
+    paths = {file.file_id: file.path for file in table.files if file.file_id in target_ids}
+    for move in moves:
         if origin := next((erased_paths[i] for i in move.origin_ids if i in erased_paths), None):
             erased_paths.update(dict.fromkeys(move.target_ids, origin))
             origins.update((paths[i], origin) for i in move.target_ids if i in paths)

@@ -10,16 +10,12 @@ from functools import cache
 from itertools import permutations
 
 import numpy as np
-from xxhash import xxh3_128_intdigest
 
 from exactstream.errors import ConfigurationError, StorageError
 from exactstream.formats.base import IntArray
 from exactstream.index.file_table import (
     IndexedFile,
-    RowMove,
-    follow_moves,
     read_file_table,
-    reverse_moves,
 )
 from exactstream.index.index_log import Takedown, read_index_log
 from exactstream.index.overlap import BuildFiles, FileMatcher
@@ -29,8 +25,8 @@ from exactstream.index.shuffled.objects import GroupManifest
 from exactstream.index.shuffled.repair import load_group_manifests
 from exactstream.index.shuffled.tombstones import locate_file_rows
 from exactstream.index.sidecars import find_sidecar_names, list_sidecars
-from exactstream.index.takedown import iterate_stored_rows
-from exactstream.index.tombstone_list import Tombstones, read_tombstones
+from exactstream.index.takedown_search import VersionSearch, convert_to_ranges
+from exactstream.index.tombstone_list import Tombstones, merge_tombstones
 from exactstream.order.row_ranges import RowRanges
 from exactstream.storage import Location, StorageOptions, Store
 
@@ -60,6 +56,7 @@ class TakedownScope:
         tombstones: All rows.
         sidecars: The names of the sidecars of `paths`.
         unidentified_paths: Those of `paths` that have no file ID, and so no tombstones.
+        unresolved_files: The path and a description of each file that may keep a version of a row.
     """
 
     builds: Sequence[Index]
@@ -71,6 +68,7 @@ class TakedownScope:
     tombstones: Tombstones
     sidecars: list[str]
     unidentified_paths: set[str]
+    unresolved_files: list[tuple[str, str]]
 
     def contains_row(self, path: str, row_index: int) -> bool:
         return row_index in self.row_indices.get(path, ()) or path in self.paths
@@ -80,23 +78,6 @@ class TakedownScope:
         builds = self.builds if self.single_rows else ()
         rows = {b.fingerprint: locate_file_rows(b.list_files(), self.single_rows) for b in builds}
         return {key: _list_values(ranges) for key, ranges in rows.items() if ranges.row_count}
-
-    def list_related_paths(self) -> list[str]:
-        """Return the files that may keep the rows, which may have moved to or from them."""
-        if not self.builds:
-            return []
-
-        def count_rows(file_ids: Sequence[int]) -> int:
-            return sum(self.tombstones[i].row_count for i in file_ids if i in self.tombstones)
-
-        file_ids, store = set[int](), self.builds[0].index_store
-        for moves in _read_move_series(self.builds[0]):
-            for move in moves:
-                if count_rows(move.target_ids) < count_rows(move.origin_ids):
-                    file_ids.update(move.target_ids, follow_moves(move.target_ids, moves))
-        erased_counts = {key: rows.row_count for key, rows in read_tombstones(store).items()}
-        files = (f for build in self.builds for f in build.list_files() if f.file_id in file_ids)
-        return sorted({f.path for f in files if erased_counts.get(f.file_id, 0) < f.row_count})
 
     def find_original_files(self) -> tuple[list[OriginalFile], list[str]]:
         """Return the data files that have their indexed sizes, and warnings for the others."""
@@ -117,12 +98,6 @@ class TakedownScope:
             is_whole = (rows := self.tombstones[file.file_id]).row_count >= file.row_count
             results.append(OriginalFile(location, None if is_whole else _list_values(rows)))
         return results, [warning for url, warning in warnings.items() if url not in originals]
-
-
-def _read_move_series(build: Index) -> tuple[list[RowMove], list[RowMove]]:
-    """Return all possible moves, and those that would undo them."""
-    moves = read_file_table(build.index_store, build.fingerprint).moves
-    return moves, reverse_moves(moves)
 
 
 def _list_values(ranges: RowRanges) -> list[int]:
@@ -170,22 +145,28 @@ def select_scope(
             f" and {len(row_ids)} row IDs of the build {candidates[0].fingerprint}, starting with "
             f"{row_ids[:_MAX_DESCRIBED_ROW_COUNT].tolist()},"
         )
-        all_files = {*stored_files, *(file for build in builds for file in build.list_files())}
-        moved_rows = _find_moved_rows(builds[0], options, manifests, rows, all_files)
-        for file_id, indices in moved_rows.items():
-            rows[file_id] = rows.get(file_id, set()) | indices
-        for file in (file for file in all_files if file.file_id in rows):
-            row_indices[file.path] |= rows[file.file_id]
+    named_rows = convert_to_ranges(rows)
+    equivalent_ids = set(_iterate_equivalent_ids(builds, rows.keys() | whole_files))
+    for file_id, other_id in equivalent_ids:
+        for tombstones in (t for t in (named_rows, whole_files) if file_id in t):
+            tombstones |= merge_tombstones(tombstones, {other_id: tombstones[file_id]})
+    search = VersionSearch(
+        store, options, builds, manifests, named_rows | whole_files, equivalent_ids
+    )
+    search.find_versions(named_rows, erases_equal_rows=True)
+    search.find_versions(whole_files, erases_equal_rows=False)
+    # `fingerprint` asks to keep the other builds' files at `paths`.
+    kept_paths = removed if fingerprint and not named_rows else set()
+    single_rows = merge_tombstones(named_rows, search.equal_rows)
+    if single_rows:
+        for file in {*stored_files, *(file for build in builds for file in build.list_files())}:
+            if file.file_id in single_rows:
+                row_indices[file.path].update(_list_values(single_rows[file.file_id]))
         _check_no_published_sidecars(builds, row_indices, sidecars)
     for file in files:
         if file.path not in removed:  # `excluded_paths` would also name another file.
-            rows[file.file_id] = rows.get(file.file_id, set()).union(range(file.row_count))
-            row_indices[file.path] |= rows[file.file_id]
-    single_rows = _convert_to_ranges(rows)
-    for file_id, other_id in _iterate_equivalent_ids(builds, rows.keys() | whole_files):
-        for tombstones in (t for t in (single_rows, whole_files) if file_id in t):
-            parts = [tombstones[file_id], tombstones.get(other_id, RowRanges())]
-            tombstones[other_id] = RowRanges.from_union(parts)
+            single_rows[file.file_id] = whole_files[file.file_id]
+            row_indices[file.path].update(range(file.row_count))
     return TakedownScope(
         builds,
         manifests,
@@ -196,6 +177,7 @@ def select_scope(
         single_rows | whole_files,
         sorted(sidecars),
         unidentified_paths,
+        sorted({pair for pair in search.describe_unresolved_files() if pair[0] not in kept_paths}),
     )
 
 
@@ -251,45 +233,6 @@ def identify_rows(builds: Sequence[Index], row_ids: IntArray, remedy: str) -> _F
                 )
             rows[file_ids[path]].add(index)
     return dict(rows)
-
-
-def _find_moved_rows(
-    latest_build: Index,
-    options: StorageOptions | None,
-    manifests: Sequence[GroupManifest],
-    rows: _FileRows,
-    files: Collection[IndexedFile],
-) -> _FileRows:
-    """Find `rows` by their content in the copies of edited, merged or split versions of files.
-
-    A repeated takedown no longer has that content, so those versions' tombstones count too.
-    """
-    store, series = latest_build.index_store, _read_move_series(latest_build)
-    ids_by_path = defaultdict(set)
-    for file in files:
-        ids_by_path[file.path].add(file.file_id)
-    origins = defaultdict(set)  # By file ID, the other files whose named rows it may have.
-    for file_id, path in {(file.file_id, file.path) for file in files if file.file_id in rows}:
-        related_ids = ids_by_path[path].union(*(follow_moves([file_id], m) for m in series))
-        for related_id in related_ids - {file_id}:
-            origins[related_id].add(file_id)
-    if not (others := _select_all_rows([file for file in files if file.file_id in origins])):
-        return {}
-    ids_by_digest = defaultdict(set)
-    for row in iterate_stored_rows(store, options, manifests, _convert_to_ranges(rows)):
-        ids_by_digest[xxh3_128_intdigest(row.content)].add(row.file_id)
-    recorded, moved = read_tombstones(store), defaultdict[int, set[int]](set)
-    if any(i in recorded and not rows[i].isdisjoint(_list_values(recorded[i])) for i in rows):
-        moved.update((i, set(_list_values(recorded[i]))) for i in others if i in recorded)
-    for row in iterate_stored_rows(store, options, manifests, others):
-        if origins[row.file_id] & ids_by_digest.get(xxh3_128_intdigest(row.content), set()):
-            moved[row.file_id].add(row.row_index)
-    return moved
-
-
-def _convert_to_ranges(rows: _FileRows) -> dict[int, RowRanges]:
-    arrays = {file_id: np.array(sorted(indices)) for file_id, indices in rows.items()}
-    return {file_id: RowRanges(array, array + 1) for file_id, array in arrays.items()}
 
 
 def _check_no_published_sidecars(

@@ -31,7 +31,7 @@ def read_tombstones(store: Store, state: IndexState | None = None) -> dict[int, 
     tombstones = _decode_list(_read_recorded_list(store, state))
     # A mirror is longer after an earlier release's takedown, or in a copy without the log's end.
     with suppress(DataError):
-        tombstones = _merge_lists(tombstones, _read_mirror(store))
+        tombstones = merge_tombstones(tombstones, _read_mirror(store))
     return tombstones
 
 
@@ -52,7 +52,7 @@ def add_tombstones(
 ) -> IndexState:
     """Store the extended list, and return the state that names it. The caller appends that."""
     state = replace(state, erased_paths=tuple(sorted({*state.erased_paths, *erased_paths})))
-    if not (tombstones := _merge_lists(read_tombstones(store, state), added)):
+    if not (tombstones := merge_tombstones(read_tombstones(store, state), added)):
         return state
     data = layout.encode_object({key: tombstones[key].encode() for key in sorted(tombstones)})
     if (checksum := xxh3_64_hexdigest(data)) != state.tombstone_checksum:
@@ -72,7 +72,7 @@ def _get_list_name(checksum: str) -> str:
     return f"{layout.LOG_DIRECTORY}/tombstones-{checksum}"
 
 
-def _merge_lists(first: Tombstones, second: Tombstones) -> dict[int, RowRanges]:
+def merge_tombstones(first: Tombstones, second: Tombstones) -> dict[int, RowRanges]:
     merged = {key: RowRanges.from_union([first[key], second[key]]) for key in first.keys() & second}
     return {**first, **second, **merged}
 

@@ -2,18 +2,20 @@
 
 python -m tests.promises.rebuilds START_SEED STOP_SEED
 
-Every fifth seed reads its files from an HTTP server without ETags. Every fourth also moves too few
-rows for a build to find them, and confirms no deletion.
+Every fifth seed reads its files from an HTTP server without ETags. Every fourth also moves a few
+rows among new ones, and confirms no deletion. Each also checks copied and erased rows.
 """
 
 import sys
 
+from tests.promises.rebuilds.copies import check_copies
 from tests.promises.rebuilds.job import check_job
 from tests.promises.seeds import run_seeds
 
 
 def check_seed(seed, directory):
-    return check_job(seed, directory, has_hidden_moves=seed % 4 == 0)
+    counts = check_job(seed, directory, has_hidden_moves=seed % 4 == 0)
+    return counts + check_copies(seed, directory / "copies")
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import numpy as np
 from exactstream.index.layout import CopyLayout, unpack_integers
 from exactstream.index.row_selection import RowMap
 from exactstream.index.shuffled.buckets import GroupBuckets
-from exactstream.index.subsets import SubsetChunks
+from exactstream.index.subsets import SubsetChunks, select_chunk_rows
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray, compute_offsets, group_indices
 
@@ -54,7 +54,15 @@ class ShuffledRowMap(RowMap):
             np.stack(self._get_buckets(group).select_subset(subset)) + self.group_positions[group]
             for group in np.diff(self.group_positions).nonzero()[0].tolist()
         ]
-        return RowRanges(*np.concatenate(parts, axis=1))
+        # A row's bucket does not depend on an inherited value.
+        bucket_rows = select_chunk_rows(self._chunks_and_groups[0], subset)
+        removed = self._locate_rows(bucket_rows.subtract_rows(rows))
+        positions = RowRanges(*np.concatenate(parts, axis=1)).subtract_rows(removed)
+        return RowRanges.from_union([positions, self._locate_rows(rows.subtract_rows(bucket_rows))])
+
+    def _locate_rows(self, rows: RowRanges) -> RowRanges:
+        positions = self.find_stored_positions(rows.find_row_ids(np.arange(rows.row_count)))
+        return RowRanges(positions, positions + 1)
 
     def _find_groups(self, row_ids: IntArray) -> IntArray:
         return self.file_groups[self.file_row_offsets.searchsorted(row_ids, "right") - 1]

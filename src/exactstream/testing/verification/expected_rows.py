@@ -44,6 +44,7 @@ class DataFiles:
         row_limits: The rows to read of each damaged file.
         indexed_row_counts: By path, if known. Files of `excluded_paths` are then not read.
         subset_parts: By path, the `IndexedFile.subset_parts` that an earlier build passed on.
+        inherited_values: Likewise.
         copied_columns: Those of the index's shuffled copy, which a run without `columns` receives.
     """
 
@@ -55,6 +56,7 @@ class DataFiles:
     token_files: TokenFileOptions | None = None
     indexed_row_counts: Mapping[str, int] = field(default_factory=dict, compare=False)
     subset_parts: Mapping[str, SubsetParts] = field(default_factory=dict, compare=False)
+    inherited_values: Mapping[str, bytes] = field(default_factory=dict, compare=False)
     excluded_paths: Collection[str] = ()
     copied_columns: tuple[str, ...] | None = field(default=None, compare=False)
 
@@ -64,6 +66,7 @@ class DataFiles:
             self,
             indexed_row_counts={file.path: file.row_count for file in files},
             subset_parts={file.path: file.subset_parts for file in files if file.subset_parts},
+            inherited_values={f.path: f.inherited_values for f in files if f.inherited_values},
         )
 
     def convert_paths(self, paths: Collection[str]) -> set[str]:
@@ -96,6 +99,7 @@ def read_expected_rows(
     data = replace(
         data,
         subset_parts={},
+        inherited_values={},
         indexed_row_counts={p: counts[p] for p in data.excluded_paths if p in counts},
     )
     for path in set(data.excluded_paths).difference(file.name for file in files):

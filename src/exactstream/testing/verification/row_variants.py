@@ -114,7 +114,14 @@ class RowVariants:
                 codes[find_listed_rows(store, checksum, row_ids)] = EXCLUDED_ROW
         counts = np.diff(offsets).tolist()
         files = [
-            IndexedFile(path, 0, n, 0, subset_parts=data.subset_parts.get(path, ()))
+            IndexedFile(
+                path,
+                0,
+                n,
+                0,
+                subset_parts=data.subset_parts.get(path, ()),
+                inherited_values=data.inherited_values.get(path, b""),
+            )
             for path, n in zip(rows.paths, counts, strict=True)
         ]
         codes[~select_subset(files, subset).contains_rows(row_ids)] = OUTSIDE_SUBSET

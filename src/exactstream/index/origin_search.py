@@ -1,0 +1,257 @@
+"""The tasks that find the *origins* of a build's new rows: the earlier rows that they match."""
+
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from exactstream.formats.base import IntArray
+from exactstream.index.file_table import IndexedFile, ScanOptions
+from exactstream.index.listing import DataFile
+from exactstream.index.matched_rows import MATCHED_ROW, write_match_object
+from exactstream.index.row_digests import RowHasher
+from exactstream.index.row_keys import MAX_DUPLICATE_COUNT, SCHEMA_KEY
+from exactstream.index.row_search import FileRows, KeyedRows, KeyTable, create_range, iterate_keys
+from exactstream.index.scan import (
+    SCAN_DIRECTORY,
+    TaskContext,
+    compute_key,
+    read_task_results,
+    scan_file,
+)
+from exactstream.index.subsets import VALUE_BITS, compute_row_values, encode_inherited_values
+from exactstream.order.ragged import expand_ranges
+from exactstream.order.shuffle import compute_offsets
+from exactstream.storage import Store
+
+_MAX_UNTRACKED_ORIGIN_COUNT = 64  # Per file. A shuffle would otherwise list every pair of files.
+# These only choose between tracking a file's rows and marking it as edited. Both are safe.
+_MIN_MOVED_ROW_COUNT = 3
+_MIN_MOVED_RUN_LENGTH = 16  # Consecutive rows of an absent file.
+_MIN_MOVED_SHARE = 0.1  # Of an absent file's rows.
+_MIN_BULK_COPY_ROW_COUNT = 4096
+_NO_VALUE = np.iinfo(np.int64).max
+
+
+class RowSpan(NamedTuple):
+    """Consecutive rows of a file."""
+
+    file: IndexedFile
+    start: int
+    stop: int
+    is_absent: bool = False
+
+    def iterate_keys(self, store: Store) -> Iterator[KeyedRows]:
+        return iterate_keys(store, [FileRows(self.file, create_range(self.start, self.stop))])
+
+
+class SpanOrigins(NamedTuple):
+    """The result for one span of new rows.
+
+    Attributes:
+        moved_ids: The absent files whose rows it has in bulk, or None if there are too many.
+        tracked_ids: The other absent files of which it has a row that no remaining file has.
+        match_hash: The task's entry of `FileTable.match_hashes`, or 0.
+        inherited_values: Its part of that field of `IndexedFile`.
+        is_edited: Whether some row's subset value cannot be inherited.
+        may_be_edited: Whether some row inherits from a file that has this flag.
+    """
+
+    moved_ids: list[int] | None
+    tracked_ids: list[int]
+    match_hash: int
+    inherited_values: bytes
+    is_edited: bool
+    may_be_edited: bool
+
+
+class KeyTask(NamedTuple):
+    """Stores the missing keys of unchanged files, such as those of an earlier index version."""
+
+    name: str
+    files: list[DataFile]
+    options: ScanOptions
+
+    @property
+    def byte_count(self) -> int:
+        return sum(file.size for file in self.files)
+
+    def compute_results(self, context: TaskContext) -> list[None]:
+        for file in self.files:
+            hasher = RowHasher({}, context.index_store)
+            scan_file(file, self.options, hasher, context.data_store, None, context.report_bytes)
+            hasher.write_keys()
+        return []
+
+
+class SearchTask(NamedTuple):
+    """Reads the keys of the spans in the object `origins_name`, and no data file."""
+
+    spans: list[RowSpan]
+    origins_name: str
+
+    @property
+    def name(self) -> str:
+        return f"{SCAN_DIRECTORY}/{compute_key(*self)}"
+
+    @property
+    def files(self) -> list[IndexedFile]:
+        return [span.file for span in self.spans]
+
+    @property
+    def byte_count(self) -> int:
+        return sum(s.file.size * (s.stop - s.start) // s.file.row_count for s in self.spans)
+
+    def compute_results(self, context: TaskContext) -> list[SpanOrigins]:
+        origins = read_task_results(self.origins_name, context.index_store, list[RowSpan])
+        results = _OriginJoin(context.index_store, self.spans, origins).list_results()
+        context.report_bytes(self.byte_count)
+        return results
+
+
+class _OriginJoin:
+    """Summarizes the origins of each label, and then collects those of the labels in use."""
+
+    def __init__(self, store: Store, spans: Sequence[RowSpan], origins: Sequence[RowSpan]) -> None:
+        self._store, self._spans = store, spans
+        keys = np.concatenate([chunk.keys for span in spans for chunk in span.iterate_keys(store)])
+        self._table, self._schemas = KeyTable(keys), keys[:, SCHEMA_KEY].copy()
+        del keys
+        offsets = compute_offsets(np.array([span.stop - span.start for span in spans])).tolist()
+        self._slices = list(map(slice, offsets, offsets[1:]))
+        shape = (2, len(self._table.labels))
+        self._present_counts, self._absent_counts = np.zeros(shape, np.int64)
+        # These omit edited origins. A value from a file with `may_be_edited` has one more bit.
+        self._min_values, self._min_schemas = np.full(shape, _NO_VALUE)
+        self._max_values, self._max_schemas = np.zeros(shape, np.int64)
+        self._origins = [origin for origin in origins if self._add_origin(origin)]
+        self._is_common = self._present_counts > MAX_DUPLICATE_COUNT
+        self._is_matched = (self._present_counts + self._absent_counts > 0) & ~self._is_common
+
+    def _add_origin(self, origin: RowSpan) -> bool:
+        """Return whether it has a matching row."""
+        counts = self._absent_counts if origin.is_absent else self._present_counts
+        file, has_match = origin.file, False
+        for chunk in origin.iterate_keys(self._store):
+            rows, labels = self._table.find_labels(chunk.keys)
+            np.add.at(counts, labels, 1)
+            has_match |= len(rows) > 0
+            if len(rows) and not file.is_edited:
+                values = compute_row_values(file, chunk.indices[rows])
+                np.minimum.at(self._min_values, labels, values + (file.may_be_edited << VALUE_BITS))
+                np.maximum.at(self._max_values, labels, values)
+                np.minimum.at(self._min_schemas, labels, chunk.keys[rows, SCHEMA_KEY])
+                np.maximum.at(self._max_schemas, labels, chunk.keys[rows, SCHEMA_KEY])
+        return has_match
+
+    def _select_labels(self, is_eligible: NDArray[np.bool_], rows: slice) -> IntArray:
+        """Return each row's first eligible label, or -1. Equal rows precede partial matches."""
+        numbers = self._table.label_numbers[rows]
+        labels = numbers[np.arange(len(numbers)), is_eligible[numbers].argmax(axis=1)]
+        return np.where(is_eligible[labels], labels, -1)
+
+    def _iterate_matches(self, origin: RowSpan) -> Iterator[tuple[IntArray, IntArray]]:
+        """Yield the indices and labels of the matching rows of `origin`."""
+        for chunk in origin.iterate_keys(self._store):
+            rows, labels = self._table.find_labels(chunk.keys)
+            yield chunk.indices[rows], labels
+
+    def _find_moves(self) -> tuple[list[set[int]], list[set[int]]]:
+        """Return each span's `moved_ids`, and its `tracked_ids`."""
+        span_labels, is_filled = [], []
+        has_origin = self._is_matched | self._is_common
+        for rows in self._slices:
+            labels = self._select_labels(has_origin, rows)
+            moved = np.unique(labels[(labels >= 0) & (self._present_counts[labels] == 0)])
+            span_labels.append(moved)
+            is_filled.append(_is_bulk_move(len(moved), len(labels), 0.5))
+        labels = np.concatenate(span_labels)
+        span_numbers = np.arange(len(span_labels)).repeat(list(map(len, span_labels)))
+        labels, span_numbers = np.stack([labels, span_numbers]).take(labels.argsort(), axis=1)
+        is_moved = np.zeros_like(has_origin)
+        is_moved[labels] = True
+        moved_ids, tracked_ids = ([set[int]() for _ in self._spans] for _ in range(2))
+        for origin in (origin for origin in self._origins if origin.is_absent):
+            indices, found = map(np.concatenate, zip(*self._iterate_matches(origin), strict=True))
+            indices = np.unique(indices[is_moved[found]])
+            run_ends = indices[_MIN_MOVED_RUN_LENGTH - 1 :]
+            has_run = (run_ends - indices[: len(run_ends)] < _MIN_MOVED_RUN_LENGTH).any()
+            starts = labels.searchsorted(found := np.unique(found))
+            counts = labels.searchsorted(found, "right") - starts
+            is_bulk = _is_bulk_move(int(np.count_nonzero(counts)), origin.stop, _MIN_MOVED_SHARE)
+            for number in np.unique(span_numbers[expand_ranges(starts, counts)]).tolist():
+                if not (is_bulk or has_run or is_filled[number]):
+                    tracked_ids[number].add(origin.file.file_id)
+                elif len(moved_ids[number]) <= _MAX_UNTRACKED_ORIGIN_COUNT:
+                    moved_ids[number].add(origin.file.file_id)
+        return moved_ids, tracked_ids
+
+    def _write_matches(self, moved_ids: Sequence[set[int]]) -> int:
+        """Store the matches that `moved_ids` do not cover, and return the object's hash or 0."""
+        # For each label, the only span that has it, or -1 if several do.
+        owners = np.full(len(self._is_matched), -2, np.int32)
+        for number, rows in enumerate(self._slices):
+            labels = self._table.label_numbers[rows]
+            owners[labels] = np.where(owners[labels] == -2, number, -1)
+        is_listed, parts = np.zeros_like(self._is_matched), []
+        for origin in self._origins:
+            file, limit = origin.file, _MAX_UNTRACKED_ORIGIN_COUNT
+            is_moved = [file.file_id in ids or len(ids) > limit for ids in moved_ids]
+            is_covered = np.array([*is_moved, False]) & origin.is_absent
+            for indices, labels in self._iterate_matches(origin):
+                mask = self._is_matched[labels] & ~is_covered[owners[labels]]
+                is_listed[labels[mask]] = True
+                parts.append(self._encode_rows(file, indices[mask], labels[mask]))
+        for span, rows in zip(self._spans, self._slices, strict=True):
+            mask = is_listed[labels := self._table.label_numbers[rows]]
+            parts.append(self._encode_rows(span.file, span.start + mask.nonzero()[0], labels[mask]))
+        return write_match_object(self._store, b"".join(parts)) if any(parts) else 0
+
+    def _encode_rows(self, file: IndexedFile, indices: IntArray, labels: IntArray) -> bytes:
+        rows = np.empty(len(indices), MATCHED_ROW)
+        rows["label"] = self._table.labels[labels]
+        rows["file_id"], rows["index"] = file.file_id, indices
+        return rows.tobytes()
+
+    def _iterate_inheritance(self) -> Iterator[tuple[bytes, bool, bool]]:
+        """Yield each span's `inherited_values`, `is_edited` and `may_be_edited`."""
+        has_value = self._is_matched & (self._min_values != _NO_VALUE)
+        for span, rows in zip(self._spans, self._slices, strict=True):
+            numbers, labels = self._table.label_numbers[rows], self._select_labels(has_value, rows)
+            is_matched = self._is_matched[numbers].any(axis=1) & ~self._is_common[numbers[:, 1]]
+            labels = labels[indices := np.flatnonzero(is_matched | (labels >= 0))]
+            flags, values = np.divmod(self._min_values[labels], 1 << VALUE_BITS)
+            schemas = self._schemas[rows][indices]
+            # Each subset that has an equal origin has this row already. An unequal origin with the
+            # same columns is another row. One with other columns may be this row.
+            is_unambiguous = (
+                (values == self._max_values[labels])
+                | (labels == numbers[indices, 0])
+                | (self._min_schemas[labels] == schemas) & (self._max_schemas[labels] == schemas)
+            )
+            is_bulk_copy = len(indices) > max(_MIN_BULK_COPY_ROW_COUNT, len(numbers) // 2)
+            if is_bulk_copy or not (is_unambiguous & (labels >= 0)).all():
+                yield b"", True, False
+            else:
+                data = encode_inherited_values(span.start + indices, values)
+                yield data, False, bool(flags.any())
+
+    def list_results(self) -> list[SpanOrigins]:
+        moved_ids, tracked_ids = self._find_moves()
+        match_hash = self._write_matches(moved_ids)
+        return [
+            SpanOrigins(
+                sorted(moved) if len(moved) <= _MAX_UNTRACKED_ORIGIN_COUNT else None,
+                sorted(tracked),
+                match_hash,
+                *inheritance,
+            )
+            for moved, tracked, inheritance in zip(
+                moved_ids, tracked_ids, self._iterate_inheritance(), strict=True
+            )
+        ]
+
+
+def _is_bulk_move(moved_row_count: int, row_count: int, min_share: float) -> bool:
+    return moved_row_count >= max(min(_MIN_MOVED_ROW_COUNT, row_count), min_share * row_count)

@@ -1,0 +1,251 @@
+"""Finds the other versions of a takedown's rows, in the builds that lack those rows.
+
+An equal row in the build of a named row, a *duplicate*, is another row.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from typing import NamedTuple
+
+import numpy as np
+from xxhash import xxh3_128_intdigest
+
+from exactstream.errors import ConfigurationError, DataError, StorageError
+from exactstream.formats.registry import remove_extension
+from exactstream.index.file_table import (
+    IndexedFile,
+    RowMove,
+    follow_moves,
+    read_file_table,
+    reverse_moves,
+)
+from exactstream.index.listing import DataFile
+from exactstream.index.reader import Index
+from exactstream.index.row_digests import RowHasher
+from exactstream.index.row_keys import list_keyed_digests
+from exactstream.index.row_search import (
+    FileRows,
+    batch_keys,
+    compare_rows,
+    find_rows,
+    iterate_keys,
+    select_file_rows,
+    select_longest_versions,
+    select_rows_after,
+    subtract_file_rows,
+)
+from exactstream.index.scan import scan_file
+from exactstream.index.selection.companions import look_up_companions
+from exactstream.index.shuffled.objects import GroupManifest
+from exactstream.index.shuffled.tombstones import locate_file_rows
+from exactstream.index.takedown import iterate_stored_rows
+from exactstream.index.tombstone_list import Tombstones, merge_tombstones, read_tombstones
+from exactstream.order.row_ranges import RowRanges
+from exactstream.storage import StorageOptions, Store
+
+_MAX_LISTED_ROW_COUNT = 100
+
+
+class _Build(NamedTuple):
+    """The fingerprint is "" for the copies of all unpublished builds."""
+
+    fingerprint: str
+    files: list[IndexedFile]
+
+    def map_row_counts(self) -> dict[int, int]:
+        return {file.file_id: file.row_count for file in self.files}
+
+
+class _Suspects(NamedTuple):
+    """Rows that may be versions of named rows. Unless they match one, any of them may be."""
+
+    build: _Build
+    part: FileRows
+    is_matched: bool
+
+
+def convert_to_ranges(rows: Mapping[int, Collection[int]]) -> dict[int, RowRanges]:
+    arrays = {file_id: np.array(sorted(indices), np.int64) for file_id, indices in rows.items()}
+    return {file_id: RowRanges(array, array + 1) for file_id, array in arrays.items()}
+
+
+class VersionSearch:
+    """Collects what `find_versions` finds. `named_rows` are all rows that the takedown names.
+
+    `equivalent_ids` pairs the IDs that one file had in builds of index versions 1 and 2.
+
+    Attributes:
+        equal_rows: The rows that equal a named row and no duplicate.
+    """
+
+    def __init__(
+        self,
+        store: Store,
+        options: StorageOptions | None,
+        builds: Sequence[Index],
+        manifests: Sequence[GroupManifest],
+        named_rows: Tombstones,
+        equivalent_ids: Collection[tuple[int, int]],
+    ) -> None:
+        self._store, self._options, self._manifests = store, options, manifests
+        self._builds = [_Build(build.fingerprint, build.list_files()) for build in builds]
+        published = {(f.file_id, f.row_count) for build in self._builds for f in build.files}
+        files = (f for m in manifests for f in m.files if (f.file_id, f.row_count) not in published)
+        self._builds.append(_Build("", select_longest_versions(files)))
+        self._moves = read_file_table(store, builds[0].fingerprint).moves if builds else []
+        self._equivalent_ids = set(map(frozenset, equivalent_ids))
+        _compute_missing_keys(store, builds, named_rows)
+        self._keyed_digests = list_keyed_digests(store)
+        self._recorded_rows = read_tombstones(store)
+        self._erased_rows = merge_tombstones(self._recorded_rows, named_rows)
+        self._suspects: list[_Suspects] = []
+        self.equal_rows: dict[int, RowRanges] = {}
+
+    def find_versions(self, rows: Tombstones, *, erases_equal_rows: bool) -> None:
+        """Compare the latest build that has each of `rows` with every build that lacks it."""
+        for own in self._builds:
+            if not (own_parts := select_file_rows(own.files, rows)):
+                continue
+            rows = {**rows} | {f.file_id: rows[f.file_id].subtract_rows(r) for f, r in own_parts}
+            own_counts = own.map_row_counts()
+            for other in self._builds:
+                kept = select_rows_after((f for f in other.files if f.file_id in rows), {})
+                named = subtract_file_rows(own_parts, {f.file_id: r for f, r in kept})
+                if named and (added := select_rows_after(other.files, own_counts)):
+                    self._compare_keys(own, named, other, added, erases_equal_rows)
+                    self._find_rewritten_rows(own, named, other, added)
+                    self._compare_unkeyed_rows(named, other, added, erases_equal_rows)
+
+    def describe_unresolved_files(self) -> Iterator[tuple[str, str]]:
+        """Yield the path and a description of each file that may keep a version of a row."""
+        erased_rows = merge_tombstones(self._erased_rows, self.equal_rows)
+        for (fingerprint, files), part, is_matched in self._suspects:
+            for file, rows in subtract_file_rows([part], erased_rows):
+                build = f"the build {fingerprint}" if fingerprint else "an unfinished build"
+                finding = "has matching rows" if is_matched else "may have changed versions of them"
+                if is_matched and fingerprint:
+                    numbers = np.arange(min(rows.row_count, _MAX_LISTED_ROW_COUNT))
+                    row_ids = locate_file_rows(files, {file.file_id: rows}).find_row_ids(numbers)
+                    finding = f"has {rows.row_count} matching row(s), with IDs {row_ids.tolist()}"
+                yield file.path, f"{file.path!r} in {build} {finding}"
+
+    def _select_keyed(self, parts: Iterable[FileRows]) -> list[FileRows]:
+        return [part for part in parts if part.file.digest in self._keyed_digests]
+
+    def _compare_keys(
+        self,
+        own: _Build,
+        named: list[FileRows],
+        other: _Build,
+        added: list[FileRows],
+        erases_equal_rows: bool,
+    ) -> None:
+        related_ids = [part.file.file_id for part in _select_related(named, added, self._moves)]
+        named = self._select_keyed(named)
+        for found in find_rows(self._store, named, self._select_keyed(added)):
+            remaining = subtract_file_rows(select_rows_after(own.files, {}), self._erased_rows)
+            is_equal, _ = compare_rows(self._store, found.keys, named)
+            is_duplicate, matches_other = compare_rows(
+                self._store, found.keys, self._select_keyed(remaining)
+            )
+            is_erased = is_equal & ~is_duplicate & erases_equal_rows
+            is_related = np.isin(found.file_ids, np.array(related_ids, np.uint64))
+            # A row that matches a remaining row equally well may be a version of either one.
+            is_ambiguous = np.where(is_equal, is_duplicate, matches_other)
+            is_suspect = (is_equal | ~is_duplicate) & (is_related | ~is_ambiguous)
+            rows = convert_to_ranges(found.group_indices(is_erased))
+            self.equal_rows = merge_tombstones(self.equal_rows, rows)
+            parts = select_file_rows(
+                other.files, convert_to_ranges(found.group_indices(is_suspect))
+            )
+            self._suspects += (_Suspects(other, part, True) for part in parts)
+
+    def _find_rewritten_rows(
+        self, own: _Build, named: list[FileRows], other: _Build, added: list[FileRows]
+    ) -> None:
+        """A named row without a match may have become any related row without one."""
+        if not _select_related(named, added := self._select_keyed(added), self._moves):
+            return
+        unmatched = self._select_unmatched(self._select_keyed(named), added)
+        related = _select_related(unmatched, added, self._moves, lambda move: not move.is_tracked)
+        gone = self._select_keyed(select_rows_after(own.files, other.map_row_counts()))
+        parts = self._select_unmatched(subtract_file_rows(related, self._erased_rows), gone)
+        self._suspects += (_Suspects(other, part, False) for part in parts)
+
+    def _select_unmatched(self, parts: list[FileRows], others: list[FileRows]) -> list[FileRows]:
+        """Return those of `parts` that have a row which matches none of `others`."""
+        file_ids = set[int]()
+        for batch in batch_keys(iterate_keys(self._store, parts)):
+            is_matched = compare_rows(self._store, batch.keys, others)[1]
+            file_ids.update(np.unique(batch.file_ids[~is_matched]).tolist())
+        return [part for part in parts if part.file.file_id in file_ids]
+
+    def _compare_unkeyed_rows(
+        self, named: list[FileRows], other: _Build, added: list[FileRows], erases_equal_rows: bool
+    ) -> None:
+        """Files of earlier index versions may lack keys, so their copies are compared instead."""
+        unkeyed = [part for part in added if part.file.digest not in self._keyed_digests]
+        for part in named:
+            candidates = unkeyed if part.file.digest in self._keyed_digests else added
+            related = _select_related([part], candidates, self._moves) if candidates else []
+            if any({part.file.file_id, f.file_id} in self._equivalent_ids for f, _ in related):
+                continue
+            if related and not (erases_equal_rows and self._compare_copies(part, related)):
+                self._suspects += (_Suspects(other, suspect, False) for suspect in related)
+
+    def _compare_copies(self, named: FileRows, related: list[FileRows]) -> bool:
+        """Add to `equal_rows`, and return whether all of `named` were found."""
+
+        def iterate_rows(parts: list[FileRows]) -> Iterator[tuple[int, int, int]]:
+            rows = {part.file.file_id: part.rows for part in parts}
+            for row in iterate_stored_rows(self._store, self._options, self._manifests, rows):
+                yield xxh3_128_intdigest(row.content), row.file_id, row.row_index
+
+        digests = [digest for digest, _, _ in iterate_rows([named])]
+        is_found, found = dict.fromkeys(digests, False), defaultdict[int, list[int]](list)
+        for digest, file_id, row_index in iterate_rows(related if digests else []):
+            if digest in is_found:
+                is_found[digest] = True
+                found[file_id].append(row_index)
+        rows, missing_count = convert_to_ranges(found), named.rows.row_count - len(digests)
+        if not named.rows.is_disjoint(self._recorded_rows.get(named.file.file_id, RowRanges())):
+            # A repeated takedown no longer has the content, so the versions' tombstones count.
+            parts = select_file_rows((part.file for part in related), self._recorded_rows)
+            rows = merge_tombstones(rows, {part.file.file_id: part.rows for part in parts})
+            missing_count -= sum(part.rows.row_count for part in parts)
+        self.equal_rows = merge_tombstones(self.equal_rows, rows)
+        return all(is_found.values()) and missing_count <= 0
+
+
+def _compute_missing_keys(store: Store, builds: Sequence[Index], file_ids: Collection[int]) -> None:
+    """Scan the originals of files without keys, which may be edited before the next build."""
+    digests = list_keyed_digests(store) | {0}  # Index versions 1 and 2 have no digests.
+    for build in builds:
+        table = read_file_table(store, build.fingerprint)
+        for file in (f for f in table.files if f.file_id in file_ids and f.digest not in digests):
+            # The original may be gone, changed or unreachable. Its copy is then compared instead.
+            with suppress(FileNotFoundError, ConfigurationError, DataError, StorageError):
+                companion = look_up_companions(build.data_store, [file.path]).get(file.path)
+                original = DataFile(file.path, file.size, "", file.path, companion)
+                scan_file(original, table.options, hasher := RowHasher({}, store), build.data_store)
+                hasher.write_keys()
+                digests.add(hasher.digest)
+
+
+def _select_related(
+    named: list[FileRows],
+    candidates: list[FileRows],
+    moves: Sequence[RowMove],
+    is_required: Callable[[RowMove], bool] = lambda _: True,
+) -> list[FileRows]:
+    """Return the `candidates` with the path of one of `named`, or with moves from or to it.
+
+    `is_required` is as for `follow_moves`.
+    """
+    paths = {remove_extension(part.file.path) for part in named}
+    file_ids = [part.file.file_id for part in named]
+    ids = {i for m in (moves, reverse_moves(moves)) for i in follow_moves(file_ids, m, is_required)}
+    return [
+        c for c in candidates if c.file.file_id in ids or remove_extension(c.file.path) in paths
+    ]

@@ -1,0 +1,103 @@
+"""A row that is copied or moved to another file keeps its subset."""
+
+import random
+from pathlib import Path
+
+import pytest
+
+from exactstream.errors import ConfigurationError
+from tests.index.test_row_keys import add_long_column
+from tests.support.rebuilds import (
+    build_and_confirm,
+    list_keys,
+    read_keys,
+    rebuild_index,
+    write_keys,
+)
+
+A, B, C = list_keys("a", 1500), list_keys("b"), list_keys("c")
+SUBSETS = [(0, 0.5), (0.5, 0.873), (0.873, 1)]
+
+
+@pytest.fixture(autouse=True)
+def write_corpus(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_keys("a.jsonl", A)
+
+
+def check_subsets(subsets_by_key, expected_keys, location="index", **options):
+    keys = [read_keys(location, subset=subset, **options) for subset in SUBSETS]
+    assert set().union(*keys) == set(expected_keys)
+    for subset, part in zip(SUBSETS, keys, strict=True):
+        assert {subsets_by_key.setdefault(key, subset) for key in part} == {subset}
+
+
+@pytest.mark.parametrize("always_copy", [False, True])
+def test_copies_of_copies_keep_the_subset_of_their_original(always_copy):
+    rebuild_index(always_copy=always_copy)
+    check_subsets(subsets := {}, A)
+    write_keys("0.jsonl.gz", random.Random(0).sample(B + A[::3] * 2, 1200))
+    assert not rebuild_index(always_copy=always_copy).confirmation_key
+    check_subsets(subsets, A + B)
+    write_keys("c.jsonl", C + B[::7] + A[::5])
+    add_long_column("c.jsonl")
+    write_keys("a.jsonl", A + B[:50])
+    rebuild_index("second", always_copy=always_copy, previous_index="index")
+    check_subsets(subsets, A + B + C, "second")
+
+
+def test_rows_keep_their_subset_long_after_their_file_was_deleted():
+    write_keys("b.jsonl", B)
+    rebuild_index()
+    check_subsets(subsets := {}, A + B)
+    Path("data/a.jsonl").unlink()
+    build_and_confirm(build=rebuild_index)
+    write_keys("c.jsonl", C + A[301::20])
+    assert not rebuild_index("second", previous_index="index").confirmation_key
+    check_subsets(subsets, B + C + A[301::20], "second")
+
+
+def test_job_resumes_a_subset_with_inherited_values():
+    rebuild_index(always_copy=True)
+    write_keys("b.jsonl", B + A[::2])
+    rebuild_index(always_copy=True)
+    options = {"subset": (0.2, 0.7), "excluded_paths": ["a.jsonl"]}
+    first, rest = (read_keys("index", "job", count, **options) for count in (2, None))
+    assert first.isdisjoint(rest) and first | rest == read_keys(**options)
+
+
+def test_file_with_too_many_copied_rows_counts_as_edited(monkeypatch):
+    monkeypatch.setattr("exactstream.index.origin_search._MIN_BULK_COPY_ROW_COUNT", 100)
+    rebuild_index()
+    check_subsets(subsets := {}, A)
+    write_keys("b.jsonl", B + A[500:])
+    write_keys("c.jsonl", C + A[::50])
+    rebuild_index()
+    with pytest.raises(ConfigurationError, match=r"\['b.jsonl'\] to excluded_paths"):
+        read_keys(subset=SUBSETS[0])
+    write_keys("d.jsonl", A[501::50])  # These rows must not inherit from the edited file.
+    rebuild_index()
+    check_subsets(subsets, A + C, excluded_paths=["b.jsonl"])
+
+
+def test_many_inherited_values_are_stored_outside_the_file_table(monkeypatch):
+    monkeypatch.setattr("exactstream.index.matched_rows._MAX_INLINE_VALUE_BYTES", 0)
+    rebuild_index()
+    check_subsets(subsets := {}, A)
+    write_keys("b.jsonl", B + A[::30])
+    rebuild_index()
+    for path in Path("index/matches").glob("?" * 16):
+        path.write_bytes(b"damaged")
+    check_subsets(subsets, A + B)
+    write_keys("c.jsonl", C + A[::45])
+    rebuild_index("second", previous_index="index", always_copy=True)
+    check_subsets(subsets, A + B + C, "second")
+
+
+def test_duplicate_of_rows_in_several_subsets_is_accepted():
+    write_keys("b.jsonl", A[::-1], origin="b")
+    write_keys("a.jsonl", A, origin="a")
+    rebuild_index()
+    write_keys("c.jsonl", C + A[::30], origin="c")
+    assert not rebuild_index().confirmation_key
+    assert read_keys(subset=SUBSETS[0])

@@ -1,0 +1,258 @@
+"""Takedowns and exclusions reach a row in every other file, and leave its duplicates alone."""
+
+import re
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from exactstream import Source, compile_excluded_row_ids, remove_copies
+from exactstream.cli import main
+from exactstream.errors import ConfigurationError, DataError
+from exactstream.takedown import IncompleteTakedownError
+from tests.support.marker_search import find_markers
+from tests.support.rebuilds import (
+    build_and_confirm,
+    list_keys,
+    read_keys,
+    rebuild_index,
+    run_killed_command,
+    write_keys,
+)
+
+A, B, C = map(list_keys, "abc")
+build_copy = partial(build_and_confirm, build=rebuild_index, always_copy=True)
+
+
+@pytest.fixture(autouse=True)
+def write_corpus(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_keys("a.jsonl", A)
+
+
+def edit_lines(name, pattern, replacement):
+    (path := Path("data", name)).write_text(re.sub(pattern, replacement, path.read_text()))
+
+
+def add_long_column(name):
+    edit_lines(name, r'"text": "([^"]*)"', r'"text": "\1", "tokens": "\1\1"')
+
+
+def read_new_source(**options):
+    return read_keys({"new": Source("index", allow_repeated_rows=True, **options)}, "job")
+
+
+@pytest.mark.parametrize("named_build", [0, 1])
+def test_takedown_fails_until_a_version_with_other_columns_is_erased_too(named_build):
+    fingerprints = [build_copy().fingerprint]
+    write_keys("a.jsonl", A[1:])
+    add_long_column("a.jsonl")
+    fingerprints.append(build_copy().fingerprint)
+    for index in (7, 150):
+        requests = [{"row_ids": [index - n], "fingerprint": fingerprints[n]} for n in (0, 1)]
+        first, second = requests[named_build], requests[1 - named_build]
+        message = rf"{second['fingerprint']} has 1 matching row.*\[{second['row_ids'][0]}\]"
+        for _ in range(2):
+            with pytest.raises(IncompleteTakedownError, match=message):
+                remove_copies("index", **first)
+        remove_copies("index", **second)
+        remove_copies("index", **first)
+    assert find_markers("index") == set(A) - {"a7", "a150"}
+
+
+def test_takedown_erases_a_row_from_a_copy_of_fewer_columns():
+    write_keys("a.jsonl", A, score=1)
+    old = build_copy().fingerprint
+    write_keys("a.jsonl", A[1:], score=1)
+    new = build_copy(columns=["text"]).fingerprint
+    report = remove_copies("index", row_ids=[7], fingerprint=old)
+    assert report.excluded_row_ids == {old: [7], new: [6]}
+    assert find_markers("index") == set(A) - {"a7"}
+
+
+def test_takedown_fails_until_a_rewritten_version_is_checked(capsys):
+    old = build_copy().fingerprint
+    edit_lines("a.jsonl", ">> ", ">>")
+    new = build_copy().fingerprint
+    for fingerprint in (old, new):
+        command = ["remove-copies", "index", "--row-ids=7", f"--fingerprint={fingerprint}"]
+        assert main(command) != 0
+        assert (option := "--checked-path=a.jsonl") in capsys.readouterr().err
+        assert main([*command, option]) == 0
+    assert find_markers("index") == set(A) - {"a7"}
+
+
+def test_takedown_accepts_a_version_that_only_lacks_the_row():
+    old = build_copy().fingerprint
+    write_keys("a.jsonl", A[:7:-1], score=1)
+    build_copy()
+    assert remove_copies("index", row_ids=[7], fingerprint=old).excluded_row_ids == {old: [7]}
+
+
+def test_takedown_does_not_guess_which_of_two_moved_duplicates_was_named():
+    write_keys("b.jsonl", [*B, "a7"])
+    old = build_copy().fingerprint
+    shutil.rmtree("data")
+    write_keys("x.jsonl", ["a7", *B, *A])
+    new = build_copy().fingerprint
+    with pytest.raises(IncompleteTakedownError, match=r"IDs \[0, 208\]") as error:
+        remove_copies("index", row_ids=[7], fingerprint=old)
+    assert error.value.report.excluded_row_ids == {old: [7]}
+    report = remove_copies("index", row_ids=[7, 400], fingerprint=old)
+    assert report.excluded_row_ids == {old: [7, 400], new: [0, 208]}
+
+
+def test_takedown_erases_a_moved_row_from_the_copy_of_a_killed_build():
+    build_copy()
+    Path("data/a.jsonl").unlink()
+    write_keys("merged.jsonl", B + A)
+    run_killed_command("upload_file", "copies/", "index", "data", "index", "--always-copy")
+    remove_copies("index", row_ids=[7])
+    assert find_markers("index") == {*A, *B} - {"a7"}
+
+
+@pytest.mark.parametrize("location", ["index", "second"])
+@pytest.mark.parametrize("has_long_column", [False, True])
+def test_cleaned_file_that_still_has_the_erased_row_is_refused(location, has_long_column):
+    build_copy()
+    remove_copies("index", row_ids=[7])
+    build = partial(build_copy, location, previous_index="index", cleaned_paths="a.jsonl")
+    write_keys("a.jsonl", A[:6] + A[7:])
+    if has_long_column:
+        add_long_column("a.jsonl")
+    with pytest.raises(DataError, match=r"a\.jsonl: .*indices \[6\]"):
+        build()
+    write_keys("a.jsonl", A[:7] + A[8:])
+    build()
+    assert read_keys(location) == find_markers(location) == set(A) - {"a7"}
+
+
+def test_new_file_may_duplicate_only_rows_that_remain():
+    write_keys("b.jsonl", [*B, "a3"])
+    build_copy()
+    remove_copies("index", row_ids=[3, 7])
+    write_keys("c.jsonl", ["a3", "a5", "a7", *C])
+    with pytest.raises(DataError, match=r"c\.jsonl: .*indices \[2\]"):
+        rebuild_index(always_copy=True)
+    write_keys("c.jsonl", ["a3", "a5", *C])
+    assert not rebuild_index(always_copy=True).confirmation_key
+    assert "a7" not in find_markers("index")
+
+
+def test_long_value_that_all_rows_share_matches_no_row():
+    write_keys("a.jsonl", A, license="No warranty. " * 20)
+    build_copy()
+    remove_copies("index", paths=["a.jsonl"])
+    write_keys("b.jsonl", B, license="No warranty. " * 20)
+    build_copy()
+    assert read_keys(excluded_paths=["a.jsonl"]) == set(B)
+
+
+@pytest.mark.parametrize("is_compiled", [False, True])
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_exclusion_refuses_exactly_the_matching_rows(is_moved, is_compiled):
+    def create_list(row_ids):
+        compile_excluded_row_ids("index", row_ids, location := f"list-{row_ids[0]}")
+        return location if is_compiled else row_ids
+
+    write_keys("b.jsonl", [*B, "a3"])
+    build_copy()
+    read_keys({"old": Source("index", excluded_row_ids=create_list([3, 7, 9]))}, "job", 0)
+    if is_moved:
+        Path("data/a.jsonl").unlink()
+    write_keys("0.jsonl", ["a9", "a5", "a7", *C, "a3"])
+    build_copy()
+    shutil.rmtree("index/keys", ignore_errors=True)  # No loader needs them.
+    row_ids = [0, 2, 203] if is_moved else [0, 2]  # A copy of a3 may be one of the row in b.jsonl.
+    with pytest.raises(ConfigurationError, match=f"row_ids instead: {str(row_ids)[1:-1]}$"):
+        read_new_source()
+    keys = read_new_source(excluded_row_ids=create_list(row_ids))
+    assert keys == {*B, *C, *(["a3", "a5"] if is_moved else A)} - {"a7", "a9"}
+
+
+def test_exclusion_follows_a_moved_row_into_a_rewritten_file():
+    build_copy()
+    read_keys({"old": Source("index", excluded_row_ids=[7])}, "job", 0)
+    write_keys("x.jsonl", [*B, "a7"])
+    build_copy()
+    edit_lines("x.jsonl", ">> ", ">>")
+    build_copy()
+    with pytest.raises(ConfigurationError, match=r"\['x.jsonl'\] to excluded_paths"):
+        read_new_source()
+
+
+@pytest.mark.parametrize("world_size", [1, 3])
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_lost_keys_are_computed_again(monkeypatch, is_damaged, world_size):
+    def run_ranks():
+        with ThreadPoolExecutor(world_size) as executor:
+            build = partial(executor.submit, rebuild_index, world_size=world_size)
+            futures = [build(rank=rank) for rank in range(world_size)]
+        return str(futures[0].exception())
+
+    monkeypatch.setattr("exactstream.index.row_keys._CHUNK_ROW_COUNT", 50)
+    monkeypatch.setattr("exactstream.index.moved_rows.MAX_TABLE_ROW_COUNT", 70)
+    rebuild_index()
+    remove_copies("index", row_ids=[77, 199])
+    for path in Path("index/keys").iterdir():
+        path.write_bytes(path.read_bytes()[:-1]) if is_damaged else path.unlink()
+    write_keys("b.jsonl", [*B, "a199", "a78", "a77"])
+    assert "indices [200, 202]" in run_ranks()
+
+
+def test_takedown_computes_the_keys_that_an_earlier_index_version_lacks():
+    build_copy()
+    shutil.rmtree("index/keys", ignore_errors=True)
+    remove_copies("index", row_ids=[7])
+    write_keys("a.jsonl", A[:6] + A[7:])
+    with pytest.raises(DataError, match=r"indices \[6\]"):
+        build_copy(cleaned_paths="a.jsonl")
+
+
+@pytest.mark.parametrize("has_fingerprint", [False, True])
+def test_takedown_of_a_file_fails_while_another_has_one_of_its_rows(has_fingerprint):
+    old = build_copy().fingerprint
+    Path("data/a.jsonl").unlink()
+    write_keys("x.jsonl", [*B, "a7"])
+    new = build_copy().fingerprint
+    arguments = {"paths": ["a.jsonl"], "fingerprint": old if has_fingerprint else None}
+    with pytest.raises(IncompleteTakedownError, match=r"IDs \[200\]"):
+        remove_copies("index", **arguments)
+    remove_copies("index", row_ids=[200], fingerprint=new)
+    remove_copies("index", **arguments)
+    assert find_markers("index") == set(B)
+
+
+def test_takedown_keeps_a_row_with_swapped_columns():
+    write_keys("a.jsonl", A, chosen="x", rejected="y")
+    old = build_copy().fingerprint
+    write_keys("a.jsonl", A, chosen="y", rejected="x")
+    build_copy()
+    report = remove_copies("index", row_ids=[7], fingerprint=old, checked_paths=["a.jsonl"])
+    assert report.excluded_row_ids == {old: [7]}
+    assert read_keys() == set(A)
+
+
+def test_exclusion_fails_closed_if_the_matches_are_lost():
+    build_copy()
+    read_keys({"old": Source("index", excluded_row_ids=[7])}, "job", 0)
+    write_keys("x.jsonl", [*B, "a7"])
+    build_copy()
+    shutil.rmtree("index/matches")
+    with pytest.raises(ConfigurationError, match=r"\['x.jsonl'\] to excluded_paths"):
+        read_new_source()
+    assert read_new_source(excluded_paths=["x.jsonl"]) == set(A) - {"a7"}
+
+
+def test_keys_in_a_bucket_find_copied_and_erased_rows(bucket):
+    build_copy(bucket.url)
+    trained_keys = read_keys(bucket.url, subset=(0, 0.5))
+    write_keys("b.jsonl", B + A[::10])
+    build_copy(bucket.url)
+    assert trained_keys.isdisjoint(read_keys(bucket.url, subset=(0.5, 1)))
+    remove_copies(bucket.url, row_ids=[7])
+    write_keys("c.jsonl", [*C, "a7"])
+    with pytest.raises(DataError, match=r"indices \[200\]"):
+        build_copy(bucket.url, cleaned_paths="c.jsonl")
