@@ -3,7 +3,7 @@
 **Problem.** Samples miss rows that are copied from a file that stays, other versions of an erased row, and an erased row in a cleaned
 file. `tests/index/test_known_issues.py` shows each.
 
-**Attempt.** `experiments/row_keys.patch` stores a key of each row and of its three longest distinctive values. Builds, takedowns and
+**Attempt.** A patch, since replaced by [row keys](row-keys.md), stores a key of each row and of its three longest distinctive values. Builds, takedowns and
 exclusions join them, and a matched row inherits its subset value. It fixed those cases, and passed 200 seeds of
 `tests.promises.rebuilds`. A first build of 400,000 short rows took 5.7 instead of 3.3 CPU seconds, and one of 60,000 tiny files 90
 instead of 32.

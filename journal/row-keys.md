@@ -4,19 +4,20 @@
 [copied rows changed their subset](copied-rows-change-subset.md), [a takedown kept a version](takedown-keeps-other-version.md), and
 [a cleaned file restored a row](cleaned-path-restores-row.md).
 
-**Decision.** The scan stores up to four 64-bit keys per row, under the file's digest. A rebuild joins the new rows' keys with all
+**Decision.** The scan stores up to six 64-bit keys per row, under the file's digest. A rebuild joins the new rows' keys with all
 earlier ones, in tasks of 2²¹ rows that the ranks share. This replaces the sample objects, their thresholds and the second scan.
-`sample_digest` stays, because version 3 tables need it to recognize a conversion. The matches go into the file table, so loaders
-carry subsets and exclusions over without keys. That list is bounded, and a file that does not fit counts as edited.
+`sample_digest` stays, because version 3 tables need it to recognize a conversion. The matches go into objects of their own, without a
+limit, so loaders need no keys. Unlike in the [first attempt](row-keys-first-attempt.md), equality includes the columns, bulk moves
+stay refused, and an edited or ambiguous origin marks the file as edited.
 
 **Wrong guesses.**
 
 - A file that returns keeps its values, so it was not searched. With the list disabled, the campaign then delivered 4 excluded rows
-  after a revert. Such files are now joined with the latest build.
+  after a revert. Such files are now joined with all others.
 - A damaged key object first failed the build, to be computed at the restart. Another rank then read the stored error of the first
   run, and rank 0 waited for it. Rank 0 now verifies the keys before it plans the search.
 
-**Cost.** CPU seconds and peak memory of one process on a shared machine, before → after. Times are the worst of three alternating
+**Cost.** These figures are those of the first attempt, which hashed less. CPU seconds and peak memory of one process on a shared machine, before → after. Times are the worst of three alternating
 runs, or of one with 60,000 files. Rows are synthetic JSON Lines with an ID and a text. The index has a shuffled copy unless noted.
 
 | Rows × text bytes, files | First build | Index, MB | 1% rebuild | Takedown of a row |

@@ -125,6 +125,9 @@ class _OriginJoin:
         # These omit edited origins. A value from a file with `may_be_edited` has one more bit.
         self._min_values, self._min_schemas = np.full(shape, _NO_VALUE)
         self._max_values, self._max_schemas = np.zeros(shape, np.int64)
+        # A file's rows can move although an equal file stays.
+        self._absent_digests = {origin.file.digest for origin in origins if origin.is_absent}
+        self._is_kept = np.zeros(shape[1], bool)
         self._origins = [origin for origin in origins if self._add_origin(origin)]
         self._is_common = self._present_counts > MAX_DUPLICATE_COUNT
         self._is_matched = (self._present_counts + self._absent_counts > 0) & ~self._is_common
@@ -136,6 +139,7 @@ class _OriginJoin:
         for chunk in origin.iterate_keys(self._store):
             rows, labels = self._table.find_labels(chunk.keys)
             np.add.at(counts, labels, 1)
+            self._is_kept[labels] |= file.digest not in self._absent_digests
             has_match |= len(rows) > 0
             if len(rows) and not file.is_edited:
                 values = compute_row_values(file, chunk.indices[rows])
@@ -163,7 +167,7 @@ class _OriginJoin:
         has_origin = self._is_matched | self._is_common
         for rows in self._slices:
             labels = self._select_labels(has_origin, rows)
-            moved = np.unique(labels[(labels >= 0) & (self._present_counts[labels] == 0)])
+            moved = np.unique(labels[(labels >= 0) & ~self._is_kept[labels]])
             span_labels.append(moved)
             is_filled.append(_is_bulk_move(len(moved), len(labels), 0.5))
         labels = np.concatenate(span_labels)

@@ -138,8 +138,10 @@ def read_indexed_files(
         if (last := read_last_record(store)) and last.latest:
             for source in read_manifest(store, last.latest).state.phase.sources:
                 name = get_file_table_name(source.settings.fingerprint)
-                files = decode_file_table(store.read_object(name), name).files
-                indexed_files[source.settings.name] = {file.path: file for file in files}
+                table = decode_file_table(store.read_object(name), name)
+                if table.value_hash:  # Only `--index` supplies these inherited values.
+                    continue
+                indexed_files[source.settings.name] = {file.path: file for file in table.files}
     return indexed_files
 
 
