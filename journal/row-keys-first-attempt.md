@@ -25,5 +25,4 @@ less strict: they assert refusals only with tracking disabled, and the rebuild o
 **Next.** Keep the refusal for every move that has evidence, and inherit a value only from one unambiguous, unedited origin. Erase a row
 only if its columns are equal too. The checks of builds and takedowns are useful without any inheritance.
 
-**Second attempt.** `experiments/row_keys_second_attempt.patch` applies to 385d8c8 with `git apply`. It passes the tests of the four wrong
-results, but fails two cases of `test_exclusions_are_refused_if_the_search_for_their_file_stops`, and has had no independent test.
+**Second attempt.** It followed that plan, and is the [adopted design](row-keys.md).

@@ -16,6 +16,11 @@ stay refused, and an edited or ambiguous origin marks the file as edited.
   after a revert. Such files are now joined with all others.
 - A damaged key object first failed the build, to be computed at the restart. Another rank then read the stored error of the first
   run, and rank 0 waited for it. Rank 0 now verifies the keys before it plans the search.
+- Forty equal bad lines in a deleted file counted as a run of moved rows, so an unrelated file with one such line became edited.
+  A run now consists of distinct rows.
+- Every ambiguous match made a file edited. A new shard with another schema and one duplicate of a repeated text was then refused for
+  subsets, without a remedy that keeps it. Such a row now takes an origin's value if all origins stay and most of the file is unambiguous.
+- A row with more than 16 matches counted as new, even if all were copies with one inherited value. It now inherits that value.
 
 **Cost.** These figures are those of the first attempt, which hashed less. CPU seconds and peak memory of one process on a shared machine, before → after. Times are the worst of three alternating
 runs, or of one with 60,000 files. Rows are synthetic JSON Lines with an ID and a text. The index has a shuffled copy unless noted.

@@ -163,6 +163,22 @@ def test_verify_accepts_inherited_subset_values_and_exclusions(tmp_path):
     assert job.verify_logs().violations == []
 
 
+@pytest.mark.parametrize("is_inline", [True, False])
+def test_verify_accepts_the_subset_values_of_copied_rows(tmp_path, monkeypatch, cli, is_inline):
+    if not is_inline:
+        monkeypatch.setattr("exactstream.index.matched_rows._MAX_INLINE_VALUE_BYTES", 0)
+    job = ConsumeJob(tmp_path).generate_source("web")
+    lines = ((data := job.data_locations["web"]) / "shard-00001.jsonl").read_bytes().splitlines()
+    (data / "shard-00009.jsonl").write_bytes(b"\n".join(lines[::-2]))
+    job.index_source(data, "web").run_threads(2, "--source-subset web 0:0.5", {"web": 1})
+    command = ["verify", job.log_directory, "--source", "web", data, "--transform", TRANSFORM]
+    command += ["--checkpoint-location", job.checkpoint_location]
+    if not is_inline:
+        assert "pass its location as --index" in cli.get_error(*command)
+        command += ["--index", job.index_locations["web"]]
+    assert cli.get_json(*command)["violations"] == []
+
+
 def test_compile_exclusions_reads_arrays_and_names_bad_input(tmp_path, cli):
     index_location = ConsumeJob(tmp_path).generate_source().index_locations["default"]
     np.save(tmp_path / "ids.npy", np.array([9, 3, 9], np.uint32))

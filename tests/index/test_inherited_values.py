@@ -101,3 +101,36 @@ def test_duplicate_of_rows_in_several_subsets_is_accepted():
     write_keys("c.jsonl", C + A[::30], origin="c")
     assert not rebuild_index().confirmation_key
     assert read_keys(subset=SUBSETS[0])
+
+
+@pytest.mark.parametrize("is_bulk", [False, True])
+def test_duplicates_with_other_columns_are_refused_only_in_bulk(is_bulk):
+    write_keys("b.jsonl", A[::-1])
+    rebuild_index()
+    subsets = [read_keys(subset=subset) for subset in SUBSETS]
+    write_keys("c.jsonl", C + A[:: 3 if is_bulk else 30], language="en")
+    assert not rebuild_index().confirmation_key
+    if is_bulk:
+        with pytest.raises(ConfigurationError, match=r"\['c.jsonl'\] to excluded_paths"):
+            read_keys(subset=SUBSETS[0])
+    else:
+        assert [read_keys(subset=subset) - set(C) for subset in SUBSETS] == subsets
+
+
+def test_row_with_many_copies_keeps_its_subset():
+    rebuild_index()
+    check_subsets(subsets := {}, A)
+    write_keys("b.jsonl", B + A[::30] * 20)
+    rebuild_index()
+    write_keys("c.jsonl", C + A[::30])
+    rebuild_index()
+    check_subsets(subsets, A + B + C)
+
+
+def test_run_of_equal_rows_in_a_deleted_file_is_no_move():
+    write_keys("b.jsonl", B + ["placeholder"] * 40)
+    rebuild_index()
+    Path("data/b.jsonl").unlink()
+    write_keys("c.jsonl", [*C, "placeholder"])
+    build_and_confirm(build=rebuild_index)
+    check_subsets({}, [*A, *C, "placeholder"])

@@ -143,7 +143,8 @@ def build_index(
             files with an unknown extension that `pattern` or `paths` selects.
         allow_damaged: Whether to keep the complete rows of damaged files instead of raising.
         cleaned_paths: Relative paths or `fnmatch` patterns of files that were edited after a
-            takedown. The caller confirms that they hold no erased row; this is not verified.
+            takedown. The caller confirms that they hold no rewritten version of an erased row. A
+            row that matches an erased one is still refused.
         confirm_deletions: The `confirmation_key` that an earlier call returned or printed. The
             caller confirms that the rows of the files that are gone have not moved, except where a
             build found them. Until then, all files with new rows count as edited. A key has no

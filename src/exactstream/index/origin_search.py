@@ -178,10 +178,12 @@ class _OriginJoin:
         moved_ids, tracked_ids = ([set[int]() for _ in self._spans] for _ in range(2))
         for origin in (origin for origin in self._origins if origin.is_absent):
             indices, found = map(np.concatenate, zip(*self._iterate_matches(origin), strict=True))
-            indices = np.unique(indices[is_moved[found]])
+            # A run of equal rows, such as bad lines, is no sign of a move.
+            found, first_positions = np.unique(found, return_index=True)
+            indices = np.unique(indices[first_positions[is_moved[found]]])
             run_ends = indices[_MIN_MOVED_RUN_LENGTH - 1 :]
             has_run = (run_ends - indices[: len(run_ends)] < _MIN_MOVED_RUN_LENGTH).any()
-            starts = labels.searchsorted(found := np.unique(found))
+            starts = labels.searchsorted(found)
             counts = labels.searchsorted(found, "right") - starts
             is_bulk = _is_bulk_move(int(np.count_nonzero(counts)), origin.stop, _MIN_MOVED_SHARE)
             for number in np.unique(span_numbers[expand_ranges(starts, counts)]).tolist():
@@ -221,6 +223,10 @@ class _OriginJoin:
     def _iterate_inheritance(self) -> Iterator[tuple[bytes, bool, bool]]:
         """Yield each span's `inherited_values`, `is_edited` and `may_be_edited`."""
         has_value = self._is_matched & (self._min_values != _NO_VALUE)
+        # Any number of equal rows pass on a value that they all have.
+        equal_labels = self._table.label_numbers[:, :2]
+        is_unanimous = self._min_values % (1 << VALUE_BITS) == self._max_values
+        has_value[equal_labels] |= is_unanimous[equal_labels]
         for span, rows in zip(self._spans, self._slices, strict=True):
             numbers, labels = self._table.label_numbers[rows], self._select_labels(has_value, rows)
             is_matched = self._is_matched[numbers].any(axis=1) & ~self._is_common[numbers[:, 1]]
@@ -235,7 +241,13 @@ class _OriginJoin:
                 | (self._min_schemas[labels] == schemas) & (self._max_schemas[labels] == schemas)
             )
             is_bulk_copy = len(indices) > max(_MIN_BULK_COPY_ROW_COUNT, len(numbers) // 2)
-            if is_bulk_copy or not (is_unambiguous & (labels >= 0)).all():
+            # Among new rows, one whose origins all stay is an ordinary duplicate of each of them.
+            ambiguous_labels = labels[~is_unambiguous]
+            is_ambiguous = (
+                2 * len(ambiguous_labels) > len(numbers)
+                or self._absent_counts[ambiguous_labels].any()
+            )
+            if is_bulk_copy or is_ambiguous or (labels < 0).any():
                 yield b"", True, False
             else:
                 data = encode_inherited_values(span.start + indices, values)

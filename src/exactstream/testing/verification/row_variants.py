@@ -130,16 +130,24 @@ class RowVariants:
 
 
 def read_indexed_files(
-    checkpoint_location: Location, options: StorageOptions | None
+    checkpoint_location: Location, options: StorageOptions | None, data: Mapping[str, DataFiles]
 ) -> dict[str, dict[str, IndexedFile]]:
-    """Return each file of the latest checkpoint, by source name and path."""
+    """Return each file of the latest checkpoint, by source name and path.
+
+    A source is omitted if only its index, which `data` must describe, has its inherited values.
+    """
     indexed_files: dict[str, dict[str, IndexedFile]] = {}
     with closing(open_store(checkpoint_location, options)) as store:
         if (last := read_last_record(store)) and last.latest:
             for source in read_manifest(store, last.latest).state.phase.sources:
                 name = get_file_table_name(source.settings.fingerprint)
                 table = decode_file_table(store.read_object(name), name)
-                if table.value_hash:  # Only `--index` supplies these inherited values.
+                if table.value_hash and source.settings.subset != WHOLE_SUBSET:
+                    if (files := data.get(source.settings.name)) and not files.inherited_values:
+                        raise ConfigurationError(
+                            f"only the index of source {source.settings.name!r} has the subset "
+                            "values of its copied rows; pass its location as --index"
+                        )
                     continue
                 indexed_files[source.settings.name] = {file.path: file for file in table.files}
     return indexed_files
