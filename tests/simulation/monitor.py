@@ -449,7 +449,11 @@ class Monitor:
             )
             rows = {step: self._list_skipped_rows(saved, step, *selection) for step in steps}
             if steps and not rollback.run_number:
-                self._check_selected_run(rollback, saved, rows, names)
+                try:
+                    self._check_selected_run(rollback, saved, rows, names)
+                except Violation:  # The selection may precede a live run's resolution.
+                    late = {n for n in rollback.store.late_names if n.startswith("skipped-rows/")}
+                    self._check_selected_run(rollback, saved, rows, names - late)
             for step, saved_rows in saved.skipped_rows.items():
                 if steps or step < saved.state.step or step in saved.state.model.omitted_steps:
                     added_rows = [row for row in rows.get(step, ()) if row not in saved_rows]

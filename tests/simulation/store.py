@@ -19,12 +19,16 @@ class SimulatedStore:
         self._process = process
         self._monitor = simulation.monitor
         self.missing_names = set()  # The objects that did not exist at their latest read.
+        self.late_names = set()  # Those that a read found after an earlier one had not.
         self.read_results = {}  # By name, the data of the latest successful read.
 
     def read_object(self, name):
+        was_missing = name in self.missing_names
         self.missing_names.add(name)
         data = self._perform_operation("read", name, lambda _: self._monitor.read_object(name))
         self.missing_names.discard(name)
+        if was_missing:
+            self.late_names.add(name)
         self.read_results[name] = data
         return data
 

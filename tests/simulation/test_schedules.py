@@ -60,12 +60,14 @@ def test_seed_replays_the_same_events_in_another_process(pytestconfig):
     assert traces[0] == traces[1]
 
 
-@pytest.mark.xfail(strict=True, reason="see journal/simulation-of-order-version-4.md")
-@pytest.mark.parametrize("seed", [1_000_001_470, 1_000_005_887, 1_000_011_039])
+@pytest.mark.parametrize("seed", [1_000_001_470, 1_000_011_039])
 def test_skip_selects_the_run_of_a_partly_delivered_step(seed):
     assert run_schedules([seed]).failures == []
 
 
-@pytest.mark.xfail(strict=True, reason="see journal/simulation-of-order-version-4.md")
+def test_skip_while_a_live_run_stores_its_resolution():
+    assert run_schedules([1_000_005_887]).failures == []
+
+
 def test_accepted_transform_change_in_the_tail_of_whole_documents():
     assert run_schedules([1_000_001_707]).failures == []

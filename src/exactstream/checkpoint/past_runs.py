@@ -118,8 +118,9 @@ def read_progress(skip_store: SkipStore, run: PastRun) -> RunProgress:
     if stop_step is None:
         return RunProgress(consumed_step)
     if stop_step > consumed_step:
-        stop_step = find_delivered_step(run, stop_step - 1) + 1
-    return RunProgress(consumed_step, max(consumed_step, stop_step))
+        return RunProgress(consumed_step, find_delivered_step(run, stop_step - 1) + 1)
+    # Only some ranks received the steps from `stop_step` on, so they may not have been trained.
+    return RunProgress(max(run.saved_step, stop_step), consumed_step)
 
 
 def _find_status(store: Store, run_number: int) -> RunStatus | None:

@@ -211,7 +211,10 @@ class TokenBuffer(ResultBuffer):
             row_id, stored = results.row_ids.item(offset), abs(part.checksum)
             if (key := (sources.item(offset), row_id, stored)) not in checksums:
                 (row,) = tokens.iterate_rows([offset])
-                is_valid = has_token_checksum(row_id, row, stored)  # A tail compares the two.
+                # With its fields, a shorter row can have the bytes that `stored` covers.
+                is_valid = len(row) + self._separator_length >= part.row_length
+                is_valid = is_valid and has_token_checksum(row_id, row, stored)
+                # A tail compares this value with `stored`.
                 checksums[key] = stored if is_valid else compute_token_checksum(row_id, row)
             records[offset, _CHECKSUM] = checksums[key]
             self._apply_part(results, offset, records[offset], part)
