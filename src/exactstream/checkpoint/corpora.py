@@ -1,6 +1,7 @@
 """Compares a run's corpora with those of the checkpoint that it resumes."""
 
 from collections.abc import Callable, Collection, Mapping
+from enum import Enum, auto
 from functools import partial
 from typing import NamedTuple
 
@@ -17,6 +18,13 @@ JobExclusions = dict[str, Exclusions]
 
 FindTable = Callable[[str], bytes | None]
 """Takes a fingerprint, and returns that file table if the checkpoint location has it."""
+
+
+class RowIdOrigin(Enum):
+    """What a job knows of a loader's plain `excluded_row_ids`, which name no build."""
+
+    NEW = auto()
+    EARLIER_BUILD = auto()  # It has these IDs for a build that the source does not read now.
 
 
 class CorpusFiles(NamedTuple):
@@ -40,6 +48,8 @@ class CorpusFiles(NamedTuple):
         table_fingerprint: Of the build that `encode_table` reads. A pinned source has another.
         check_token_headers: Takes a new source's excluded paths. Raises `ConfigurationError` if its
             index takes the header of another file for tokens.
+        find_row_id_origin: Takes the pinned settings and a job's exclusions. Returns None if those
+            have all plain `excluded_row_ids` for the source's build.
     """
 
     encode_table: Callable[[], bytes]
@@ -54,6 +64,9 @@ class CorpusFiles(NamedTuple):
     check_erased_rows: Callable[[SourceSettings, Exclusions | None], None] = lambda *_: None
     table_fingerprint: str | None = None
     check_token_headers: Callable[[Collection[str]], None] = lambda _: None
+    find_row_id_origin: Callable[[SourceSettings, JobExclusions, FindTable], RowIdOrigin | None] = (
+        lambda *_: None
+    )
 
 
 def pin_sources(

@@ -2,7 +2,7 @@
 
 import operator
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -52,6 +52,7 @@ from exactstream.checkpoint.redaction import delete_row_caches
 from exactstream.checkpoint.resumption import ResumePoint, Resumption
 from exactstream.checkpoint.retention import list_unused_manifests, select_expired
 from exactstream.checkpoint.rollback_guard import check_rollback_holds
+from exactstream.checkpoint.row_id_check import RowIdCheck
 from exactstream.checkpoint.skip_definition import upgrade_skips
 from exactstream.checkpoint.skip_replay import ReplayResult
 from exactstream.checkpoint.skips import SkipStore
@@ -321,6 +322,20 @@ class RunLog:
             return read_record(self.store, start.number - 1) if start.number > 1 else None
         return self._last
 
+    def _check_row_ids(
+        self,
+        settings: JobSettings,
+        recorded: JobExclusions,
+        entry: CheckpointEntry | None = None,
+        pinned_names: Container[str] = (),
+    ) -> None:
+        check = RowIdCheck(self.store, self._last, recorded, self._run.corpora)
+        for source in settings.sources:
+            if entry and source.name not in pinned_names:
+                check.check_added_source(source, entry.run_number)
+            if self._run.requested_checkpoint_id is not None:
+                check.check_loaded_state(source)
+
     def _check_state_is_final(self, entry: CheckpointEntry) -> None:
         """`load_state_dict` may select another build, for which the row IDs are then meant."""
         if is_state_dict_metadata(entry.to_checkpoint().metadata):
@@ -377,6 +392,7 @@ class RunLog:
         settings, self._exclusions = extend_exclusions(
             self.store, self._run.settings, recorded, self._run.corpora
         )
+        self._check_row_ids(settings, recorded)
         self._changes = [SettingsChange(0, settings)]
         return ResumePoint(
             None, replace(create_initial_state(settings), exclusions=self._exclusions)
@@ -412,6 +428,7 @@ class RunLog:
         settings, self._exclusions = extend_exclusions(
             self.store, settings, recorded, self._run.corpora, manifest
         )
+        self._check_row_ids(settings, recorded, entry, phase.settings_by_name)
         self._has_exclusions_for_replaced_build = any(
             pinned.fingerprint != source.fingerprint
             and self._exclusions.get(source.name) != recorded.get(source.name)

@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import cache, partial
 
-from exactstream.checkpoint.corpora import CorpusFiles, FindTable, JobExclusions
+from exactstream.checkpoint.corpora import CorpusFiles, FindTable, JobExclusions, RowIdOrigin
 from exactstream.checkpoint.exclusions import get_inactive_key
 from exactstream.checkpoint.names import get_file_table_name
 from exactstream.errors import ConfigurationError
@@ -41,6 +41,7 @@ def describe_corpora(
             corpus.check_erased_rows,
             index.fingerprint,
             partial(check_token_headers, index),
+            corpus.find_row_id_origin,
         )
     return corpora
 
@@ -103,6 +104,22 @@ class _Corpus:
             ignored_paths = select_erased_aliases(latest, self._read_files(index).files, new_paths)
             request = request._replace(paths=tuple(sorted(set(request.paths) - ignored_paths)))
         return request.extend_exclusions(index, recorded, exclusions.values(), latest)
+
+    def find_row_id_origin(
+        self, source: SourceSettings, exclusions: JobExclusions, find_table: FindTable
+    ) -> RowIdOrigin | None:
+        if not (requested := self._request.row_ranges).row_count:
+            return None
+        earlier = {}
+        for key, entry in exclusions.items():
+            if key not in (source.name, get_inactive_key(source.name, entry.fingerprint)):
+                continue
+            if entry.fingerprint != source.fingerprint:
+                earlier[key] = entry
+            elif requested.is_subset(RowRanges.decode(entry.row_ranges)):
+                return None
+        is_earlier = self._has_earlier_row_ids(source, earlier, find_table)
+        return RowIdOrigin.EARLIER_BUILD if is_earlier else RowIdOrigin.NEW
 
     def inherit_exclusions(
         self,

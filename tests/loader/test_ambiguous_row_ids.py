@@ -1,0 +1,80 @@
+"""Plain `excluded_row_ids` that could name the rows of two builds are refused."""
+
+from contextlib import closing
+
+import pytest
+
+from exactstream import (
+    Loader,
+    Source,
+    build_index,
+    compile_excluded_row_ids,
+    roll_back_to_checkpoint,
+)
+from exactstream.errors import ConfigurationError
+from tests.support.loader_jobs import create_corpus
+
+ALL_IDS = frozenset(range(-2, 90))
+
+
+@pytest.fixture
+def index(tmp_path):
+    return create_corpus(tmp_path, 90)
+
+
+def rebuild_index(index):
+    """Add 2 to the ID of each row. The result is a compiled list with the new ID 50."""
+    (index.parent / "data/added.jsonl").write_text('{"id": -2}\n{"id": -1}\n')
+    build_index(index.parent / "data", index)
+    compile_excluded_row_ids(index, [50], index.parent / "list")
+    return index.parent / "list"
+
+
+@pytest.mark.parametrize("remedy", ["earlier build", "current build"])
+def test_new_row_ids_after_a_rollback_to_before_their_source(arguments, index, remedy):
+    def open_loader(weight=0.0, **source_arguments):
+        added = {"added": Source(index, **source_arguments)} if source_arguments else {}
+        sources = {"first": Source(arguments["index_location"], weight=weight), **added}
+        return Loader(**arguments | {"index_location": sources})
+
+    def save_step(loader):
+        with loader:
+            return loader.save_checkpoint(after_batch=next(loader)).result().checkpoint_id
+
+    first_id, second_id = save_step(open_loader(1)), save_step(open_loader(excluded_row_ids=[]))
+    row_ids, location = rebuild_index(index), arguments["checkpoint_location"]
+    roll_back_to_checkpoint(location, first_id)
+    with pytest.raises(ConfigurationError, match="ambiguous"), open_loader(excluded_row_ids=[50]):
+        pass
+    if remedy == "earlier build":
+        roll_back_to_checkpoint(location, second_id)
+        with open_loader(excluded_row_ids=(row_ids := [50])):
+            pass
+        roll_back_to_checkpoint(location, first_id)
+    with open_loader(excluded_row_ids=row_ids) as loader:
+        ids = {row["id"] for batch in loader for row in batch.rows}
+    assert ALL_IDS - ids == {50 if remedy == "earlier build" else 48}
+
+
+@pytest.mark.parametrize("has_saved", [False, True])
+def test_row_ids_of_a_launch_that_ended_before_load_state_dict(arguments, index, has_saved):
+    def open_loader(row_ids):
+        return Loader(**arguments | {"index_location": Source(index, excluded_row_ids=row_ids)})
+
+    def list_omitted_ids(row_ids):
+        with closing(open_loader(row_ids)) as loader:
+            loader.load_state_dict(None)
+            return ALL_IDS - {row["id"] for batch in loader for row in batch.rows}
+
+    with open_loader([]) as loader:
+        loader.save_checkpoint(after_batch=next(loader))
+    compiled_list = rebuild_index(index)
+    with open_loader([50]) as loader:
+        if has_saved:
+            loader.save_checkpoint()
+    if has_saved:  # That launch has continued the earlier build, so its IDs belong there.
+        assert list_omitted_ids([50]) == {50}
+    else:
+        with pytest.raises(ConfigurationError, match="ambiguous"):
+            list_omitted_ids([50])
+        assert list_omitted_ids(compiled_list) == {48, 50}
