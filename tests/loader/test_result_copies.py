@@ -337,3 +337,20 @@ def test_a_new_xml_element_may_hold_a_reused_one(arguments):
 
     rows = read_rows(arguments, transform_row)
     assert sorted(int(root[0].text) for root in rows.values()) == GOOD_IDS
+
+
+@pytest.mark.parametrize("options", [{}, {"batch_size": 1}], ids=str)
+@pytest.mark.parametrize("returns_view", [False, True])
+def test_a_reused_buffer_may_be_resized(arguments, options, returns_view):
+    def create_transform():
+        state = SimpleNamespace(buffer=np.zeros(1, np.uint8))
+
+        def transform_row(row):
+            state.buffer.resize((256 << 10) + (row["id"] == 213))
+            state.buffer[0] = row["id"] == 213
+            return state.buffer[:1] if returns_view else state.buffer
+
+        return (lambda rows: [transform_row(rows[0])]) if options else transform_row
+
+    rows = read_rows(arguments, TransformFactory(create_transform), **options)
+    assert {i: row[0] for i, row in rows.items()} == {i: i == 213 for i in GOOD_IDS}

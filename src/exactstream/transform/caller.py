@@ -232,9 +232,12 @@ class TransformCaller:
 
     def _copy_result(self, holder: list[Any], row: Any) -> Any:
         """Copy or convert `holder[0]`, before a call that could reuse its buffers."""
-        if self.convert_result:
-            return self.convert_result(holder[0])
-        return copy_result(holder, row, self._large_copies)
+        try:
+            if self.convert_result:
+                return self.convert_result(holder[0])
+            return copy_result(holder, row, self._large_copies)
+        finally:
+            holder.clear()  # A remaining view would keep that call from resizing its buffer.
 
     def _describe_error(self, error: BaseException) -> Failure:
         failure = classify_error(error)

@@ -29,8 +29,8 @@ _MAX_LARGE_COPY_COUNT = 16
 _FROZEN_DICT_TYPE = getattr(builtins, "frozendict", ())  # Added in Python 3.15.
 _READ_ONLY_TYPES = (tuple, MappingProxyType, _FROZEN_DICT_TYPE)
 
-Copies = dict[int, tuple[Any, Any]]
-"""By the ID of an original: its copy, and the original, which keeps that ID in use."""
+Copies = dict[int, Any]
+"""By the ID of an original: its copy. A reference to the original would prevent its `resize`."""
 
 
 def copy_result(holder: list[Any], row: object, large_copies: Copies) -> Any:
@@ -136,13 +136,15 @@ def _is_large(value: Any) -> bool:
 
 def _is_unchanged(earlier: Any, value: Any) -> bool:
     """Compare a large value with its copy. `==` would confuse 0.0 with -0.0, and reject NaN."""
+    if type(value) is not type(earlier):  # Another object has the original's ID.
+        return False
     if type(value) in (list, dict) and not is_flat(value):
         return (0, b"") != _compute_digest(value) == _compute_digest(earlier)
     if type(value) is dict and not all(map(is_, value.values(), earlier.values())):
         return False
     if type(value) in (list, dict):
         return len(value) == len(earlier) and all(map(is_, value, earlier))
-    if (value.dtype, value.shape) != (earlier.dtype, earlier.shape):
+    if not _is_large(value) or (value.dtype, value.shape) != (earlier.dtype, earlier.shape):
         return False
     library = sys.modules["torch"] if _is_tensor(value) else np
     return bool((value.ravel().view(library.uint8) == earlier.ravel().view(library.uint8)).all())
@@ -159,7 +161,8 @@ class _ResultCopier:
         self.new_large_copies: Copies = {}
         self._references = references
         self._large_copies = large_copies
-        self._copies: Copies = {}
+        # By ID: the copy and the original, which keeps that ID in use.
+        self._copies: dict[int, tuple[Any, Any]] = {}
 
     def copy_value(self, value: Any) -> Any:
         """Return `value` if it is private, or else a copy. `fill_copy` replaces their parts."""
@@ -196,17 +199,19 @@ class _ResultCopier:
                 slot.__set__(result, self.copy_value(slot.__get__(result)))
 
     def _find_large_copy(self, value: Any) -> tuple[Any, Any] | None:
-        if pair := self._large_copies.pop(id(value), None):
+        if not self._references.is_shared(value):
+            return None
+        if (earlier := self._large_copies.pop(id(value), None)) is not None:
             with suppress(RuntimeError):  # A tensor has no view of bytes, or the copy is modified.
-                if _is_unchanged(*pair):
-                    return self._large_copies.setdefault(id(value), pair)
+                if _is_unchanged(earlier, value):
+                    return self._large_copies.setdefault(id(value), earlier), value
         return None
 
     def _add_copy(self, value: Any) -> tuple[Any, Any]:
         is_private = self._references.is_private(value) and not isinstance(value, _READ_ONLY_TYPES)
         pair = (value if is_private else self._create_copy(value), value)
         if pair[0] is not value and self._references.is_shared(value) and _is_large(value):
-            self.new_large_copies[id(value)] = pair
+            self.new_large_copies[id(value)] = pair[0]
         if is_private or pair[0] is not value:
             # `__copy__` or `__setstate__` may have created parts that refer to the copy.
             self._copies[id(pair[0])] = (pair[0], pair[0])
