@@ -9,7 +9,7 @@
 | A BeautifulSoup string lost `parent`. | Its `__copy__` resets it. | A copied string gets the original's attributes. |
 | A new XML element held a reused child, with another row's text. | Native containers were not filled. | An element's children and attributes are replaced. |
 
-**Still open:** other native containers, such as an iterator over a reused list. Views of a reused buffer are copied separately.
+Views of a reused buffer are copied separately. [Iterators](lazy-results.md) have their own entry.
 
-**Tests** in `tests/loader/test_result_copies.py`: `test_array_views_keep_their_layout`, `test_a_string_keeps_its_attributes`,
-`test_a_new_xml_element_may_hold_a_reused_one`, and the expected failure `test_a_new_iterator_may_refer_to_a_reused_list`.
+**Tests** in `tests/loader/test_result_copies.py`: `test_array_views_keep_their_layout`, `test_a_string_keeps_its_attributes`
+and `test_a_new_xml_element_may_hold_a_reused_one`.

@@ -3,6 +3,7 @@
 import builtins
 import collections
 import io
+import itertools
 import tempfile
 import weakref
 from pathlib import Path
@@ -13,6 +14,7 @@ import numpy as np
 import pytest
 
 from exactstream import Loader, TransformFactory
+from exactstream.errors import TransformError
 from tests.loader.test_pipeline_process import GOOD_IDS, read_rows
 
 
@@ -314,9 +316,6 @@ def test_a_string_keeps_its_attributes(arguments):
     assert {row.parent for row in rows.values()} == set(GOOD_IDS)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the parts of a native container are not replaced"
-)
 def test_a_new_iterator_may_refer_to_a_reused_list(arguments):
     buffer = [0]
 
@@ -354,3 +353,86 @@ def test_a_reused_buffer_may_be_resized(arguments, options, returns_view):
 
     rows = read_rows(arguments, TransformFactory(create_transform), **options)
     assert {i: row[0] for i, row in rows.items()} == {i: i == 213 for i in GOOD_IDS}
+
+
+GLOBAL_BUFFER = [0]
+
+
+@pytest.mark.parametrize("process_count", [None, 0])
+def test_lazy_values_may_refer_to_reused_objects(arguments, process_count):
+    def create_transform():
+        values, array, queue, last_id = [0], np.zeros(1), collections.deque([[0]]), 0
+        mapping, ordered = {"id": values}, collections.OrderedDict()
+
+        def transform_row(row):
+            nonlocal last_id
+            last_id = values[0] = array[0] = queue[0][0] = GLOBAL_BUFFER[0] = row["id"]
+            ordered.clear()
+            ordered[last_id] = None
+            return [
+                *(mapping.values(), dict(mapping).values(), ordered.keys(), ordered.items()),
+                *(zip(values, [0], strict=True), reversed(values), iter([values]), iter(queue)),
+                *(iter(array), array.flat, itertools.cycle(values), itertools.repeat(values, 1)),
+                *(map(values.__getitem__, [0]), map(lambda i: values[i], [0])),  # noqa: C417
+                *((value for value in values), (last_id for _ in "a")),
+                (GLOBAL_BUFFER[index] for index in range(1)),
+            ]
+
+        return transform_row
+
+    rows = read_rows(arguments, TransformFactory(create_transform), process_count=process_count)
+    assert sorted(rows) == GOOD_IDS
+    for row_id, row in rows.items():
+        assert [np.ravel(next(iter(values)))[0] for values in row] == [row_id] * 17
+        assert (type(row[0]), type(row[2])) == (
+            type({}.values()),
+            type(collections.OrderedDict().keys()),
+        )
+
+
+def test_a_generator_without_reused_objects_stays_lazy(arguments):
+    def transform_row(row):
+        state = {"count": 0}
+
+        def count_calls():
+            while True:
+                state["count"] += 1
+                yield row["id"]
+
+        return state, count_calls(), itertools.cycle([row["id"]])
+
+    for row_id, (state, *iterators) in read_rows(arguments, transform_row, process_count=0).items():
+        assert (state["count"], *map(next, iterators), state["count"]) == (0, row_id, row_id, 1)
+
+
+def test_an_evaluated_generator_raises_where_it_is_used(arguments):
+    buffer = [0]
+
+    def iterate_values(count):
+        for buffer[0] in range(count):
+            yield buffer
+        raise KeyError(count)
+
+    def transform_row(row):
+        return itertools.chain(buffer, itertools.count()) if row["id"] == 213 else iterate_values(2)
+
+    rows = read_rows(arguments, transform_row, process_count=0)
+    assert [next(rows[1]), next(rows[1])] == [[0], [1]]
+    with pytest.raises(KeyError):
+        next(rows[1])
+    with pytest.raises(TransformError, match="chain of over 1048576 items"):
+        list(rows[213])
+
+
+class LazyEncoder:
+    def __init__(self):
+        self.buffer = [0]
+
+    def __call__(self, row):
+        self.buffer[0] = row["id"]
+        return (self.buffer[index] for index in range(1))
+
+
+def test_a_generator_may_refer_to_the_transform(arguments):
+    rows = read_rows(arguments, TransformFactory(LazyEncoder), process_count=0)
+    assert sorted(map(next, rows.values())) == GOOD_IDS

@@ -7,6 +7,7 @@ import pickle
 import sys
 from collections import deque
 from contextlib import suppress
+from functools import partial
 from operator import is_
 from types import MappingProxyType, MemberDescriptorType, SimpleNamespace
 from typing import Any
@@ -16,6 +17,7 @@ import xxhash
 
 from exactstream.formats.images import is_image_file, is_open_image
 from exactstream.memory_errors import find_memory_phrase
+from exactstream.transform.result_iterators import VIEW_METHODS, copy_iterator, is_native_iterator
 from exactstream.transform.result_references import (
     IMMUTABLE_TYPES,
     ResultReferences,
@@ -27,7 +29,7 @@ from exactstream.transform.result_references import (
 _MIN_LARGE_VALUE_BYTES = 256 << 10
 _MAX_LARGE_COPY_COUNT = 16
 _FROZEN_DICT_TYPE = getattr(builtins, "frozendict", ())  # Added in Python 3.15.
-_READ_ONLY_TYPES = (tuple, MappingProxyType, _FROZEN_DICT_TYPE)
+_READ_ONLY_TYPES = (tuple, MappingProxyType, _FROZEN_DICT_TYPE, *VIEW_METHODS)
 
 Copies = dict[int, Any]
 """By the ID of an original: its copy. A reference to the original would prevent its `resize`."""
@@ -208,6 +210,9 @@ class _ResultCopier:
         return None
 
     def _add_copy(self, value: Any) -> tuple[Any, Any]:
+        if is_native_iterator(value):
+            copy_item = partial(copy_result, row=None, large_copies=self._large_copies)
+            return copy_iterator(value, self._references, copy_item), value
         is_private = self._references.is_private(value) and not isinstance(value, _READ_ONLY_TYPES)
         pair = (value if is_private else self._create_copy(value), value)
         if pair[0] is not value and self._references.is_shared(value) and _is_large(value):
@@ -239,6 +244,8 @@ class _ResultCopier:
                 return copy.deepcopy(value)  # `copy.copy` would change its class.
             if value_type is MappingProxyType:
                 return value_type(self.copy_value(*gc.get_referents(value)))
+            if value_type in VIEW_METHODS:
+                return VIEW_METHODS[value_type](self.copy_value(*gc.get_referents(value)))
             if value_type is _FROZEN_DICT_TYPE:
                 return value | {key: self.copy_value(item) for key, item in value.items()}
             if is_resource(value) or id(value) in self._references.key_ids:

@@ -11,7 +11,7 @@ import threading
 from collections import Counter
 from collections.abc import Iterable
 from itertools import chain
-from types import ModuleType
+from types import FunctionType, GeneratorType, ModuleType
 from typing import Any
 
 import numpy as np
@@ -131,6 +131,10 @@ class ResultReferences:
             ):
                 pending += (referents := _list_mutable_values(gc.get_referents(value)))
                 self._add_keys(value)
+            elif type(value) is GeneratorType:
+                pending += (referents := _list_mutable_values(gc.get_referents(value)))
+                functions = (part for part in referents if type(part) is FunctionType)
+                pending += (function.__closure__ for function in functions if function.__closure__)
             elif type(value) is np.ndarray and not value.dtype.hasobject:
                 pending += (referents := [value.base] if type(value.base) is np.ndarray else [])
                 if not referents and not value.flags.owndata:
