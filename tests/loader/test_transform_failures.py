@@ -1,6 +1,8 @@
 """Results and errors of a transform that must cost no good row."""
 
+import asyncio
 import os
+import signal
 import sqlite3
 from contextlib import closing
 
@@ -10,7 +12,12 @@ from PIL import Image
 
 from exactstream import Loader, LoaderOptions, TransformFactory, TransformOptions
 from exactstream.errors import TransformError
-from tests.loader.test_error_causes import GOOD_IDS, check_row_is_bad, check_row_is_kept
+from tests.loader.test_error_causes import (
+    GOOD_IDS,
+    check_row_is_bad,
+    check_row_is_kept,
+    create_worker,
+)
 from tests.support.transform_jobs import TransformJob
 
 
@@ -66,3 +73,19 @@ def test_an_animated_image_keeps_its_frames(arguments, tmp_path):
     transform = TransformFactory(lambda: lambda row: Image.open(path))
     with Loader(**arguments | {"transform": transform}) as loader:
         assert getattr(next(iter(loader)).rows[0], "n_frames", 1) == 3
+
+
+@pytest.mark.parametrize("module_name", ["signal", "asyncio"])
+def test_a_row_that_needs_the_main_thread_is_not_bad(arguments, module_name):
+    def use_main_thread():
+        if module_name == "signal":
+            return signal.signal(signal.SIGALRM, signal.SIG_IGN)
+        return asyncio.get_event_loop()
+
+    job, worker = TransformJob(arguments), create_worker(use_main_thread)
+    with pytest.raises(TransformError, match=r"main thread.*row ID 213.*process_count=2"):
+        job.run_workers([worker])
+    if module_name == "signal":  # Python 3.14 creates no event loop in the main thread either.
+        worker["options"] = LoaderOptions(transform=TransformOptions(process_count=2))
+        job.run_workers([worker])
+        assert sorted(job.list_committed_row_ids()) == GOOD_IDS

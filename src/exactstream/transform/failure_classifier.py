@@ -25,7 +25,13 @@ from exactstream.reading.source_rows import SourceRow, read_rows
 from exactstream.transform.caller import RowContext, RowKeys, TransformResult, TransformTask
 from exactstream.transform.executor import TransformPool
 from exactstream.transform.failure_rate import RANGE_LENGTH, RangeTest
-from exactstream.transform.failures import FILTERED, Failure, FailureKind, reclassify_quotation
+from exactstream.transform.failures import (
+    FILTERED,
+    MAIN_THREAD_PHRASE,
+    Failure,
+    FailureKind,
+    reclassify_quotation,
+)
 
 _FIRST_RETRY_SECONDS = 0.1
 _MAX_RETRY_SECONDS = 30.0
@@ -281,6 +287,12 @@ class FailureClassifier:
         return None
 
     def _check_retryable(self, row: SourceRow, failure: Failure, retry_count: int) -> None:
+        if MAIN_THREAD_PHRASE.search(failure.traceback):
+            raise TransformError(
+                f"the transform needs the main thread at {row.describe_location()}. Set "
+                "TransformOptions(process_count=2), whose processes call it there, or replace "
+                f"its use of signal or asyncio.get_event_loop.\n{failure.traceback}"
+            )
         if failure.kind is FailureKind.EXIT or retry_count >= self.pool.options.retry_count:
             raise TransformError(
                 f"the transform raised {failure.error_type} at {row.describe_location()} on "

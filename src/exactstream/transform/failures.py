@@ -21,6 +21,10 @@ _ENVIRONMENT_CLASS_NAME = re.compile(
 )
 # Their subclasses of OSError report a system call or a request, even without an errno.
 _IO_PACKAGES = {"builtins", "exactstream", "requests", "socket", "ssl", "urllib"}
+# Of `signal` and `asyncio`. Only the processes of a pool call the transform in their main thread.
+MAIN_THREAD_PHRASE = re.compile(
+    r"(signal|set_wakeup_fd) only works in main thread|There is no current event loop in thread"
+)
 _EXIT_TYPES = (SystemExit, KeyboardInterrupt, GeneratorExit)
 _VALUE_ERROR_TYPES = (ValueError, KeyError, TypeError, AssertionError)
 _MAX_CHAIN_LENGTH = 64
@@ -108,7 +112,7 @@ def _is_exit(error: BaseException) -> bool:
 def _has_environment_type(error: BaseException) -> bool:
     if is_data_error(error):
         return False
-    bases = type(error).__mro__
+    bases, message = type(error).__mro__, format_message(error)
     if isinstance(error, OSError):
         subclasses = [base for base in bases if issubclass(base, OSError) and base is not OSError]
         packages = {base.__module__.partition(".")[0] for base in subclasses}
@@ -117,8 +121,9 @@ def _has_environment_type(error: BaseException) -> bool:
     return (
         isinstance(error, MemoryError | ImportError)
         or any(_ENVIRONMENT_CLASS_NAME.search(base.__name__) for base in bases)
-        or is_request_error(error, format_message(error))
+        or is_request_error(error, message)
         or is_service_error(error)
+        or bool(MAIN_THREAD_PHRASE.match(message))
     )
 
 
