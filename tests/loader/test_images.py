@@ -9,7 +9,7 @@ from contextlib import suppress
 
 import numpy as np
 import pytest
-from PIL import Image, features
+from PIL import Image, ImageSequence, features
 
 from exactstream import (
     Loader,
@@ -20,6 +20,7 @@ from exactstream import (
     build_index,
     iterate_bad_rows,
 )
+from exactstream.errors import TransformError
 from tests.token_formats.files import write_mds
 
 MODES = [{}, {"process_count": 0}, {"process_count": 2}, {"batch_size": 8}]
@@ -202,3 +203,57 @@ def test_a_returned_image_of_the_row_keeps_its_frames(tmp_path, batch_size):
         first_frame = image.convert("RGB").tobytes()
         image.seek(1)
         assert image.convert("RGB").tobytes() != first_frame
+
+
+ANIMATION_FORMATS = ["PNG", "GIF", "TIFF", "WEBP", "MPO", *["AVIF"] * features.check("avif")]
+
+
+def list_frames(image):
+    current = (type(image), image.tell(), image.convert("RGB").tobytes())
+    return current, [frame.convert("RGB").tobytes() for frame in ImageSequence.Iterator(image)]
+
+
+@pytest.mark.parametrize("process_count", [None, 0, 2])
+def test_an_animation_keeps_its_frames_position_and_changes(tmp_path, process_count):
+    values = [encode_image(0, name, 3) for name in ANIMATION_FORMATS]
+
+    def create_transform():
+        reused_images = {}
+
+        def transform_row(row):
+            image = row["text"]
+            data = values[ANIMATION_FORMATS.index(image.format)]
+            new_image = Image.open(io.BytesIO(data))
+            reused_image = reused_images.setdefault(image.format, Image.open(io.BytesIO(data)))
+            new_image.seek(1)
+            reused_image.seek(2)
+            image.paste(0, (0, 0, 9, 9))
+            return image, new_image, reused_image
+
+        return transform_row
+
+    location, factory = (
+        index_images(tmp_path, (values * 12)[:60]),
+        TransformFactory(create_transform),
+    )
+    rows, bad_ids = run_epoch(tmp_path, location, factory, process_count=process_count)
+    assert bad_ids == []
+    for row_id, images in rows.items():
+        expected = create_transform()(
+            {"text": Image.open(io.BytesIO(values[row_id % len(values)]))}
+        )
+        assert list(map(list_frames, images)) == list(map(list_frames, expected))
+
+
+def test_an_animation_without_its_file_raises_for_another_frame(tmp_path, values):
+    data = encode_image(0, "WEBP", 3)
+
+    def load_image(_):
+        (image := Image.open(io.BytesIO(data))).load()
+        return image
+
+    location = index_images(tmp_path, values)
+    image = run_epoch(tmp_path, location, load_image, process_count=2)[0][1]
+    assert (image.n_frames, image.tobytes()) == (3, load_image(None).tobytes())
+    with pytest.raises(TransformError, match="has only frame 0"):
+        image.seek(1)

@@ -66,7 +66,6 @@ def test_an_environment_error_of_the_trainer_confirms_no_failure(arguments, tmp_
     assert marker_path.exists() and job.list_failures() == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Pillow pickles one frame")
 def test_an_animated_image_keeps_its_frames(arguments, tmp_path):
     first, *others = (Image.new("L", (4, 4), value) for value in (0, 100, 200))
     first.save(path := tmp_path / "frames.gif", save_all=True, append_images=others)

@@ -13,6 +13,7 @@ from functools import cache
 from importlib import import_module
 from typing import Any
 
+from exactstream.formats.animations import keep_file_data, may_have_frames, reduce_animation
 from exactstream.memory_errors import find_memory_phrase
 
 
@@ -39,6 +40,10 @@ def is_open_image(value: Any) -> bool:
     return is_image_file(value) and getattr(value, "fp", None) is not None
 
 
+def is_animation(value: object) -> bool:
+    return is_image_file(value) and may_have_frames(value)
+
+
 @contextmanager
 def _translate_errors() -> Iterator[None]:
     """Raise `ValueError` for invalid data, which Pillow's plugins report with any class."""
@@ -56,7 +61,9 @@ def open_image(data: bytes) -> Any:
     """Parse the header, or raise `ValueError`."""
     pillow = import_pillow()
     with _translate_errors():
-        return pillow.open(io.BytesIO(data))
+        image = pillow.open(io.BytesIO(data))
+    keep_file_data(image)
+    return image
 
 
 def load_images(row: dict[str, Any]) -> None:
@@ -71,7 +78,9 @@ def load_images(row: dict[str, Any]) -> None:
 
 class _RowPickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
-        return (open_image, (value.fp.getvalue(),)) if is_open_image(value) else NotImplemented
+        if is_open_image(value):
+            return open_image, (value.fp.getvalue(),)
+        return reduce_animation(value) if is_animation(value) else NotImplemented
 
 
 def pickle_rows(rows: object) -> bytes:

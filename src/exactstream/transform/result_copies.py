@@ -15,7 +15,8 @@ from typing import Any
 import numpy as np
 import xxhash
 
-from exactstream.formats.images import is_image_file, is_open_image
+from exactstream.formats.animations import keep_file_data, reduce_animation
+from exactstream.formats.images import is_animation, is_image_file, is_open_image
 from exactstream.memory_errors import find_memory_phrase
 from exactstream.transform.result_iterators import VIEW_METHODS, copy_iterator, is_native_iterator
 from exactstream.transform.result_references import (
@@ -225,6 +226,7 @@ class _ResultCopier:
 
     def _create_copy(self, value: Any) -> Any:
         if is_image_file(value):
+            keep_file_data(value)
             if is_open_image(value):
                 value.load()  # Invalid pixels fail the row here, and not the training loop.
             if not self._references.is_shared(value):
@@ -240,6 +242,9 @@ class _ResultCopier:
                 return _copy_broadcast_array(value)
             if _is_tensor(value):
                 return _copy_tensor(value)
+            if is_animation(value):
+                create_copy, arguments = reduce_animation(value)
+                return create_copy(*copy.deepcopy(arguments))
             if is_image_file(value):
                 return copy.deepcopy(value)  # `copy.copy` would change its class.
             if value_type is MappingProxyType:

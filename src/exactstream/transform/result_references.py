@@ -95,7 +95,7 @@ class ResultReferences:
         self._edges: dict[int, list[int]] = {}
         self._opaque_ids: set[int] = set()  # Of resources, and of possible views of native memory.
         self._add_values(holder)
-        if has_decoded_images():  # The row's images stay private, since a copy has only one frame.
+        if has_decoded_images():  # The row's images stay private, which spares their copies.
             self._add_values(row)
         base_count, *reference_counts = map(sys.getrefcount, self._values.values())
         del self._values[0]

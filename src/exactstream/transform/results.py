@@ -11,6 +11,8 @@ from types import SimpleNamespace
 from typing import Any
 
 from exactstream.errors import describe_error
+from exactstream.formats.animations import reduce_animation
+from exactstream.formats.images import is_animation
 from exactstream.transform.caller import TransformCaller
 from exactstream.transform.native_attributes import restore_native_attributes
 
@@ -54,6 +56,8 @@ class _ResultPickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         if name := self.names.get(id(value)):
             return _get_definition, (name,)
+        if is_animation(value):
+            return reduce_animation(value)
         torch: Any = sys.modules.get("torch")
         if type(value) is getattr(torch, "Tensor", None) and not vars(value):
             # A tensor pickles its whole storage, and is several times slower to load than an array.
