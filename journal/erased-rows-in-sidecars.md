@@ -9,9 +9,8 @@ in its staged rows.
 success.
 
 **Fix.** The cleanup covers all builds, and also runs after a failure if the location has had a takedown. A build that
-would publish a sidecar with an erased row is refused. The scan cannot omit those rows: it does not know a file's
-identity yet, and the copy's block lengths depend on them. A kill, or a bucket with versioning, therefore still keeps
-them until the next command or takedown.
+would publish a sidecar with an erased row is refused. [Withheld sidecars](withheld-sidecars.md) cover a kill, and a
+bucket with versioning.
 
 **Cost.** After a takedown, a failed build scans its compressed files again.
 

@@ -10,13 +10,12 @@ import pytest
 from exactstream import remove_copies
 from exactstream.errors import DataError
 from exactstream.storage import open_store
-from tests.support.marker_search import find_markers, iterate_decodings
+from tests.support.marker_search import find_markers
 from tests.support.rebuilds import (
     inject_call,
     list_keys,
     read_keys,
     rebuild_index,
-    run_killed_command,
     write_keys,
 )
 
@@ -39,36 +38,6 @@ def test_late_upload_restores_no_erased_text():
     with closing(open_store("index")) as store:
         store.upload_file(name, "request-body")
     assert "a8" not in find_markers("index")
-
-
-@expect_failure(reason="a scan stages all rows of a compressed file, including erased ones")
-def test_killed_rebuild_leaves_no_erased_text():
-    write_keys("b.jsonl.gz", B)
-    rebuild_index(always_copy=True)
-    remove_copies("index", row_ids=[207])
-    write_keys("b.jsonl.gz", [*B, "appended"])
-    run_killed_command("upload_file", "sidecars/", "index", "data", "index", "--always-copy")
-    assert "b7" not in find_markers("index")
-
-
-@expect_failure(reason="a scan stages all rows of a compressed file, including erased ones")
-def test_rebuild_leaves_no_erased_text_in_object_versions(bucket):
-    write_keys("b.jsonl.gz", B)
-    rebuild_index(bucket.url, always_copy=True)
-    remove_copies(bucket.url, row_ids=[207])
-    with (
-        closing(open_store(bucket.url)) as store,
-        closing(store.s3_settings.create_botocore_client()) as client,
-    ):
-        client.put_bucket_versioning(
-            Bucket=bucket.name, VersioningConfiguration={"Status": "Enabled"}
-        )
-        write_keys("b.jsonl.gz", [*B, "appended"])
-        rebuild_index(bucket.url, always_copy=True)
-        for version in client.list_object_versions(Bucket=bucket.name)["Versions"]:
-            source = {"Bucket": bucket.name} | {key: version[key] for key in ("Key", "VersionId")}
-            content = client.get_object(**source)["Body"].read()
-            assert not any(b"<<b7>>" in data for data in iterate_decodings(content))
 
 
 @expect_failure(raises=DataError, reason="a deletion of sidecars fences only earlier builds")

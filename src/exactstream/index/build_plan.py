@@ -95,6 +95,16 @@ def collect_files(
     return identify_files(files, prefix_digests, plan.data_location, previous_files), summaries
 
 
+def find_withheld_files(plan: BuildPlan, summaries: Sequence[ScannedFile]) -> dict[str, DataFile]:
+    """Map the name of each withheld sidecar to the file whose scan gives it."""
+    scanned_files = {file.source_path: file for task in plan.tasks for file in task.files}
+    return {
+        summary.sidecar_name: scanned_files[file.source_path]
+        for file, summary in zip(plan.files, summaries, strict=True)
+        if summary.is_sidecar_withheld
+    }
+
+
 def _check_damage(files: Sequence[IndexedFile], plan: BuildPlan, store: Store) -> None:
     reasons = {file.path: file.damage for file in files if file.damage}
     if reasons and not plan.allow_damaged:

@@ -3,14 +3,15 @@
 import logging
 import os
 from collections.abc import Callable, Sequence
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 from functools import partial
 
 from exactstream.errors import CoordinationError, DataError, StorageError
 from exactstream.index import distributed
 from exactstream.index.build_check import BuildCheck
-from exactstream.index.build_plan import BuildPlan, collect_files
+from exactstream.index.build_plan import BuildPlan, collect_files, find_withheld_files
+from exactstream.index.erased_content import read_erased_content
 from exactstream.index.file_identity import PreviousFiles, mark_ambiguous_files, mark_edited_files
 from exactstream.index.file_table import FileTable, IndexedFile, RowMove
 from exactstream.index.index_log import read_index_log
@@ -22,6 +23,7 @@ from exactstream.index.origin_search import KeyTask, SearchTask
 from exactstream.index.previous_build import read_previous_files
 from exactstream.index.publish import publish_index
 from exactstream.index.recovery import restore_tables
+from exactstream.index.row_digests import ErasedContent, RowHasher
 from exactstream.index.row_keys import copy_file_keys
 from exactstream.index.scan import (
     SCAN_DIRECTORY,
@@ -33,6 +35,7 @@ from exactstream.index.scan import (
     compute_key,
     read_task_results,
     run_task,
+    scan_file,
 )
 from exactstream.index.scan_pool import run_tasks_in_processes
 from exactstream.index.shuffled.groups import plan_copy
@@ -40,7 +43,7 @@ from exactstream.index.shuffled.objects import GroupManifest, write_group_manife
 from exactstream.index.shuffled.writer import CopyTask, GroupInput
 from exactstream.index.sidecars import delete_incomplete_results, delete_unused_sidecars
 from exactstream.index.takedown import erase_copied_rows
-from exactstream.index.tombstone_list import read_tombstones
+from exactstream.index.tombstone_list import is_file_erased, read_tombstones
 from exactstream.storage import Store, open_store
 from exactstream.storage.urls import copy_credentials
 
@@ -124,7 +127,10 @@ class RankBuilder:
             with distributed.share_data_errors(plan, store, self.world_size):
                 previous_files = read_previous_files(plan.previous_build, plan.digest_tasks, store)
             row_counts = previous_files.map_digests_to_row_counts()
-            self.inputs = self.inputs._replace(previous_row_counts=row_counts)
+            erased = self._read_erased_content(previous_files)
+            self.inputs = self.inputs._replace(
+                previous_row_counts=row_counts, erased_content=erased
+            )
         self._run_own_tasks(plan.tasks)
         if self.rank == 0:
             self._wait_for_tasks(plan.tasks)
@@ -136,6 +142,25 @@ class RankBuilder:
             copy_tasks = _list_copy_tasks(self._receive_work("groups", list[GroupInput], searches))
             self._run_own_tasks(copy_tasks)
             self._wait_until(self._is_published, copy_tasks)
+
+    def _read_erased_content(self, previous: PreviousFiles) -> ErasedContent:
+        with ExitStack() as resources:
+            stores = [self.index_store]
+            if (location := self.plan.previous_index) is not None:
+                store = open_store(location, self.inputs.storage_options)
+                stores.append(resources.enter_context(closing(store)))
+            return read_erased_content(stores, previous.files)
+
+    def _upload_withheld_sidecars(self, table: FileTable, summaries: Sequence[ScannedFile]) -> None:
+        """Store those that jobs will read, once `check_takedowns` has accepted their files."""
+        if withheld_files := find_withheld_files(self.plan, summaries):
+            store, tombstones = self.index_store, read_tombstones(self.index_store)
+            pairs = zip(table.files, summaries, strict=True)
+            names = {s.sidecar_name for file, s in pairs if not is_file_erased(file, tombstones)}
+            for name in names.intersection(withheld_files):
+                scan_file(
+                    withheld_files[name], self.plan.options, RowHasher({}), self.data_store, store
+                )
 
     def _copy_and_publish(self, previous_files: PreviousFiles) -> None:
         plan, store, options = self.plan, self.index_store, self.inputs.storage_options
@@ -162,6 +187,8 @@ class RankBuilder:
                 self._send_work("groups", groups)
                 self._run_own_tasks(tasks := _list_copy_tasks(groups))
                 self._wait_for_tasks(tasks)
+            else:
+                self._upload_withheld_sidecars(table, summaries)
             publish_index(plan, table, summaries, layout, store, check_build)
         except (CoordinationError, DataError):
             delete_incomplete_results(store)

@@ -7,7 +7,7 @@ before it. It depends on neither the file's path and compression, nor its blocks
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import cache
 from itertools import repeat
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -15,16 +15,29 @@ from xxhash import xxh3_64_intdigest
 
 from exactstream.formats.base import Block, BlockDecoder, Payload, ReadOptions
 from exactstream.formats.json_rows import WHITESPACE, JsonLinesDecoder, decode_line
-from exactstream.formats.registry import load_format
+from exactstream.formats.registry import load_format, remove_extension
 from exactstream.formats.sized_rows import SampleDecoder
 from exactstream.formats.token_blocks import TokenLayout
-from exactstream.index.row_keys import CONTENT_KEY, KeyWriter, compute_value_digests
+from exactstream.index.row_keys import (
+    CONTENT_KEY,
+    FIRST_VALUE_KEY,
+    KeyWriter,
+    compute_value_digests,
+)
 from exactstream.storage import Store
 
 # `sample_digest` covers the rows whose index has at most this many significant bits.
 _SIGNIFICANT_BITS = 8
 
 _encode_row = msgspec.msgpack.Encoder(enc_hook=np.ndarray.tobytes).encode
+
+
+class ErasedContent(NamedTuple):
+    """The files with erased rows, by digest and by path without extension, and those rows' keys."""
+
+    digests: frozenset[int] = frozenset()
+    paths: frozenset[str] = frozenset()
+    value_keys: frozenset[int] = frozenset()
 
 
 class RowHasher:
@@ -37,10 +50,15 @@ class RowHasher:
     """
 
     def __init__(
-        self, previous_row_counts: Mapping[int, int], key_store: Store | None = None
+        self,
+        previous_row_counts: Mapping[int, int],
+        key_store: Store | None = None,
+        erased: ErasedContent | None = None,
     ) -> None:
         """`previous_row_counts` maps the digest of each earlier file to its row count."""
         self._previous_row_counts, self._key_store = previous_row_counts, key_store
+        self._erased = erased or ErasedContent()
+        self._has_erased_value = False
         self.reset_digests()
 
     def reset_digests(self) -> None:
@@ -57,6 +75,14 @@ class RowHasher:
         """Complete the file's keys in `key_store`, after its last row."""
         assert self._key_writer
         self._key_writer.finish_file(self.digest)
+
+    def may_have_erased_rows(self, path: str) -> bool:
+        """Compare the rows so far with `erased`. Their values count only with `key_store`."""
+        return (
+            self._has_erased_value
+            or not self._erased.digests.isdisjoint([*self.prefix_digests, self.digest])
+            or (not self.prefix_digests and remove_extension(path) in self._erased.paths)
+        )
 
     def get_digests(self) -> dict[str, Any]:
         """Return the fields of `IndexedFile` that the rows determine."""
@@ -94,13 +120,15 @@ class RowHasher:
 
     def add_rows(self, contents: Sequence[bytes], decode_row: Callable[[int], Any]) -> None:
         """Hash the file's next rows. `decode_row` takes an index into `contents`."""
-        digest, row_count = self.digest, self.row_count
+        digest, row_count, erased_keys = self.digest, self.row_count, self._erased.value_keys
         for index in range(len(contents)):
             is_sampled = row_count + index == self._next_sampled_index
             if self._key_writer or is_sampled:
                 digests = compute_value_digests(contents, index, decode_row)
             if self._key_writer:
                 self._key_writer.add_row(digests)
+                if erased_keys and not erased_keys.isdisjoint(digests[FIRST_VALUE_KEY:]):
+                    self._has_erased_value = True
             if is_sampled:
                 self._sample.append(digests[CONTENT_KEY])
                 shift = self._next_sampled_index.bit_length() - _SIGNIFICANT_BITS

@@ -38,7 +38,7 @@ from exactstream.index.layout import (
 )
 from exactstream.index.listing import DataFile
 from exactstream.index.pages import COLUMN_COUNT, describe_block
-from exactstream.index.row_digests import RowHasher
+from exactstream.index.row_digests import ErasedContent, RowHasher
 from exactstream.index.scan_reads import DataReader, ProgressReader
 from exactstream.index.scan_reads import ReportBytes as ReportBytes
 from exactstream.storage import (
@@ -74,6 +74,7 @@ class TaskInputs(NamedTuple):
     storage_options: StorageOptions | None
     previous_row_counts: Mapping[int, int]
     previous_index: Location | None = None  # With the credentials that a plan's locations lack.
+    erased_content: ErasedContent = ErasedContent()
 
 
 class TaskContext(NamedTuple):
@@ -116,7 +117,7 @@ class ScanTask(NamedTuple):
         inputs, data_store, index_store, report_bytes = context
         results = []
         for file in self.files:
-            hasher = RowHasher(inputs.previous_row_counts, index_store)
+            hasher = RowHasher(inputs.previous_row_counts, index_store, inputs.erased_content)
             arguments = (self.options, hasher, data_store, index_store, report_bytes)
             results.append(scan_file(file, *arguments))
             hasher.write_keys()
@@ -143,6 +144,7 @@ class ScannedFile(msgspec.Struct, array_like=True, gc=False):
     prefix_digests: list[int] = []
     sample_digest: int = 0
     sample_key: int = 0
+    is_sidecar_withheld: bool = False  # See `index/erased_content.py`.
 
     @classmethod
     def from_indexed_file(cls, file: IndexedFile, format_name: str, context: bytes) -> ScannedFile:
@@ -286,14 +288,14 @@ class _Sidecar:
         self._file.flush()
         return os.pread(self._file.fileno(), extent.stop - extent.start, extent.start)
 
-    def upload_content(self, store: Store) -> str:
-        """Store the sidecar under the hashes of its path and content, and return that name."""
-        if self._file is None:
-            return ""
+    def get_name(self) -> str:
+        """Return the hashes of the path and the content, or "" for an unused sidecar."""
+        return self._name_prefix + self._hash.hexdigest() if self._file else ""
+
+    def upload_content(self, store: Store) -> None:
+        assert self._file
         self._file.flush()
-        name = self._name_prefix + self._hash.hexdigest()
-        store.upload_file(name, self._file.name)
-        return name
+        store.upload_file(self.get_name(), self._file.name)
 
 
 def scan_file(
@@ -341,7 +343,11 @@ def scan_file(
             raise
         except DataError as error:
             raise DataError(f"cannot index {data_store.location}/{file.path}: {error}") from error
-        result.sidecar_name = sidecar.upload_content(index_store) if index_store else ""
+        if index_store and (name := sidecar.get_name()):
+            result.sidecar_name = name
+            result.is_sidecar_withheld = hasher.may_have_erased_rows(file.path)
+            if not result.is_sidecar_withheld:
+                sidecar.upload_content(index_store)
         result.sidecar_byte_count = sidecar.size
     report_bytes(stream.unreported_byte_count)
     return result

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import zstandard
 from xxhash import xxh3_64_intdigest
 
-from exactstream.index.build_plan import BuildPlan
+from exactstream.index.build_plan import BuildPlan, find_withheld_files
 from exactstream.index.file_table import IndexedFile, ScanOptions
 from exactstream.index.layout import CopyGroup, CopyLayout, pack_integers, unpack_integers
 from exactstream.index.listing import DataFile
@@ -108,6 +108,7 @@ def plan_copy(
         for file in members.values()
     }
     results = {f.source_path: (t.name, i) for t in plan.tasks for i, f in enumerate(t.files)}
+    withheld = find_withheld_files(plan, summaries)
     groups, inputs, file_groups = [], [], [0] * len(files)
     for group_index, paths in enumerate(_group_paths(plan)):
         indices = [file_indices[path] for path in paths]
@@ -119,7 +120,12 @@ def plan_copy(
         decoded_bytes = sum(summaries[index].decoded_byte_count for index in indices)
         scan_results = [results[plan.files[index].source_path] for index in indices]
         members = [files[index] for index in indices]
-        inputs.append(_plan_group(members, scan_results, decoded_bytes, plan.options))
+        withheld_files = {
+            n: withheld[n] for i in indices if (n := summaries[i].sidecar_name) in withheld
+        }
+        inputs.append(
+            _plan_group(members, scan_results, decoded_bytes, plan.options, withheld_files)
+        )
         groups.append(inputs[-1].group)
     layout = _create_layout(files, summaries, groups, file_groups)
     layout.columns = plan.options.columns
@@ -131,6 +137,7 @@ def _plan_group(
     scan_results: list[tuple[str, int]],
     decoded_bytes: int,
     options: ScanOptions,
+    withheld_files: dict[str, DataFile],
 ) -> GroupInput:
     row_count = sum(file.row_count for file in files)
     byte_count = decoded_bytes + ROW_OVERHEAD_BYTES * row_count
@@ -146,7 +153,7 @@ def _plan_group(
     contents = [(f.path, f.row_count, f.checksum, f.file_id, f.subset_parts) for f in files]
     key = compute_key(options, contents)
     group = CopyGroup(key, bucket_count, min(min_count, _MAX_OBJECT_COUNT))
-    return GroupInput(group, files, scan_results, byte_count, block_bytes, options.columns)
+    return GroupInput(group, files, scan_results, byte_count, block_bytes, options, withheld_files)
 
 
 def _create_layout(

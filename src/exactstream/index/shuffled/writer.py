@@ -1,9 +1,12 @@
 """Writes one object of a shuffled copy, from the blocks that the scan found or staged."""
 
+import os
 from collections import deque
 from collections.abc import Iterator, Sequence
+from contextlib import ExitStack
 from itertools import chain, pairwise, starmap
-from typing import NamedTuple
+from pathlib import Path
+from typing import IO, NamedTuple, cast
 
 import numpy as np
 
@@ -12,10 +15,12 @@ from exactstream.formats.base import Block, IntArray, Payload, ReadOptions
 from exactstream.formats.registry import Decoders
 from exactstream.index import pages
 from exactstream.index.fetch import ExtentFetcher
-from exactstream.index.file_table import IndexedFile
+from exactstream.index.file_table import IndexedFile, ScanOptions
 from exactstream.index.layout import CopyGroup, IndexPage, encode_object, get_copy_name
+from exactstream.index.listing import DataFile
 from exactstream.index.pages import LoadedPage
-from exactstream.index.scan import ScannedFile, TaskContext, read_task_results
+from exactstream.index.row_digests import RowHasher
+from exactstream.index.scan import ScannedFile, TaskContext, read_task_results, scan_file
 from exactstream.index.shuffled.blocks import (
     TABLE_BYTES_PER_ROW,
     compute_block_seed,
@@ -28,6 +33,7 @@ from exactstream.index.shuffled.tombstones import GroupObjects
 from exactstream.order.ragged import expand_ranges
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import compute_offsets, group_indices
+from exactstream.storage import Store
 from exactstream.storage.temporary_file import open_temporary_file
 from exactstream.threads import map_requests
 
@@ -44,6 +50,7 @@ class GroupInput(NamedTuple):
         scan_results: For each file, the name of its scan task and its index in the results.
         byte_count: The expected memory of all rows.
         block_bytes: The decoded size at which a block ends.
+        withheld_files: By sidecar name, the files that each task scans again, with `options`.
     """
 
     group: CopyGroup
@@ -51,7 +58,8 @@ class GroupInput(NamedTuple):
     scan_results: list[tuple[str, int]]
     byte_count: int
     block_bytes: int
-    columns: tuple[str, ...] | None
+    options: ScanOptions
+    withheld_files: dict[str, DataFile]
 
 
 class CopyTask(NamedTuple):
@@ -79,10 +87,14 @@ class CopyTask(NamedTuple):
         values, reported_byte_count = [], 0
         bounds = np.array([*buckets[::batch_length], buckets.stop])
         batches = list(starmap(range, pairwise(bounds.tolist())))
-        with open_temporary_file() as spill_file, open_temporary_file() as file:
+        with (
+            open_temporary_file() as spill_file,
+            open_temporary_file() as file,
+            ExitStack() as stack,
+        ):
             # A batch can need only a few rows of a scanned block. Spilling decodes each block once.
             partitions = RowPartitions(len(batches), spill_file)
-            reader = _ScannedRowReader(self.source, objects.file_offsets, context)
+            reader = _ScannedRowReader(self.source, objects.file_offsets, context, stack)
             for rows, row_ids in reader.iterate_rows(objects.buckets.select_rows(buckets)):
                 row_buckets = objects.buckets.find_row_buckets(row_ids)
                 partitions.append_rows(rows, bounds.searchsorted(row_buckets, "right") - 1)
@@ -123,15 +135,39 @@ class CopyTask(NamedTuple):
             start = stop
 
 
+class _LocalSidecars:
+    """Stands in for the index location, with temporary files that stay open with `resources`."""
+
+    has_high_latency = False
+
+    def __init__(self, location: str, resources: ExitStack) -> None:
+        self.location, self._resources = location, resources
+        self._files: dict[str, IO[bytes]] = {}
+
+    def upload_file(self, name: str, source_path: str) -> None:
+        self._files[name] = self._resources.enter_context(Path(source_path).open("rb"))  # noqa: SIM115
+
+    def read_range(self, name: str, start: int, stop: int) -> bytes:
+        if name not in self._files:  # The file has changed since its first scan.
+            raise FileNotFoundError(name)
+        return os.pread(self._files[name].fileno(), stop - start, start)
+
+
 class _ScannedRowReader:
     """Reads a group's rows through the results of its scan. Row IDs count from the group."""
 
-    def __init__(self, source: GroupInput, file_offsets: IntArray, context: TaskContext) -> None:
+    def __init__(
+        self, source: GroupInput, file_offsets: IntArray, context: TaskContext, resources: ExitStack
+    ) -> None:
         self._source = source
         self._file_offsets = file_offsets
         self._index_store = context.index_store
         self._fetcher = ExtentFetcher(context.data_store, context.index_store)
-        self._decoders = Decoders(ReadOptions(source.columns))
+        self._decoders = Decoders(ReadOptions(source.options.columns))
+        sidecars = cast(Store, _LocalSidecars(context.index_store.location, resources))
+        for file in source.withheld_files.values():
+            scan_file(file, source.options, RowHasher({}), context.data_store, sidecars)
+        self._local_fetcher = ExtentFetcher(context.data_store, sidecars)
 
     def iterate_rows(self, row_ids: RowRanges) -> Iterator[tuple[list[bytes], IntArray]]:
         """Yield the encoded rows of the blocks that hold any of `row_ids`, with ascending IDs."""
@@ -173,8 +209,10 @@ class _ScannedRowReader:
 
     def _fetch_run(self, blocks: list[Block]) -> list[Payload]:
         file = blocks[0].file
+        is_local = file.sidecar_name in self._source.withheld_files
+        fetcher = self._local_fetcher if is_local else self._fetcher
         try:
-            return self._fetcher.fetch_blocks(blocks, self._decoders[file.format_name])
+            return fetcher.fetch_blocks(blocks, self._decoders[file.format_name])
         except DataError as error:
             index = self._file_offsets.searchsorted(blocks[0].stored_position, "right") - 1
             self._index_store.delete_objects([self._source.scan_results[index][0]])
