@@ -11,6 +11,7 @@ from typing import Any, cast
 
 import torch
 from lightning.pytorch import LightningDataModule, Trainer
+from lightning.pytorch.callbacks import GradientAccumulationScheduler
 from lightning.pytorch.plugins.environments import SLURMEnvironment  # type: ignore[attr-defined]
 from lightning.pytorch.trainer.connectors.signal_connector import _HandlersCompose
 from lightning.pytorch.trainer.states import TrainerFn
@@ -22,6 +23,12 @@ from exactstream.integrations.lightning_checkpoints import (
     ResumeRequest,
     fence_earlier_runs,
     find_checkpoint_file,
+)
+from exactstream.integrations.lightning_progress import (
+    Position,
+    get_next_position,
+    restart_fit_loop,
+    rewind_batch_progress,
 )
 from exactstream.integrations.trainer_state import (
     DiscardedModelError,
@@ -60,7 +67,7 @@ class _Reiterable:
 class _TrainingProgress:
     """Follows each batch from the fetch through its start to the optimizer step that applies it."""
 
-    def __init__(self, loader: Loader, trainer: Trainer) -> None:
+    def __init__(self, loader: Loader, trainer: Trainer, position: Position) -> None:
         self._loader = loader
         self._trainer = trainer
         self._unstarted: deque[Batch] = deque()
@@ -69,6 +76,7 @@ class _TrainingProgress:
         self._applied_global_step = trainer.global_step
         self._batch_progress = trainer.fit_loop.epoch_loop.batch_progress
         self._applied_batch_count = self._batch_progress.total.ready
+        self._position_after_started = self._position_after_applied = position
         self._has_stepped = False  # Since `_applied`, also if `global_step` does not count it.
         self._saved: Batch | None = None
         self._updating_global_step: int | None = None  # When an optimizer last changed weights.
@@ -93,12 +101,18 @@ class _TrainingProgress:
         if self._requeue_job and self._started and self._loader.should_stop(self._started):
             requeue_job, self._requeue_job = self._requeue_job, None
             requeue_job()
+        if self._started is None:  # A resume within an epoch omits `on_train_epoch_start`.
+            for callback in cast(Any, self._trainer).callbacks:
+                if isinstance(callback, GradientAccumulationScheduler):
+                    callback.on_train_epoch_start(self._trainer)
         self._started = batch
         if batch.is_last_in_epoch:
             # With `limit_train_batches`, Lightning would discard the gradients accumulated so far.
             self._batch_progress.is_last_batch = True
-            if not self._fetch_batch():
-                self._stop_training()
+        epoch, batch_index = get_next_position(self._trainer)  # Lightning has yet to count `batch`.
+        self._position_after_started = epoch, batch_index + (not self._batch_progress.is_last_batch)
+        if batch.is_last_in_epoch and not self._fetch_batch():
+            self._stop_training()
 
     def save_state(self) -> SavedState:
         if self.has_unsaved_steps():
@@ -136,6 +150,7 @@ class _TrainingProgress:
             global_step=self._applied_global_step,
             loader=loader_state,
             batch_count=self._applied_batch_count,
+            next_position=self._position_after_applied,
         )
 
     def _check_optimizer_steps(self) -> None:
@@ -172,6 +187,7 @@ class _TrainingProgress:
         if self._has_stepped or self._trainer.global_step != self._applied_global_step:
             self._applied, self._applied_global_step = self._started, self._trainer.global_step
             self._applied_batch_count, self._has_stepped = self._batch_progress.total.ready, False
+            self._position_after_applied = self._position_after_started
 
 
 class LoaderDataModule(LightningDataModule):
@@ -292,7 +308,12 @@ class LoaderDataModule(LightningDataModule):
                 return _iterate_untracked_epoch(loader)
             writer = CheckpointWriter(self.trainer, loader, type(self).__qualname__)
             self._training_cleanup.enter_context(writer.intercept_calls())
-            self._progress = _TrainingProgress(loader, self.trainer)
+            position = get_next_position(self.trainer)
+            if self._state:
+                position = rewind_batch_progress(self.trainer, self._state)
+                if not self._request.is_setting_up:  # A tuner manages the loop itself.
+                    self._request.restart_loop = partial(restart_fit_loop, self.trainer, position)
+            self._progress = _TrainingProgress(loader, self.trainer, position)
             for optimizer in self.trainer.optimizers:
                 if hasattr(optimizer, "_optimizer_step_pre_hooks"):  # Some wrappers have no hooks.
                     for hook in (
@@ -332,8 +353,6 @@ class LoaderDataModule(LightningDataModule):
         resume_loader(loader, state, is_explicit=is_explicit, option="ckpt_path")
         if state and trainer.ckpt_path:
             run_in_first_process(partial(mark_model_saved, loader, state, trainer.ckpt_path))
-        if self._state:
-            _rewind_batch_progress(trainer, self._state.get("batch_count"))
 
     def _restore_other_checkpoint(self, error: WrongModelError) -> None:
         """Replace the file that Lightning has selected by its modification time, or raise."""
@@ -383,19 +402,3 @@ def _defer_requeue_signal(loader: Loader, trainer: Trainer) -> Callable[[], obje
         return None
     signal.signal(number, lambda *_: loader.request_stop())  # `Trainer.fit` restores the original.
     return partial(handler, number, sys._getframe())
-
-
-def _rewind_batch_progress(trainer: Trainer, applied_count: int | None) -> None:
-    """Uncount an interrupted batch and an unfinished accumulation, which the loader repeats."""
-    progress: Any = trainer.fit_loop.epoch_loop.batch_progress
-    if applied_count is not None:
-        excess_count = progress.total.processed - applied_count
-    elif progress.is_last_batch:  # Up to 4c9f779, checkpoints lack the count.
-        excess_count = 0
-    else:
-        excess_count = progress.current.processed % trainer.accumulate_grad_batches
-    if excess_count or progress.total.ready != progress.total.processed:
-        progress.is_last_batch &= excess_count < 0
-        for counts in (progress.total, progress.current):
-            count = max(0, counts.processed - excess_count)
-            counts.ready = counts.started = counts.processed = counts.completed = count

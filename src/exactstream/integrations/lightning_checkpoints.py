@@ -44,6 +44,7 @@ class ResumeRequest:
         is_setting_up: Whether `fit` is running its setup hooks and tuners, which precede the
             restore of `global_step`.
         is_outside_loop: Whether `fit` is running, but neither its own fit loop nor a tuner's.
+        restart_loop: Called once between the fit loop's data setup and its start.
     """
 
     def __init__(self, trainer: Trainer) -> None:
@@ -51,6 +52,7 @@ class ResumeRequest:
         self.path: Any = None
         self.weights_only: bool | None = None
         self.is_data_setup_early = self.is_setting_up = self.is_outside_loop = False
+        self.restart_loop: Callable[[], None] | None = None
         connector = trainer._checkpoint_connector
         select_path, run_trainer, overrides = connector._select_ckpt_path, trainer._run, ExitStack()
 
@@ -91,6 +93,10 @@ class ResumeRequest:
                 override_attribute(loop, "setup_data", set_up_data),
                 override_attribute(self, "is_outside_loop", False),
             ):
+                set_up_data()  # This opens the loader, which can restore another checkpoint.
+                restart_loop, self.restart_loop = self.restart_loop, None
+                if restart_loop:
+                    restart_loop()
                 run_loop()
             if self.is_setting_up:  # A tuner that reaches the loader's end must not stop `fit`.
                 trainer.should_stop = False

@@ -37,6 +37,7 @@ class SavedState(TypedDict):
     global_step: int
     loader: dict[str, Any]
     batch_count: NotRequired[int]  # In Lightning, the batches that optimizer steps have applied.
+    next_position: NotRequired[tuple[int, int]]  # In Lightning, the next epoch and `batch_idx`.
 
 
 class WrongModelError(CheckpointError):

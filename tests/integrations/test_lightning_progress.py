@@ -1,0 +1,128 @@
+"""A resumed Lightning run has the counters, learning rates and weights of an uninterrupted one."""
+
+from functools import partial
+
+import pytest
+import torch
+
+pytest.importorskip("lightning")
+
+from lightning.pytorch.callbacks import (
+    GradientAccumulationScheduler,
+    ModelCheckpoint,
+    OnExceptionCheckpoint,
+)
+
+from exactstream.integrations.lightning import LoaderDataModule
+from tests.integrations import test_lightning
+from tests.integrations.test_lightning import RowCounter, fit_until_failure
+
+create_loader, create_trainer = test_lightning.create_loader, test_lightning.create_trainer
+pytestmark = test_lightning.pytestmark
+
+
+class RecordingModule(RowCounter):
+    def __init__(self):
+        super().__init__()
+        self.records = []
+
+    def configure_optimizers(self):
+        optimizer = super().configure_optimizers()
+        return [optimizer], [torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)]
+
+    def training_step(self, batch, batch_idx):
+        self.records.append((batch.step, self.current_epoch, batch_idx, self.global_step))
+        return super().training_step(batch)
+
+
+class ValidatingModule(RecordingModule):
+    def validation_step(self, batch):
+        pass
+
+
+class AccumulatingModule(RecordingModule):
+    """Its optimizer steps ignore the ends of epochs."""
+
+    automatic_optimization = False
+
+    def training_step(self, batch, batch_idx):
+        self.manual_backward(super().training_step(batch, batch_idx))
+        if batch.step % 3 == 2 or batch.step == 7:
+            self.optimizers().step()
+            self.optimizers().zero_grad()
+
+
+@pytest.fixture
+def fit_model(create_loader, create_trainer):
+    def fit_model(model, path=None, callbacks=(), schedule=None, **settings):
+        callbacks = [*callbacks, *([GradientAccumulationScheduler(schedule)] if schedule else [])]
+        create_validation_loader = partial(create_loader, checkpoint_location=None, epoch_count=1)
+        trainer = create_trainer(callbacks=callbacks, num_sanity_val_steps=0, **settings)
+        data_module = LoaderDataModule(create_loader, create_validation_loader)
+        trainer.fit(model, data_module, ckpt_path=path)
+        return model
+
+    return fit_model
+
+
+def check_resumed_model(model, expected):
+    assert model.counts.tolist() == expected.counts.tolist()
+    assert model.records == expected.records[len(expected.records) - len(model.records) :]
+
+
+@pytest.mark.parametrize(
+    ("model_type", "trigger", "settings"),
+    [
+        (RecordingModule, {"every_n_train_steps": 1}, {"accumulate_grad_batches": 3}),
+        (RecordingModule, {"every_n_train_steps": 1}, {"schedule": {0: 2, 1: 3}}),
+        (RecordingModule, {"every_n_train_steps": 2}, {"limit_train_batches": 3, "max_epochs": 3}),
+        (RecordingModule, {}, {"limit_train_batches": 3, "max_steps": 9}),
+        (ValidatingModule, {}, {"max_epochs": 2, "max_steps": 9}),
+        (ValidatingModule, {"save_on_train_epoch_end": False}, {"limit_train_batches": 3}),
+        (AccumulatingModule, {}, {"max_epochs": 2}),
+    ],
+    ids=str,
+)
+def test_resume_equals_an_uninterrupted_run(fit_model, tmp_path, model_type, trigger, settings):
+    callback = ModelCheckpoint(tmp_path / "model", save_top_k=-1, **trigger)
+    expected = fit_model(model_type(), callbacks=[callback], **settings)
+    paths = sorted((tmp_path / "model").iterdir())
+    assert len(paths) >= 2
+    for path in paths:
+        model = fit_model(model_type(), path, enable_checkpointing=False, **settings)
+        check_resumed_model(model, expected)
+
+
+def test_early_stop_uses_up_no_epoch(fit_model, tmp_path):
+    """`max_time` and `should_stop` also make Lightning count an unfinished epoch."""
+    expected = fit_model(RecordingModule(), max_epochs=2, enable_checkpointing=False)
+    callback = ModelCheckpoint(tmp_path / "model")
+    fit_model(RecordingModule(), callbacks=[callback], max_steps=2)
+    model = fit_model(RecordingModule(), callback.best_model_path, max_epochs=2)
+    check_resumed_model(model, expected)
+
+
+def test_exception_before_the_last_batch_uses_up_no_epoch(
+    fit_model, create_loader, create_trainer, tmp_path
+):
+    class FailingModule(RecordingModule):
+        def on_before_batch_transfer(self, batch, dataloader_idx):
+            if batch.is_last_in_epoch:
+                raise RuntimeError("injected failure")
+            return batch
+
+    expected = fit_model(ValidatingModule(), max_epochs=2, enable_checkpointing=False)
+    callback = OnExceptionCheckpoint(tmp_path)
+    fit_until_failure(create_trainer(callbacks=callback), FailingModule(), create_loader)
+    check_resumed_model(fit_model(ValidatingModule(), callback.ckpt_path, max_epochs=2), expected)
+
+
+@pytest.mark.parametrize("trigger", [{"every_n_train_steps": 4}, {}], ids=str)
+def test_checkpoint_of_4c9f779_at_the_end_of_an_epoch(fit_model, tmp_path, trigger):
+    callback = ModelCheckpoint(tmp_path, "{step}", save_top_k=-1, **trigger)
+    expected = fit_model(ValidatingModule(), callbacks=[callback], max_epochs=2, max_steps=9)
+    checkpoint = torch.load(path := tmp_path / "step=4.ckpt")
+    state = checkpoint["LoaderDataModule"]
+    checkpoint["LoaderDataModule"] = {key: state[key] for key in ("global_step", "loader")}
+    torch.save(checkpoint, path)
+    check_resumed_model(fit_model(ValidatingModule(), path, max_epochs=2, max_steps=9), expected)
