@@ -8,3 +8,7 @@
 - **Fix:** Such a callback excludes other saves only once it has a file.
 - **Cost:** After a manual save, a new trial needs another `checkpoint_location`, as after any other save.
 - **Test:** `test_manual_save_is_recorded_beside_the_default_callback` in `tests/integrations/test_lightning.py`.
+
+The same happened beside a callback with `save_last` that had not saved yet, as a model that followed that lead showed. It
+too now excludes other saves only once it has a file. After that, `ckpt_path="last"` resumes from `last.ckpt` although a
+manual save is newer, as in Lightning, and every row is still applied once.

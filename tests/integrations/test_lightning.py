@@ -530,9 +530,13 @@ def test_batch_size_finder_does_not_disturb_a_resume(
     assert (model.counts.tolist(), model.lr_schedulers().last_epoch) == (expected_counts, 8)
 
 
+@pytest.mark.parametrize("save_last", [None, True, "link"])
 def test_manual_save_is_recorded_beside_the_default_callback(
-    create_loader, create_trainer, expected_counts, tmp_path
+    create_loader, create_trainer, expected_counts, tmp_path, save_last
 ):
+    def create_trainer(create_trainer=create_trainer):
+        return create_trainer(callbacks=save_last and ModelCheckpoint(save_last=save_last))
+
     class SavingRowCounter(RowCounter):
         def on_train_batch_end(self, *_):
             self.trainer.save_checkpoint(tmp_path / f"manual-{self.global_step}.ckpt")

@@ -289,15 +289,13 @@ def _is_selected_by_restart(trainer: Trainer, path: Any) -> bool:
     others = (c for c in trainer.checkpoint_callbacks if isinstance(c, OnExceptionCheckpoint))
     if any(callback.ckpt_path == path for callback in others):
         return True
-    if last_callbacks := [callback for callback in callbacks if callback.save_last]:
-        return any(
-            path == c.last_model_path
-            or (c.save_last == "link" and path in (c.best_model_path, *c.best_k_models))
-            for c in last_callbacks
-        )
-    # The default callback has no file before an epoch ends, so other saves count until then.
-    periodic_paths = {c.best_model_path for c in callbacks if c.monitor is None} - {""}
-    return path in periodic_paths or not periodic_paths
+    last_paths = {c.last_model_path for c in callbacks if c.save_last}
+    for callback in callbacks:
+        if callback.save_last == "link":
+            last_paths |= {callback.best_model_path, *callback.best_k_models}
+    periodic_paths = {c.best_model_path for c in callbacks if c.monitor is None}
+    # Other saves count until one of these callbacks has a file, or a restart would be at step 0.
+    return path in (last_paths - {""} or periodic_paths - {""} or {path})
 
 
 def _find_remote_last_file(trainer: Trainer) -> str | None:
