@@ -43,6 +43,16 @@ def test_a_locked_database_makes_no_row_bad(arguments, tmp_path):
         )
 
 
+@pytest.mark.parametrize("offset", [0, 4096])
+def test_an_unreadable_page_of_a_database_makes_no_row_bad(arguments, tmp_path, offset):
+    path = tmp_path / "captions.db"
+    with closing(sqlite3.connect(path)) as database:
+        database.execute("create table captions (text)")
+    path.write_bytes(path.read_bytes()[:offset].ljust(8192, b"\xff"))
+    query = "select * from captions"
+    check_row_is_kept(TransformJob(arguments), lambda: sqlite3.connect(path).execute(query))
+
+
 def test_an_invalid_query_makes_the_row_bad(arguments):
     def run_query():
         return sqlite3.connect(":memory:").execute("select json('{')")

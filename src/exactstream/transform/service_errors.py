@@ -25,8 +25,9 @@ _VALUE_CLASS = re.compile(r"pyarrow\.FlightServerError|lmdb\.(BadValsize|NotFoun
 _DATABASE_FAULT_NAMES = {"OperationalError", "InterfaceError"}  # See PEP 249.
 # Connection, transaction, authorization, resource, lock, shutdown, I/O and corruption errors.
 _FAULT_SQL_STATE = re.compile("08|25|28|40|42501|53|55|57|58|70|XX00[12]|HY")
-# PERM, BUSY, LOCKED, NOMEM, READONLY, IOERR, FULL, CANTOPEN and PROTOCOL.
-_SQLITE_FAULT_CODES = {3, 5, 6, 7, 8, 10, 13, 14, 15}
+# PERM, BUSY, LOCKED, NOMEM, READONLY, IOERR, CORRUPT, FULL, CANTOPEN, PROTOCOL and NOTADB.
+# SQLite reports a read that fails with EIO as CORRUPT.
+_SQLITE_FAULT_CODES = {3, 5, 6, 7, 8, 10, 11, 13, 14, 15, 26}
 # An unreachable shard, a denied user, a lost cursor, a shutdown or an interrupted operation.
 _MONGODB_FAULT_CODES = {6, 7, 13, 18, 43, 89, 91, 133, 146, 189, 262, 9001, 11600, 11601, 11602}
 # The kernel's OOM killer and a scheduler send these. A shell adds 128 to the number.
