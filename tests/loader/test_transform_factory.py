@@ -127,3 +127,19 @@ with Loader(sys.argv[1], global_batch_size=1, transform=TransformFactory(create_
 
 def test_a_factory_of_the_main_module_returns_its_classes(index_location):
     subprocess.run([sys.executable, "-c", MAIN_PROGRAM, index_location], check=True)
+
+
+def test_a_restarted_pipeline_has_the_arguments_of_the_constructor(arguments):
+    config = {"mode": "train"}
+    factory = TransformFactory(lambda config: lambda _: config["mode"], config)
+    with Loader(**arguments, transform=factory) as loader:
+        config["mode"] = "validation"
+        next(loader)
+        state = loader.state_dict()
+        next(loader)
+        loader.state_dict()
+    config["mode"] = "train"
+    with Loader(**arguments, transform=factory) as loader:
+        config["mode"] = "validation"
+        loader.load_state_dict(state)
+        assert set(next(loader).rows) == {"train"}

@@ -61,7 +61,7 @@ class PipelineLauncher:
         self._options = options
         self._replica_count = replica_count
         self._caller = caller
-        self._pickled_caller = b""  # It can be large, so each `start_pipeline` discards it.
+        self._pickled_caller = b""  # Every pipeline gets this, even if the original has changed.
         self._definitions: Definitions = {}
         self._unused_handle: PipelineHandle | None = None
         process_count = options.transform.process_count
@@ -102,8 +102,6 @@ class PipelineLauncher:
         """
         options, indexes = self._options.transform, settings.indexes
         monitors = [CallMonitor(self.pool.calls, options, indexes, fail_run)] if self.pool else []
-        if self._uses_process and self._caller and not self._pickled_caller:
-            self._pickle_transform(self._caller)
         if not self._uses_process:
             # A trainer with a pipeline process starts sooner without these modules.
             from exactstream.pipeline.local_queue import LocalStepQueue
@@ -126,7 +124,6 @@ class PipelineLauncher:
         else:
             handle = start_process()
             handle.link.send_message("stop_accepting_replicas")
-        self._pickled_caller = b""
         monitor = CallMonitor(handle.calls, options, indexes, fail_run)
         assert isinstance(self.pool, TrainerPool | None)
         client = PipelineClient(
