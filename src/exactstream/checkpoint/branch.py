@@ -1,6 +1,6 @@
 """One sequence of runs from a checkpoint, whose order gives skipped steps their rows."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise, takewhile
 
 from msgspec.structs import replace
@@ -15,17 +15,18 @@ from exactstream.checkpoint.skips import (
     RunOrder,
     SkipDefinition,
     SkipStore,
+    describe_functions,
 )
 from exactstream.order.changes import find_weight_step
 from exactstream.order.comparison import have_same_rows
-from exactstream.order.state import get_next_step
+from exactstream.order.state import Samples, get_next_step
 
 
 class Branch:
     """Consecutive runs from the checkpoint with `manifest`, starting with the run that saved it.
 
     `entries` has that checkpoint, and then the one that each later run resumed. `orders` has the
-    orders of the first of these runs.
+    orders of the first of these runs. `read_samples` takes the index of one, and source names.
 
     Attributes:
         runs: The order at the first checkpoint, and each later change of it.
@@ -39,19 +40,23 @@ class Branch:
         entries: list[CheckpointEntry],
         orders: list[RunOrder],
         run_number: int,
+        read_samples: Callable[[int, set[str]], Samples],
     ) -> None:
         self.run_number = run_number
         self._skip_store, self._manifest = skip_store, manifest
         self._entry, *self._resumed_entries = entries
         self.runs: list[RunOrder] = []
         self._run_entries: list[CheckpointEntry] = []  # The checkpoint that each of `runs` resumed.
-        for resumed, run in zip(entries, orders, strict=False):
+        self._run_indices: list[int] = []  # Of each of `runs` in `orders`.
+        self._read_samples = read_samples
+        for index, (resumed, run) in enumerate(zip(entries, orders, strict=False)):
             if resumed.checkpoint_id == self._entry.checkpoint_id:
-                self.runs, self._run_entries = [run], [self._entry]
+                self.runs, self._run_entries, self._run_indices = [run], [self._entry], [index]
             elif _get_order(run) != _get_order(self.runs[-1]):
                 run = replace(run, previous_stop_step=self._find_stop_step(resumed))
                 self.runs.append(replace(run, previous_stop_epoch=resumed.stop_epoch))
                 self._run_entries.append(resumed)
+                self._run_indices.append(index)
 
     def has_same_order(self, other: "Branch", stop_step: int) -> bool:
         """Return whether both branches are certain to have the same rows before `stop_step`."""
@@ -95,9 +100,22 @@ class Branch:
         saved_sources, state = self._manifest.state.phase.settings_by_name, origin.state
         added_names = tuple(n for n in state.phase.settings_by_name if n not in saved_sources)
         checkpoint_id = self._entry.checkpoint_id
-        return SkipDefinition(
+        definition = SkipDefinition(
             start, stop, checkpoint_id, runs, first_run_index, state, origin.settings, added_names
         )
+        return replace(definition, samples=tuple(self._iterate_samples(runs)))
+
+    def _iterate_samples(self, runs: list[RunOrder]) -> Iterator[Samples]:
+        saved_keys, saved_names = (
+            describe_functions(self._manifest.settings),
+            self._manifest.state.samples,
+        )
+        keys = {name: key for name, key in saved_keys.items() if name in saved_names}
+        for index, run in zip(self._run_indices, runs, strict=False):
+            run_keys = describe_functions(run.settings)
+            names = {name for name, key in run_keys.items() if keys.get(name) != key}
+            yield (samples := self._read_samples(index, names) if names else {})
+            keys = {n: key for n, key in run_keys.items() if n in samples or n not in names}
 
     def _have_same_rows(self, first: RunOrder, second: RunOrder, steps: range) -> bool:
         first_skips, second_skips = (

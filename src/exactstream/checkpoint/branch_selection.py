@@ -116,7 +116,14 @@ class BranchSelector:
             if ancestor.resumed.step < steps.stop
         ]
         entries = [ancestor.resumed for ancestor in lineage]
-        return Branch(self._skip_store, self._manifest, entries, orders, run.record.number)
+        return Branch(
+            self._skip_store,
+            self._manifest,
+            entries,
+            orders,
+            run.record.number,
+            lambda index, names: self._orders.read_samples(lineage[index], names),
+        )
 
     def _describe_runs(self, runs: list[PastRun]) -> str:
         return "; ".join(

@@ -8,7 +8,7 @@ from exactstream.checkpoint.encoding import read_object
 from exactstream.checkpoint.log import iterate_takeovers, read_record
 from exactstream.checkpoint.records import CheckpointEntry, LogRecord, RollbackRecord, StartRecord
 from exactstream.checkpoint.skips import SkipStore
-from exactstream.checkpoint.status import RunStatus, get_status_name
+from exactstream.checkpoint.status import StoredStatus, get_status_name
 from exactstream.errors import DamagedCheckpointError
 from exactstream.storage import Store
 
@@ -106,7 +106,7 @@ def read_progress(skip_store: SkipStore, run: PastRun) -> RunProgress:
         return RunProgress(run.saved_step, run.saved_step)
     skips = run.record.latest.list_pending_skips() if run.record.latest else []
     consumed_step, stop_step = run.saved_step, None
-    if status := _find_status(skip_store.store, run.record.number):
+    if status := find_status(skip_store.store, run.record.number):
         consumed_step, stop_step = max(consumed_step, status.consumed_step or 0), status.stop_step
         if status.consumed_step is None:
             if all(status.max_step > skip_store.read_definition(skip).stop for skip in skips):
@@ -123,9 +123,9 @@ def read_progress(skip_store: SkipStore, run: PastRun) -> RunProgress:
     return RunProgress(max(run.saved_step, stop_step), consumed_step)
 
 
-def _find_status(store: Store, run_number: int) -> RunStatus | None:
+def find_status(store: Store, run_number: int) -> StoredStatus | None:
     """Without a readable snapshot, the run counts as one that may have reached any step."""
     try:
-        return read_object(store, get_status_name(run_number), RunStatus)
+        return read_object(store, get_status_name(run_number), StoredStatus)
     except (FileNotFoundError, DamagedCheckpointError):
         return None

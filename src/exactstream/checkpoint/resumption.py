@@ -53,7 +53,11 @@ class Resumption:
             select_skips(skip_store, entry, settings), self._state
         )
         run = RunOrder(entry.step, settings, self._exclusions, list_withheld_skips(self._skips))
-        return ResumePoint(entry, skip_store.resume_state(run, self._saved_settings, self._state))
+        state = skip_store.resume_state(run, self._saved_settings, self._state)
+        for skip in self._skips:  # Until it withholds the rows, the run relies on their order.
+            if skip.withheld_step is None or skip.withheld_step > entry.step:
+                state = skip_store.read_definition(skip).add_samples(state, settings)
+        return ResumePoint(entry, state)
 
     def list_checkpoint_skips(self, state: JobState) -> tuple[Skip, ...]:
         """Return the skips of the run's checkpoint with `state`. Deferred ones remain pending."""

@@ -4,7 +4,7 @@ from functools import cached_property
 
 from exactstream.checkpoint.exclusions import read_exclusions
 from exactstream.checkpoint.manifest import Manifest, read_settings_changes
-from exactstream.checkpoint.past_runs import PastRun
+from exactstream.checkpoint.past_runs import PastRun, find_status
 from exactstream.checkpoint.records import CheckpointEntry, LogRecord, StartRecord, StepSettings
 from exactstream.checkpoint.retained import find_manifest, read_retained
 from exactstream.checkpoint.skip_selection import select_skips
@@ -12,7 +12,7 @@ from exactstream.checkpoint.skips import RunOrder, SkipStore, list_saved_skips, 
 from exactstream.checkpoint.step_settings import has_description, set_exclusion_keys
 from exactstream.errors import ConfigurationError
 from exactstream.order.comparison import have_same_rows
-from exactstream.order.state import JobSettings
+from exactstream.order.state import JobSettings, Samples
 
 
 class RunOrderReader:
@@ -48,6 +48,18 @@ class RunOrderReader:
             return RunOrder(resumed.step, set_exclusion_keys(settings, exclusions), exclusions, ())
         skips = list_saved_skips(resumed, manifest.state)
         return RunOrder(resumed.step, manifest.settings, manifest.state.exclusions, skips)
+
+    def read_samples(self, run: PastRun, source_names: set[str]) -> Samples:
+        """Return the samples of `source_names` that the status or a checkpoint of `run` has."""
+        status = find_status(self._store, run.record.number)
+        samples = status.samples if status else {}
+        if (
+            not source_names <= samples.keys()
+            and (entry := self._retained_entries.get(run.record.number))
+            and (manifest := find_manifest(self._store, entry))
+        ):
+            samples = samples | manifest.state.samples
+        return {name: samples[name] for name in sorted(source_names & samples.keys())}
 
     @cached_property
     def _retained_entries(self) -> dict[int, CheckpointEntry]:

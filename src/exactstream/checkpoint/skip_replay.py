@@ -62,6 +62,8 @@ class SkipResolver:
         """
         (run, *later_runs), start, stop = self._runs, self._definition.start, self._definition.stop
         state = self._skip_store.resume_state(run, self._saved_settings, self._state)
+        run_index = len(self._definition.runs) - len(self._runs)
+        state = self._definition.add_samples(state, run.settings, run_index)
         # The limit moves no row, and may be what stopped that run.
         fraction = max(run.settings.max_bad_row_fraction, settings.max_bad_row_fraction)
         replayed = replace(run.settings, max_bad_row_fraction=fraction)

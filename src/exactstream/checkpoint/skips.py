@@ -26,6 +26,7 @@ from exactstream.order.state import (
     JobState,
     OmittedSteps,
     Phase,
+    Samples,
     SourcePhase,
     SourceSettings,
     WithheldRows,
@@ -54,6 +55,7 @@ class SkipDefinition(Struct, frozen=True):
         state, saved_settings: Those of the checkpoint that this run resumed.
         added_names: The sources of `state` that the rollback's checkpoint lacks.
         row_key: If `runs` omitted these steps, the skip whose replay found their rows.
+        samples: For each of `runs`, the known samples of the functions that it changed or added.
     """
 
     start: int
@@ -65,6 +67,28 @@ class SkipDefinition(Struct, frozen=True):
     saved_settings: JobSettings
     added_names: tuple[str, ...] = ()
     row_key: str | None = None
+    samples: tuple[Samples, ...] = ()
+
+    def add_samples(self, state: JobState, settings: JobSettings, first_index: int = 0) -> JobState:
+        """Make a run with `settings` prove that it has the functions of `runs[first_index:]`.
+
+        A new filter or source has no sample in `state`, so any function would pass for it.
+        """
+        samples, keys = dict(state.samples), describe_functions(settings)
+        for run, run_samples in list(zip(self.runs, self.samples, strict=False))[first_index:]:
+            for name, key in describe_functions(run.settings).items():
+                if name in run_samples and keys.get(name) == key:
+                    samples.setdefault(name, run_samples[name])
+        return replace(state, samples=samples)
+
+
+def describe_functions(settings: JobSettings) -> dict[str, object]:
+    """Return, for each source with a function, the settings for which its sample is valid."""
+    return {
+        s.name: (settings.transform_version, s.columns, s.has_filter, s.fingerprint, s.subset)
+        for s in settings.sources
+        if s.has_filter or s.has_transform
+    }
 
 
 class SkippedSource(Struct, frozen=True):

@@ -4,10 +4,10 @@ import os
 from concurrent.futures import Future
 from functools import partial
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from exactstream.checkpoint.run_log import ResumePoint, RunLog
-from exactstream.checkpoint.status import RunStatus
+from exactstream.checkpoint.status import RunStatus, StoredStatus
 from exactstream.coordination.audited_planner import AuditedPlanner
 from exactstream.coordination.build_alignment import align_builds
 from exactstream.coordination.channel import (
@@ -61,6 +61,7 @@ from exactstream.errors import (
     CoordinationError,
     LaunchError,
     TooManyBadRowsError,
+    TransformError,
 )
 from exactstream.options import TimeoutOptions
 from exactstream.order.events import Message, SequencerEvent
@@ -68,6 +69,11 @@ from exactstream.order.events import Message, SequencerEvent
 _STATUS_SECONDS = 5.0
 # Replaces `reconnect_seconds` where a failing worker or a new launch is waiting.
 _URGENT_EXIT_SECONDS = 0.5
+_REPLAY_EXPLANATION = (
+    "the first run after a rollback finds the rows of skip_steps by replaying them, which needs "
+    "the transform and filters that those steps had. Start the job once with them, or run "
+    "`exactstream rollback --cancel-skips`. The replay failed with:"
+)
 
 
 class Coordinator:
@@ -220,6 +226,8 @@ class Coordinator:
     def abort_run(self, error: BaseException) -> None:
         """Make every worker raise `error`, including those that join later."""
         if self.error is None:
+            if self._replay_collector and isinstance(error, TransformError):
+                error = TransformError(f"{_REPLAY_EXPLANATION} {error}")
             self.error = ErrorDescription.from_error(error)
             self.membership.is_fixed = True
             for worker in self.membership.members:
@@ -228,8 +236,9 @@ class Coordinator:
                 self._markers.disconnect_waiting_workers()
 
     def publish_status(self, now: float) -> None:
-        if self._writer and (status := self._create_status(now)):
-            self._writer.write_status(status)
+        if self._writer and self._planner and (status := self._create_status(now)):
+            samples = {} if self._replay_collector else self._planner.auditor.samples
+            self._writer.write_status(StoredStatus(**asdict(status), samples=samples))
 
     def delete_markers(self) -> None:
         if self._markers:

@@ -269,6 +269,9 @@ class RowOutcome(Struct, frozen=True, array_like=True, gc=False):
     is_filtered: bool = False
 
 
+Samples = dict[str, list[RowOutcome]]  # By source name.
+
+
 class CompiledRowIds(Struct, frozen=True):
     """Describes a result of `compile_excluded_row_ids`. See docs/stored-formats.md."""
 
@@ -338,7 +341,7 @@ class JobState(Struct, frozen=True):
     cursors: list[SourceCursors]
     bad_row_counts: list[int]  # Behind the cursors, in each source's current epoch.
     # By source name, rows on which every run's transform must agree.
-    samples: dict[str, list[RowOutcome]] = {}
+    samples: Samples = {}
     token_ranges: dict[int, TokenRanges] = {}  # By source index.
     exclusions: dict[str, Exclusions] = {}  # By source name. They are constant during a run.
     filtered_row_counts: dict[str, int] = {}  # By source name, behind the cursors in all epochs.
