@@ -9,7 +9,7 @@ from contextlib import suppress
 
 import numpy as np
 import pytest
-from PIL import Image, ImageSequence, features
+from PIL import Image, ImageFile, ImageSequence, features
 
 from exactstream import (
     Loader,
@@ -149,8 +149,6 @@ def test_a_skip_covers_its_rows_if_an_earlier_image_has_become_bad(tmp_path, val
 @pytest.mark.parametrize("process_count", [None, 2])
 def test_a_factory_may_accept_truncated_images(tmp_path, values, process_count):
     def create_transform():
-        from PIL import ImageFile
-
         ImageFile.LOAD_TRUNCATED_IMAGES = True
         return create_thumbnail
 
@@ -174,12 +172,7 @@ def test_any_exception_of_a_plugin_makes_the_row_bad(tmp_path, values):
     assert run_epoch(tmp_path, index_images(tmp_path, values))[1] == [0, 30, 41]
 
 
-OPENED_ELSEWHERE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the pipeline process of a pool calls no factory"
-)
-
-
-@pytest.mark.parametrize("process_count", [None, pytest.param(2, marks=OPENED_ELSEWHERE)])
+@pytest.mark.parametrize("process_count", [None, 2])
 def test_a_factory_may_change_which_images_can_be_opened(tmp_path, values, process_count):
     def create_transform():
         time.sleep(1)
@@ -257,3 +250,43 @@ def test_an_animation_without_its_file_raises_for_another_frame(tmp_path, values
     assert (image.n_frames, image.tobytes()) == (3, load_image(None).tobytes())
     with pytest.raises(TransformError, match="has only frame 0"):
         image.seek(1)
+
+
+def get_size(row):
+    return row["text"].size
+
+
+@pytest.mark.parametrize("process_count", [None, 0, 2])
+@pytest.mark.parametrize(
+    "transform", [get_size, TransformFactory(lambda: get_size)], ids=["plain", "factory"]
+)
+def test_the_trainer_may_change_which_images_can_be_opened(
+    tmp_path, values, monkeypatch, transform, process_count
+):
+    monkeypatch.setattr(Image, "MAX_IMAGE_PIXELS", None)
+    values[30:] = [b"P5 20000 20000 255\n"] * 30
+    location = index_images(tmp_path, values)
+    assert run_epoch(tmp_path, location, transform, process_count=process_count)[1] == []
+
+
+@pytest.mark.filterwarnings("error::PIL.Image.DecompressionBombWarning")
+def test_the_trainer_may_reject_large_images(tmp_path, values):
+    values[50] = b"P5 10000 10000 255\n"
+    factory = TransformFactory(lambda: get_size)
+    assert run_epoch(tmp_path, index_images(tmp_path, values), factory)[1] == [50]
+
+
+class BlankImageFile(ImageFile.ImageFile):
+    format = "BLANK"
+
+    def _open(self):
+        if self.fp.read() != b"blank":
+            raise SyntaxError("not a blank image")
+        self._mode, self._size = "L", (3, 5)
+
+
+def test_the_trainer_may_register_a_plugin(tmp_path, values, monkeypatch):
+    monkeypatch.setitem(Image.OPEN, "BLANK", (BlankImageFile, None))
+    values[50] = b"blank"
+    factory = TransformFactory(lambda: get_size)
+    assert run_epoch(tmp_path, index_images(tmp_path, values), factory)[0].get(50) == (3, 5)

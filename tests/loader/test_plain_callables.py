@@ -1,16 +1,21 @@
 """A plain callable gives the results that it has in the trainer, or is refused before any step."""
 
+import calendar
 import csv
+import decimal
 import importlib
 import io
+import locale
+import mimetypes
 import os
 import random
 import sys
 import threading
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 
+import pyarrow
 import pytest
 
 from exactstream import Loader, LoaderOptions, PackingOptions, Source, TransformOptions
@@ -21,15 +26,16 @@ from tests.support.loader_jobs import create_corpus
 
 
 @pytest.fixture
-def field_size_limit():
-    """A process-wide setting that no pickle holds."""
-    previous_limit = csv.field_size_limit(1000)
-    yield 1000
-    csv.field_size_limit(previous_limit)
+def io_thread_count():
+    """A process-wide setting that no child process gets. Its default is 8."""
+    previous_count = pyarrow.io_thread_count()
+    pyarrow.set_io_thread_count(3)
+    yield 3
+    pyarrow.set_io_thread_count(previous_count)
 
 
-def add_field_size_limit(row):
-    return [row["id"] + csv.field_size_limit()]
+def add_io_thread_count(row):
+    return [row["id"] + pyarrow.io_thread_count()]
 
 
 @pytest.mark.parametrize("process_count", [None, 0, 2])
@@ -89,9 +95,9 @@ def test_an_installed_package_keeps_its_state(arguments, tmp_path, monkeypatch, 
 
 
 @pytest.mark.parametrize("options", [{}, {"thread_count": 2}], ids=str)
-def test_a_copy_with_other_results_is_not_used(arguments, field_size_limit, options, caplog):
-    rows = read_rows(arguments, add_field_size_limit, 3, **options)
-    assert rows == {row_id: [row_id + field_size_limit] for row_id in GOOD_IDS}
+def test_a_copy_with_other_results_is_not_used(arguments, io_thread_count, options, caplog):
+    rows = read_rows(arguments, add_io_thread_count, 3, **options)
+    assert rows == {row_id: [row_id + io_thread_count] for row_id in GOOD_IDS}
     assert caplog.text.count("Pass a TransformFactory") == 3
 
 
@@ -106,8 +112,8 @@ def test_tensors_have_the_default_dtype_of_the_trainer(arguments):
     assert {tensor.dtype for tensor in rows.values()} == {torch.float64}
 
 
-def test_packed_tokens_are_the_trainers_across_a_resume(arguments, field_size_limit):
-    arguments |= {"transform": add_field_size_limit, "packing": PackingOptions(1, None)}
+def test_packed_tokens_are_the_trainers_across_a_resume(arguments, io_thread_count):
+    arguments |= {"transform": add_io_thread_count, "packing": PackingOptions(1, None)}
     with Loader(**arguments) as loader:
         batches = [next(loader)]
         state = loader.state_dict()
@@ -117,22 +123,22 @@ def test_packed_tokens_are_the_trainers_across_a_resume(arguments, field_size_li
         loader.load_state_dict(state)  # This starts a second pipeline process.
         batches += loader
     token_ids = [sequence.token_ids.item() for batch in batches for sequence in batch.rows]
-    assert sorted(token_ids) == [row_id + field_size_limit for row_id in GOOD_IDS]
+    assert sorted(token_ids) == [row_id + io_thread_count for row_id in GOOD_IDS]
 
 
-def test_a_filter_is_compared_too(index_location, field_size_limit):
-    source = Source(index_location, filter=lambda r: r["id"] % 2 * 2000 < csv.field_size_limit())
+def test_a_filter_is_compared_too(index_location, io_thread_count):
+    source = Source(index_location, filter=lambda r: r["id"] % 2 * 5 < pyarrow.io_thread_count())
     with Loader(source, global_batch_size=16) as loader:
         row_ids = sorted(row["id"] for batch in loader for row in batch.rows)
-    assert row_ids == [i for i in GOOD_IDS if i % 2 * 2000 < field_size_limit]
+    assert row_ids == [i for i in GOOD_IDS if i % 2 * 5 < io_thread_count]
 
 
-@pytest.mark.usefixtures("field_size_limit")
+@pytest.mark.usefixtures("io_thread_count")
 @pytest.mark.parametrize("process_count", [1, 2])
 def test_a_later_source_is_refused_before_the_first_step(index_location, tmp_path, process_count):
     sources = {
         "early": Source(index_location),
-        "late": Source(create_corpus(tmp_path, 90), {0: 0, 30: 1}, transform=add_field_size_limit),
+        "late": Source(create_corpus(tmp_path, 90), {0: 0, 30: 1}, transform=add_io_thread_count),
     }
     options = LoaderOptions(transform=TransformOptions(process_count=process_count))
     loader = Loader(sources, global_batch_size=4, prefetch_rows=0, options=options)
@@ -199,7 +205,37 @@ def test_a_transform_in_the_trainer_keeps_its_thread_while_idle(tmp_path, monkey
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the sample rows are compared")
-def test_a_setting_that_affects_no_sample_row_applies(arguments, field_size_limit):
+def test_a_setting_that_affects_no_sample_row_applies(arguments, io_thread_count):
     with suppress(TransformError):
-        rows = read_rows(arguments, lambda row: row["id"] == 513 and csv.field_size_limit())
-        assert rows[513] == field_size_limit
+        rows = read_rows(arguments, lambda row: row["id"] == 513 and pyarrow.io_thread_count())
+        assert rows[513] == io_thread_count
+
+
+def read_standard_settings():
+    return [
+        mimetypes.guess_type("a.corpus")[0],
+        csv.field_size_limit(),
+        calendar.firstweekday(),
+        locale.setlocale(locale.LC_COLLATE),
+        decimal.DefaultContext.prec,
+    ]
+
+
+@pytest.mark.parametrize("process_count", [None, 2])
+def test_the_copy_has_the_settings_of_the_standard_library(arguments, process_count):
+    with ExitStack() as cleanup:
+        cleanup.callback(mimetypes.init, [])  # This creates a new table.
+        cleanup.callback(csv.field_size_limit, csv.field_size_limit(1000))
+        cleanup.callback(calendar.setfirstweekday, calendar.firstweekday())
+        cleanup.callback(locale.setlocale, locale.LC_ALL, locale.setlocale(locale.LC_ALL))
+        cleanup.callback(setattr, decimal.DefaultContext, "prec", decimal.DefaultContext.prec)
+        mimetypes.add_type("text/x-corpus", ".corpus")
+        calendar.setfirstweekday(calendar.SUNDAY)
+        locale.setlocale(locale.LC_COLLATE, "C.UTF-8")
+        decimal.DefaultContext.prec = 5
+        rows = read_rows(
+            arguments,
+            lambda row: row["id"] == 513 and read_standard_settings(),
+            process_count=process_count,
+        )
+    assert rows[513] == ["text/x-corpus", 1000, calendar.SUNDAY, "C.UTF-8", 5]

@@ -18,7 +18,7 @@ import pytest
 from exactstream import Loader, LoaderOptions, Source, TransformFactory, TransformOptions
 from exactstream.errors import TransformError
 from tests.loader.test_pipeline_process import GOOD_IDS, read_rows
-from tests.loader.test_plain_callables import add_field_size_limit, field_size_limit  # noqa: F401
+from tests.loader.test_plain_callables import add_io_thread_count, io_thread_count  # noqa: F401
 from tests.support.transform_jobs import TransformJob
 
 MODES = [{}, {"thread_count": 3}, {"process_count": 0}, {"process_count": 2}]
@@ -77,9 +77,9 @@ def recurse_near_the_limit(row):
 
 @pytest.fixture
 def set_recursion_limit():
-    previous_limit = sys.getrecursionlimit()
+    previous_count = sys.getrecursionlimit()
     yield sys.setrecursionlimit
-    sys.setrecursionlimit(previous_limit)
+    sys.setrecursionlimit(previous_count)
 
 
 def test_the_same_rows_reach_the_recursion_limit(arguments, mode, set_recursion_limit):
@@ -201,14 +201,14 @@ def test_collate_may_reach_the_trainers_tokenizer_in_any_way(arguments, path):
             assert batch.collated == {count_tokens(tokenizer) for _ in range(5)} == {(2, 9, 9)}
 
 
-@pytest.mark.usefixtures("field_size_limit")
+@pytest.mark.usefixtures("io_thread_count")
 def test_a_difference_behind_a_filter_commits_no_result_of_the_copy(arguments, index_location):
     source = Source(index_location, filter=lambda row: row["id"] > 300)
-    job = TransformJob(arguments | {"index_location": source, "transform": add_field_size_limit})
+    job = TransformJob(arguments | {"index_location": source, "transform": add_io_thread_count})
     with pytest.raises(TransformError, match=r"results may be wrong.*process_count=0"):
         job.run_workers([{}] * 2)
     assert job.get_committed_step() == 0
     options = LoaderOptions(transform=TransformOptions(process_count=0))
     with Loader(**job.arguments, options=options) as loader:
         rows = sorted(row for batch in loader for row in batch.rows)
-    assert rows == [[row_id + 1000] for row_id in GOOD_IDS if row_id > 300]
+    assert rows == [[row_id + 3] for row_id in GOOD_IDS if row_id > 300]

@@ -7,7 +7,7 @@ animation all behave differently once the pixels are loaded.
 import io
 import pickle
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cache
 from importlib import import_module
@@ -16,9 +16,14 @@ from typing import Any
 from exactstream.formats.animations import keep_file_data, may_have_frames, reduce_animation
 from exactstream.memory_errors import find_memory_phrase
 
+pillow_setup_hooks: list[Callable[[], None]] = []
+"""Called before this process decodes its first image, so that settings apply to every row."""
+
 
 @cache
 def import_pillow() -> Any:
+    for hook in pillow_setup_hooks:
+        hook()
     try:
         return import_module("PIL.Image")
     except ImportError as error:

@@ -21,6 +21,7 @@ from exactstream.transform.consistency_check import (
 )
 from exactstream.transform.executor import TransformPool
 from exactstream.transform.failures import FILTERED, Failure, FailureKind
+from exactstream.transform.library_settings import LibrarySettings, apply_settings
 from exactstream.transform.results import load_transform
 
 _REPLICA_DIFFERENCE_MESSAGE = (
@@ -75,10 +76,11 @@ class ChildPool(TransformPool):
         has_plain_callable: bool,
         options: TransformOptions,
         calls: CallTable,
+        library_settings: LibrarySettings,
         list_trainers: Callable[[], list[Link]],
     ) -> None:
         has_processes = (options.process_count or 0) > 1
-        super().__init__(pickled_caller if has_processes else b"", options, calls)
+        super().__init__(pickled_caller if has_processes else b"", options, calls, library_settings)
         self.needs_samples = has_plain_callable
         self._list_trainers = list_trainers
         self._trainer_calls: set[_TrainerCall] = set()  # Those without a reply.
@@ -90,6 +92,11 @@ class ChildPool(TransformPool):
 
     def wait_until_loaded(self) -> None:
         self._wait_for_caller()
+
+    def load_pillow_settings(self) -> None:
+        """Give this process, which opens the rows' images, the settings of the factories."""
+        if self._wait_for_caller() and isinstance(self.caller, bytes):
+            apply_settings(self._threads.submit_task(self._read_pillow_settings).result())
 
     def check_sample(self, source_name: str, create_task: Callable[[], TransformTask]) -> None:
         if (caller := self._wait_for_caller()) is None:
@@ -144,6 +151,10 @@ class ChildPool(TransformPool):
             self.caller = caller
             self._load_in_this_thread()
         return caller
+
+    def _read_pillow_settings(self) -> tuple[bytes, ...]:
+        with self._record_task() as record:
+            return self._get_process(record).read_pillow_settings()
 
     def _wait_for_caller(self) -> TransformCaller | None:
         """Return None if the trainers run the transform."""

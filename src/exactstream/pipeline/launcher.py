@@ -25,6 +25,7 @@ from exactstream.transform.call_monitor import CallMonitor
 from exactstream.transform.caller import TransformCaller, is_plain_callable
 from exactstream.transform.executor import TransformPool
 from exactstream.transform.isolation import isolate_tokenizers
+from exactstream.transform.library_settings import read_library_settings
 from exactstream.transform.results import Definitions
 
 # Which replicas share a machine is known only after the join. Those that are likely to be the first
@@ -64,21 +65,26 @@ class PipelineLauncher:
         self._pickled_caller = b""  # Every pipeline gets this, even if the original has changed.
         self._definitions: Definitions = {}
         self._unused_handle: PipelineHandle | None = None
+        functions = caller.list_functions() if caller else []
+        self._has_plain_callable = any(map(is_plain_callable, functions))
+        self._library_settings = read_library_settings(has_plain_callable=self._has_plain_callable)
         process_count = options.transform.process_count
         is_supported = sys.platform == "linux" and process_count != 0
         self._uses_process = is_supported and (caller is not None or replica_count > 1)
         if self._uses_process and replica_index % _USUAL_LOCAL_REPLICA_COUNT == 0:
             self._unused_handle = start_pipeline_process(options.transform)
-        if caller is None:
-            return
-        if self._uses_process or process_count:
+        if caller and (self._uses_process or process_count):
             self._pickle_transform(caller)
         if self._unused_handle:
             self._send_transform(self._unused_handle)
+        if caller is None:
+            return
         if self._uses_process:
             self.pool = TrainerPool(caller, options.transform)
         elif process_count:
-            self.pool = TransformPool(self._pickled_caller, options.transform)
+            self.pool = TransformPool(
+                self._pickled_caller, options.transform, library_settings=self._library_settings
+            )
         else:
             self.pool = WatchedPool(isolate_tokenizers(caller), options.transform)
             try:
@@ -180,7 +186,7 @@ class PipelineLauncher:
             handle.close()
 
     def _send_transform(self, handle: PipelineHandle) -> None:
+        handle.link.send_message("set_library_settings", self._library_settings)
         if self._caller:
-            has_plain_callable = any(map(is_plain_callable, self._caller.list_functions()))
-            arguments = (self._pickled_caller, has_plain_callable, self._options.transform)
+            arguments = (self._pickled_caller, self._has_plain_callable, self._options.transform)
             handle.link.send_message("load_transform", *arguments)

@@ -13,6 +13,7 @@ from dataclasses import replace
 from functools import partial
 from typing import Any
 
+from exactstream.formats.images import pillow_setup_hooks
 from exactstream.index.reader import IndexSnapshot
 from exactstream.ipc.rpc import Link, LinkClosedError, forward_log_records
 from exactstream.ipc.shared_memory import RecordWriter, SharedMemory
@@ -33,6 +34,7 @@ from exactstream.pipeline.step_queue import PipelineStatus, PrefetchedStep, Resu
 from exactstream.reading.statistics import sum_statistics
 from exactstream.storage import StorageOptions
 from exactstream.transform.call_monitor import CallTable
+from exactstream.transform.library_settings import LibrarySettings, apply_settings
 
 _MAX_LAG_BYTES = 128 << 20  # Of the steps that one replica has consumed and another has not.
 _MIN_LAG_STEP_COUNT = 2  # Allowed whatever their size.
@@ -70,6 +72,7 @@ class _PipelineServer:
 
     _writer: RecordWriter
     _call_memory: SharedMemory
+    _library_settings: LibrarySettings
 
     def __init__(self) -> None:
         self.replica_threads: list[threading.Thread] = []
@@ -117,11 +120,24 @@ class _PipelineServer:
         self._writer = RecordWriter(SharedMemory(step_descriptor))
         self._call_memory = SharedMemory(call_descriptor)
 
+    def set_library_settings(self, settings: LibrarySettings) -> None:
+        self._library_settings = settings
+        apply_settings(settings.at_start)
+        pillow_setup_hooks.append(partial(apply_settings, settings.for_images))
+
     def load_transform(
         self, pickled_caller: bytes, has_plain_callable: bool, options: TransformOptions
     ) -> None:
         calls = CallTable(options, self._call_memory)
-        self._pool = ChildPool(pickled_caller, has_plain_callable, options, calls, self._list_links)
+        self._pool = ChildPool(
+            pickled_caller,
+            has_plain_callable,
+            options,
+            calls,
+            self._library_settings,
+            self._list_links,
+        )
+        pillow_setup_hooks.insert(0, self._pool.load_pillow_settings)
 
     def start_pipeline(
         self,

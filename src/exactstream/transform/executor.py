@@ -19,6 +19,7 @@ from exactstream.transform.caller import (
 )
 from exactstream.transform.failures import Failure
 from exactstream.transform.isolation import isolate_tokenizers
+from exactstream.transform.library_settings import LibrarySettings
 from exactstream.transform.pool_process import TransformProcess
 
 
@@ -28,6 +29,7 @@ class TransformPool:
     Args:
         caller: The transform; with `options.process_count`, the result of `pickle_transform`.
         calls: The table to use instead of a new one.
+        library_settings: Those of the trainer, for child processes.
 
     Attributes:
         size: The number of tasks that can run at once. With 0, callers wait for each task.
@@ -39,12 +41,14 @@ class TransformPool:
         caller: TransformCaller | bytes,
         options: TransformOptions,
         calls: CallTable | None = None,
+        library_settings: LibrarySettings | None = None,
     ) -> None:
         self.caller = caller
         self.options = options
         self.size = options.pool_size
         self.needs_samples = False
         self.calls = calls or CallTable(options)
+        self._library_settings = library_settings or LibrarySettings()
         self._threads = DaemonThreadPool(max(1, self.size), "transform")
         self._unused_records = iter(self.calls.records)
         self._thread_records: dict[int, CallRecord] = {}
@@ -95,6 +99,14 @@ class TransformPool:
             self._thread_callers[record] = caller.copy_for_thread()
         return self._thread_callers[record]
 
+    def _get_process(self, record: CallRecord) -> TransformProcess:
+        if record not in self._processes:
+            assert isinstance(self.caller, bytes)
+            self._processes[record] = TransformProcess(
+                self.caller, self._library_settings, self.calls.memory, record.offset
+            )
+        return self._processes[record]
+
     def _load_in_this_thread(self) -> None:
         with self._record_task() as record:
             self._get_thread_caller(record).call_factories(record.progress)
@@ -104,10 +116,7 @@ class TransformPool:
             try:
                 if not isinstance(self.caller, bytes):
                     return self._get_thread_caller(record).transform_rows(task, record.progress)
-                if record not in self._processes:
-                    process = TransformProcess(self.caller, self.calls.memory, record.offset)
-                    self._processes[record] = process
-                return self._processes[record].transform_rows(task)
+                return self._get_process(record).transform_rows(task)
             except TransformError as error:
                 if record.progress[0] == LOADING_INDEX:
                     raise
