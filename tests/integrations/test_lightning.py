@@ -1,10 +1,14 @@
 """The data module in one process, under the trainer settings that affect its data fetcher."""
 
+import json
 import os
+import pickle
 import shutil
 import signal
 from functools import partial
+from pathlib import Path
 
+import fsspec
 import lightning
 import pytest
 import torch
@@ -14,7 +18,7 @@ from lightning.pytorch.callbacks import (
     ModelCheckpoint,
     OnExceptionCheckpoint,
 )
-from lightning.pytorch.plugins import AsyncCheckpointIO
+from lightning.pytorch.plugins import AsyncCheckpointIO, TorchCheckpointIO
 from lightning.pytorch.plugins.environments import SLURMEnvironment
 from lightning.pytorch.tuner import Tuner
 
@@ -27,6 +31,7 @@ from exactstream import (
 )
 from exactstream.errors import ConfigurationError, RunSupersededError
 from exactstream.integrations.lightning import LoaderDataModule
+from tests.integrations.jobs import run_workers
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::FutureWarning")
 
@@ -619,3 +624,64 @@ def test_restart_restores_a_replaced_rollback_target(
     model, path = RowCounter(failing_step=1), tmp_path / "last.ckpt"
     create_saving_trainer().fit(model, LoaderDataModule(create_loader), ckpt_path=path)
     assert model.counts.tolist() == expected_counts
+
+
+class SubclassedPlugin(TorchCheckpointIO):
+    def save_checkpoint(self, *arguments, **keywords):
+        super().save_checkpoint(*arguments, **keywords)
+
+
+class ShardingPlugin(TorchCheckpointIO):
+    """It writes one pickle for each key."""
+
+    def save_checkpoint(self, checkpoint, path, storage_options=None):
+        for key, value in checkpoint.items():
+            fsspec.filesystem("s3").pipe_file(f"{path}/{key}", pickle.dumps(value))
+
+    def load_checkpoint(self, path, **_):
+        objects = fsspec.filesystem("s3").cat(f"{path}/*")
+        return {name.rpartition("/")[2]: pickle.loads(data) for name, data in objects.items()}
+
+
+@pytest.mark.parametrize("plugin_type", [SubclassedPlugin, ShardingPlugin])
+def test_late_deletion_does_not_lose_the_model_of_a_plugin(
+    create_loader, create_trainer, expected_counts, model_url, plugin_type
+):
+    def create_saving_trainer():
+        callback = ModelCheckpoint(model_url, "{step}", every_n_train_steps=2)
+        return create_trainer(callbacks=callback, plugins=plugin_type())
+
+    fit_until_failure(create_saving_trainer(), RowCounter(5), create_loader)
+    fsspec.filesystem("s3").rm(f"{model_url}/step=4.ckpt", recursive=True)
+    model = RowCounter(failing_step=3)
+    create_saving_trainer().fit(model, LoaderDataModule(create_loader), ckpt_path="last")
+    assert model.counts.tolist() == expected_counts
+    backups = fsspec.filesystem("s3").ls(f"{model_url}/.exactstream-backups", refresh=True)
+    assert len({name.removesuffix(".id") for name in backups}) == 1
+
+
+@pytest.mark.parametrize("is_manual", [False, True])
+def test_models_in_separate_directories_have_one_backup(
+    create_loader, create_trainer, model_url, is_manual
+):
+    class SavingRowCounter(RowCounter):
+        def on_train_batch_end(self, *_):
+            if is_manual:
+                self.trainer.save_checkpoint(f"{model_url}/{self.global_step}/model.ckpt")
+
+    callback = ModelCheckpoint(model_url, "{step}/model", every_n_train_steps=1)
+    settings = {"enable_checkpointing": False} if is_manual else {"callbacks": callback}
+    create_trainer(max_steps=3, **settings).fit(SavingRowCounter(), LoaderDataModule(create_loader))
+    names = fsspec.filesystem("s3", skip_instance_cache=True).find(model_url)
+    assert sum(".exactstream-backups" in name for name in names) == 1
+
+
+def test_restart_finds_a_sharded_checkpoint(small_corpus, tmp_path):
+    script = Path(__file__).with_name("lightning_sharded_worker.py")
+    for process_count, stop_step in ((2, 4), (3, 99)):
+        arguments = small_corpus.index_location, tmp_path, stop_step, process_count
+        run_workers(process_count, script, *arguments)
+    counts = json.loads((tmp_path / "counts.json").read_text())
+    assert counts == pytest.approx(
+        [int(row_id in small_corpus.good_row_ids) for row_id in range(50)]
+    )

@@ -3,7 +3,7 @@
 import os
 import re
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -24,6 +24,7 @@ from exactstream.integrations.model_objects import (
     ModelObject,
     is_object_url,
     list_files,
+    read_backup_id,
     read_pickle,
 )
 from exactstream.integrations.saved_models import check_fence
@@ -129,6 +130,10 @@ class CheckpointWriter:
         self._plugin = plugin.checkpoint_io if self._async_plugin else plugin
         # Another plugin may write elsewhere, or store the path.
         self._is_standard = type(self._plugin).save_checkpoint is TorchCheckpointIO.save_checkpoint
+        self._callback_urls = [
+            url.rstrip("/") for url in _list_directories(trainer) if is_object_url(url)
+        ]
+        self._recorded_url = str(trainer.ckpt_path)  # The model whose backup a restart needs.
         for directory in filter(None, map(_get_local_path, _list_directories(trainer))):
             self._open_directory(directory)
 
@@ -184,19 +189,22 @@ class CheckpointWriter:
                     directory.publish_node_entry(staging_directory, local_path.name)
         elif self._is_standard and is_first_process and self._is_single_object(path):
             self._check_fence()
-            model = ModelObject(str(path), self._loader)
+            model = self._open_object(path)
             if str(path) in self._resumable_paths:
                 save(checkpoint, backup_url := model.create_backup_url(), **kwargs)
                 self._confirm_file(backup_url, state["checkpoint_id"])
                 model.publish_backup(backup_url)
                 mark_model_saved(self._loader, state, path)
-                model.delete_other_backups(backup_url)
+                self._delete_other_backups(path, backup_url)
             else:
                 with model.guard_change():
                     save(checkpoint, path, **kwargs)
                 self._confirm_file(path, state["checkpoint_id"])
             if not self._async_plugin:
                 self._trainer.strategy.barrier()
+            return None
+        elif self._find_callback_url(path):  # The callback shows that fsspec has access.
+            self._write_custom_model(write_checkpoint, path, state)
             return None
         else:
             self._check_fence()
@@ -207,6 +215,40 @@ class CheckpointWriter:
             mark_model_saved(self._loader, state, path)
         return None
 
+    def _write_custom_model(self, write: Callable[[Any], None], url: Any, state: Any) -> None:
+        """Another plugin or strategy gets the URL that it expects, and the backup is a copy."""
+        is_first_process = self._trainer.is_global_zero
+        with self._open_object(url).guard_change() if is_first_process else nullcontext():
+            if not self._async_plugin:
+                self._trainer.strategy.barrier()
+            write(url)
+        if is_first_process:
+            self._confirm_file(url, state["checkpoint_id"])
+        if is_first_process and str(url) in self._resumable_paths:
+            backup_url = self._open_object(url).create_backup(state["checkpoint_id"])
+            mark_model_saved(self._loader, state, url)
+            if backup_url:
+                self._delete_other_backups(url, backup_url)
+
+    def _delete_other_backups(self, url: Any, kept_url: str) -> None:
+        previous_url, self._recorded_url = self._recorded_url, str(url)
+        self._open_object(url).delete_other_backups(kept_url)
+        directory = self._get_backup_parent(previous_url)
+        if is_object_url(previous_url) and directory != self._get_backup_parent(url):
+            with suppress(PermissionError):  # The job may have started from another job's model.
+                self._open_object(previous_url).delete_other_backups(kept_url)
+
+    def _open_object(self, url: Any) -> ModelObject:
+        return ModelObject(str(url), self._get_backup_parent(url), self._loader)
+
+    def _get_backup_parent(self, url: Any) -> str:
+        """A metric such as `train/loss` in `filename` gives each model its own directory."""
+        return self._find_callback_url(url) or str(url).rpartition("/")[0]
+
+    def _find_callback_url(self, url: Any) -> str | None:
+        directories = (d for d in self._callback_urls if str(url).startswith(f"{d}/"))
+        return max(directories, default=None)
+
     def _confirm_file(self, path: Any, checkpoint_id: str) -> None:
         if (local_path := _get_local_path(path)) and local_path.exists():
             sync_tree(local_path)
@@ -214,7 +256,8 @@ class CheckpointWriter:
         elif self._is_standard and checkpoint_id.encode() not in read_pickle(path):
             raise CheckpointError(
                 f"Lightning has not written {redact_secrets(str(path))}. Check the permissions, "
-                "because it ignores a PermissionError"
+                "because it ignores a PermissionError. Its FSDP, model-parallel and DeepSpeed "
+                "strategies need a path instead of a URL"
             )
 
     def _remove_checkpoint(self, remove: Callable[[Any], None], filepath: Any) -> None:
@@ -222,8 +265,9 @@ class CheckpointWriter:
         if self._async_plugin and self._async_plugin._error:
             raise self._async_plugin._error
         is_standard = type(self._plugin).remove_checkpoint is TorchCheckpointIO.remove_checkpoint
-        if is_standard and self._trainer.is_global_zero and self._is_single_object(filepath):
-            with ModelObject(str(filepath), self._loader).guard_change():
+        is_single_object = is_standard and self._is_single_object(filepath)
+        if self._trainer.is_global_zero and (is_single_object or self._find_callback_url(filepath)):
+            with self._open_object(filepath).guard_change():
                 remove(filepath)
         elif not (is_standard and (path := _get_local_path(filepath))):
             self._check_fence()
@@ -280,6 +324,8 @@ def find_checkpoint_file(
         for checkpoint_id in checkpoint_ids:
             if checkpoint_id.encode() in data and b"lr_schedulers" in data:  # Not only weights.
                 found.setdefault(checkpoint_id, path)
+        if not data and path in backup_urls and (backup_id := read_backup_id(path)):
+            found.setdefault(backup_id, path)
     return next((found[key] for key in checkpoint_ids if key in found), None)
 
 

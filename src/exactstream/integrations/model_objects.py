@@ -1,4 +1,4 @@
-"""Replaces and deletes single-object models on an object store, which has no rename to fence.
+"""Replaces and deletes models on an object store, which has no rename to fence.
 
 A superseded run can still change a name that all runs use. So the recorded model, and an object
 that is being replaced or deleted, also have a backup whose name is unique to the run.
@@ -21,19 +21,31 @@ from exactstream.integrations.trainer_state import get_checkpoint_store
 from exactstream.loader import Loader
 
 BACKUP_DIRECTORY = ".exactstream-backups"
+# Appended to a backup's URL, it names an object with the ID of a model in an unknown format.
+_ID_SUFFIX = ".id"
+# What holds the trainer's state in the directory of a sharded strategy: PyTorch's and DeepSpeed's.
+_STATE_FILE_NAMES = (
+    "meta.pt",
+    "checkpoint/mp_rank_00_model_states.pt",
+    "checkpoint/zero_pp_rank_0_mp_rank_00_model_states.pt",
+)
 _PROTOCOLS = ("s3", "s3a", "gs", "gcs", "az", "abfs", "abfss")  # They copy on the server.
 
 logger = logging.getLogger(__name__)
 
 
 class ModelObject:
-    """The URL of one model. Only process 0 uses this."""
+    """The URL of one model, which is an object or a prefix. Only process 0 uses this.
 
-    def __init__(self, url: str, loader: Loader) -> None:
+    Args:
+        directory: The URL below which to keep the backups.
+    """
+
+    def __init__(self, url: str, directory: str, loader: Loader) -> None:
         self._url = url
         self._file_system = url_to_fs(url)[0]
         self._store, self._run_number = get_checkpoint_store(loader), loader.run_number
-        self._directory = f"{url.rpartition('/')[0]}/{BACKUP_DIRECTORY}"
+        self._directory = f"{directory.removesuffix(f'/{BACKUP_DIRECTORY}')}/{BACKUP_DIRECTORY}"
         self._prefix = f"{self._directory}/{get_job_tag(self._store)}-"
 
     def create_backup_url(self) -> str:
@@ -42,6 +54,21 @@ class ModelObject:
     def publish_backup(self, backup_url: str) -> None:
         with self.guard_change():
             self._copy_object(backup_url, self._url)
+
+    def create_backup(self, checkpoint_id: str) -> str | None:
+        """Copy the model that a plugin has written. Return None if the URL does not hold it."""
+        backup_url = self.create_backup_url()
+        try:
+            self._copy_object(self._url, backup_url)
+        except FileNotFoundError:
+            return None
+        if not (data := read_pickle(backup_url)):
+            path = url_to_fs(backup_url + _ID_SUFFIX)[1]
+            self._file_system.pipe_file(path, checkpoint_id.encode())
+        elif checkpoint_id.encode() not in data:
+            self._delete_backup(backup_url)
+            return None
+        return backup_url
 
     @contextmanager
     def guard_change(self) -> Iterator[None]:
@@ -70,14 +97,20 @@ class ModelObject:
 
     def _copy_object(self, source_url: str, target_url: str) -> None:
         source, target = url_to_fs(source_url)[1], url_to_fs(target_url)[1]
+        paths = self._list_objects(source)
+        self._file_system.copy(paths, [target + path.removeprefix(source) for path in paths])
+
+    def _list_objects(self, path: str) -> list[str]:
         self._file_system.invalidate_cache()
-        self._file_system.info(source)  # Raises FileNotFoundError with every client.
-        self._file_system.cp_file(source, target)
+        info = self._file_system.info(path)  # Raises FileNotFoundError with every client.
+        return self._file_system.find(path) if info["type"] == "directory" else [path]
 
     def _delete_backup(self, url: str) -> None:
         try:
-            with suppress(FileNotFoundError):
-                self._file_system.rm_file(url_to_fs(url)[1])
+            for suffix in (_ID_SUFFIX, ""):
+                with suppress(FileNotFoundError):
+                    for path in self._list_objects(url_to_fs(url + suffix)[1]):
+                        self._file_system.rm_file(path)
         except OSError as error:  # The next recorded save tries again.
             logger.warning("%s", redact_secrets(f"Deleting the backup {url} failed: {error}"))
 
@@ -90,20 +123,34 @@ def list_files(directory: str, extension: str) -> list[str]:
     file_system, root = url_to_fs(directory)
     file_system.invalidate_cache()
     try:
-        names = sorted(path.rpartition("/")[2] for path in file_system.ls(root, detail=False))
+        paths = file_system.ls(root, detail=False)
     except FileNotFoundError:
         return []
+    names = sorted(path.rstrip("/").rpartition("/")[2] for path in paths)
     return [f"{directory.rstrip('/')}/{name}" for name in names if name.endswith(extension)]
+
+
+def read_backup_id(url: str) -> str | None:
+    """Return the loader checkpoint of a complete backup whose format `read_pickle` cannot read."""
+    file_system, path = url_to_fs(url + _ID_SUFFIX)
+    with suppress(FileNotFoundError):
+        return str(file_system.cat_file(path).decode())
+    return None
 
 
 def read_pickle(path: Any) -> bytes:
     """Return the bytes of a checkpoint without its tensors, or none if it is incomplete."""
-    file_system, name = url_to_fs(str(path))
+    file_system, root = url_to_fs(str(path))
     file_system.invalidate_cache()
-    with (
-        suppress(FileNotFoundError, IsADirectoryError, BadZipFile),
-        file_system.open(name) as file,
-        ZipFile(file) as archive,
-    ):
-        return b"".join(archive.read(n) for n in archive.namelist() if n.endswith("/data.pkl"))
+    try:
+        is_directory = file_system.info(root)["type"] == "directory"
+    except FileNotFoundError:
+        return b""
+    for name in [f"{root}/{name}" for name in _STATE_FILE_NAMES] if is_directory else [root]:
+        with (
+            suppress(FileNotFoundError, NotADirectoryError, BadZipFile),
+            file_system.open(name) as file,
+            ZipFile(file) as archive,
+        ):
+            return b"".join(archive.read(n) for n in archive.namelist() if n.endswith("/data.pkl"))
     return b""
