@@ -70,6 +70,7 @@ class ChildProcess:
         leads_group: bool = False,
     ) -> None:
         self._leads_group, self._parent_id = leads_group, os.getpid()
+        paths = [path for path in sys.path if isinstance(path, str)]  # Imports ignore the others.
         with _fork_lock, ExitStack() as parent_ends, ExitStack() as child_ends:
             parent_socket, child_socket = socket.socketpair()
             self.link = Link(parent_ends.enter_context(parent_socket))
@@ -83,7 +84,7 @@ class ChildProcess:
             previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
             child_ends.callback(signal.pthread_sigmask, signal.SIG_SETMASK, previous_mask)
             self._process = subprocess.Popen(
-                [sys.executable, "-P", "-c", _PROGRAM, target, *map(str, descriptors), *sys.path],
+                [*_list_interpreter_arguments(), target, *map(str, descriptors), *paths],
                 stdin=subprocess.DEVNULL,
                 pass_fds=descriptors,
                 process_group=0 if leads_group else None,
@@ -122,6 +123,17 @@ class ChildProcess:
             self._leads_group = False
             with suppress(ProcessLookupError, PermissionError):
                 os.killpg(self._process.pid, signal.SIGKILL)
+
+
+def _list_interpreter_arguments() -> list[str]:
+    """Repeat the flags of this interpreter that can change what a transform returns or raises."""
+    flags = ["-O"] * sys.flags.optimize + ["-b"] * sys.flags.bytes_warning
+    flags += (f"-W{option}" for option in sys.warnoptions)
+    for name in sys._xoptions.keys() & {"utf8", "int_max_str_digits"}:
+        flags.append(
+            f"-X{name}" if sys._xoptions[name] is True else f"-X{name}={sys._xoptions[name]}"
+        )
+    return [sys.executable, *flags, "-P", "-c", _PROGRAM]
 
 
 def run_child(target: str, link_descriptor: str, pipe_descriptor: str) -> NoReturn:
