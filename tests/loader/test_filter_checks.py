@@ -32,6 +32,24 @@ def test_tokenizers_are_compared_if_the_filter_rejects_the_sample(job, tmp_path)
     assert job.get_committed_step() == 1
 
 
+@pytest.mark.parametrize("filter_indices", [(0, 1), (1, 0)], ids=["added", "removed"])
+def test_tokenizers_are_compared_across_a_change_of_the_filter(job, filter_indices):
+    filters = [None, lambda row: row["id"] % 3 / (row["id"] % 5)]  # It also makes rows bad.
+    first, second = (
+        Source(job.arguments["index_location"], filter=filters[i]) for i in filter_indices
+    )
+    job.arguments.update(
+        index_location=first, packing=PackingOptions(1, None), max_bad_row_fraction=1
+    )
+    job.run_workers([create_worker(0)], step_count=1)
+    job.arguments.update(index_location=second)
+    with pytest.raises(TransformError, match="other token IDs on rank 0 than in the run that"):
+        job.run_workers([create_worker(1)], step_count=1)
+    assert job.get_committed_step() == 1
+    job.run_workers([create_worker(0)], step_count=1)
+    assert job.get_committed_step() == 2
+
+
 @pytest.mark.parametrize("stage", ["filter", "transform", "both"])
 def test_a_selective_filter_with_scattered_bad_rows_delivers_its_rows(job, tmp_path, stage):
     kept_ids, undecodable_ids = range(21_020, 21_060), range(5, 30_000, 30)

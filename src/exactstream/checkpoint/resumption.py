@@ -11,7 +11,8 @@ from exactstream.checkpoint.skip_replay import ReplayResult, ReplayTask, SkipRes
 from exactstream.checkpoint.skip_selection import select_skips
 from exactstream.checkpoint.skips import RunOrder, SkipStore, list_withheld_skips
 from exactstream.order.resume_checks import check_new_run
-from exactstream.order.state import JobSettings, JobState
+from exactstream.order.row_changes import has_same_tokenization
+from exactstream.order.state import JobSettings, JobState, Samples
 
 
 class ResumePoint(NamedTuple):
@@ -57,7 +58,17 @@ class Resumption:
         for skip in self._skips:  # Until it withholds the rows, the run relies on their order.
             if skip.withheld_step is None or skip.withheld_step > entry.step:
                 state = skip_store.read_definition(skip).add_samples(state, settings)
-        return ResumePoint(entry, state)
+        return ResumePoint(entry, replace(state, earlier_samples=self._list_earlier_samples(state)))
+
+    def _list_earlier_samples(self, state: JobState) -> Samples:
+        """Return the samples that `state` has discarded although their tokens may not change."""
+        saved_sources, samples = self._state.phase.settings_by_name, self._state.samples
+        return {
+            s.name: samples[s.name]
+            for s in self._settings.sources
+            if s.name in samples and s.name not in state.samples and s.has_transform
+            if has_same_tokenization(self._settings, self._saved_settings, s, saved_sources[s.name])
+        }
 
     def list_checkpoint_skips(self, state: JobState) -> tuple[Skip, ...]:
         """Return the skips of the run's checkpoint with `state`. Deferred ones remain pending."""

@@ -60,6 +60,7 @@ class TransformAuditor:
         send_request: Callable[[int, ProbeRequest], None],
     ) -> None:
         self.samples = state.samples
+        self._earlier_samples = state.earlier_samples
         self._settings = settings
         self._sources = {source.settings.name: source for source in state.phase.sources}
         self._world_size = world_size
@@ -182,6 +183,8 @@ class TransformAuditor:
         stored = {o.row_id: o for o in self.samples[request.source]} if request.row_ids else {}
         has_tokens = self._settings.packing is not None
         outcomes = {o.row_id: o if has_tokens else replace(o, digest=0) for o in report.outcomes}
+        if has_tokens:
+            self._check_earlier_tokens(request.source, report)
         is_stored = bool(outcomes.keys() & stored.keys())
         outcomes |= stored
         self.samples = {**self.samples, request.source: [outcomes[i] for i in sorted(outcomes)]}
@@ -197,6 +200,18 @@ class TransformAuditor:
         if all(outcome.error_type or outcome.is_filtered for outcome in report.outcomes):
             self._incomplete_samples[request.source] = replace(request, content=RowContent())
             self._complete_sample(request.source)
+
+    def _check_earlier_tokens(self, source: str, report: ProbeReport) -> None:
+        """A filter can reject a row or make it bad, but gives no other tokens for a good row."""
+        expected, actual = (
+            _SampleResult(origin, [o for o in outcomes if not (o.error_type or o.is_filtered)])
+            for origin, outcomes in (
+                ("in the run that saved the checkpoint", self._earlier_samples.get(source, [])),
+                ("on rank 0", report.outcomes),
+            )
+        )
+        if difference := _describe_difference(source, expected, actual, "token IDs"):
+            raise TransformError(f"{difference}. {CHANGED_TRANSFORM_REMEDY}.")
 
     def _check_sample(self, source: str, origin: str, worker: int, report: ProbeReport) -> None:
         actual = _SampleResult(f"on {self._describe_worker(worker)}", report.outcomes)

@@ -350,6 +350,8 @@ class JobState(Struct, frozen=True):
     omitted_steps: tuple[OmittedSteps, ...] = ()  # Disjoint, including the past ones.
     withheld_rows: tuple[WithheldRows, ...] = ()  # Each run derives them; no manifest has them.
     has_ended: bool = False  # Whether no step follows. Checkpoint formats 1 and 2 do not record it.
+    # The checkpoint's samples of sources that differ only by a filter. No manifest has them.
+    earlier_samples: Samples = {}
 
     @property
     def is_at_epoch_start(self) -> bool:
