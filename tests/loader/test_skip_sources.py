@@ -4,7 +4,7 @@ from itertools import islice
 
 import pytest
 
-from exactstream import Loader, Source
+from exactstream import Loader, Source, compile_excluded_row_ids
 from exactstream.errors import ConfigurationError
 from tests.support.loader_jobs import create_corpus
 from tests.support.skip_jobs import run_steps, skip_steps
@@ -49,3 +49,16 @@ def test_another_name_for_skipped_rows_is_refused(arguments, added_index):
     sources = {"added": Source(added_index, subset=(0, 0.5))}
     sources["other"] = Source(added_index, subset=(0.5, 1))
     assert sorted(read_added_rows(arguments, sources) + skipped_ids) == list(range(200))
+
+
+def test_replay_follows_a_compiled_list_that_has_moved(arguments, added_index, tmp_path):
+    compile_excluded_row_ids(added_index, [1, 2, 3], tmp_path / "list")
+    _, checkpoint = run_steps(arguments, 2, split_count=16)
+    sources = {"added": Source(added_index, excluded_row_ids=tmp_path / "list")}
+    skipped_ids = read_added_rows(arguments, sources, 3)
+    skip_steps(arguments, checkpoint, range(2, 5))
+    moved_list = (tmp_path / "list").rename(tmp_path / "moved")
+    row_ids = read_added_rows(
+        arguments, {"added": Source(added_index, excluded_row_ids=moved_list)}
+    )
+    assert sorted([*row_ids, *skipped_ids, 1, 2, 3]) == list(range(200))

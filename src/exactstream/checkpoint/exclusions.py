@@ -169,6 +169,15 @@ def _activate_build(exclusions: JobExclusions, source_name: str, fingerprint: st
         exclusions[source_name] = entry
 
 
+def relocate_compiled_lists(earlier: JobExclusions, current: JobExclusions) -> JobExclusions:
+    """Return `earlier` with each compiled list at the location that `current` has for it."""
+    headers = {h.checksum: h for entry in current.values() for h in entry.compiled_lists}
+    return {
+        key: replace(e, compiled_lists=tuple(headers.get(h.checksum, h) for h in e.compiled_lists))
+        for key, e in earlier.items()
+    }
+
+
 def compute_exclusion_key(exclusions: Exclusions | None) -> str:
     """Return a value that depends on the excluded rows, but not on where their lists are stored."""
     if exclusions is None:

@@ -5,6 +5,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from exactstream.checkpoint.corpora import JobExclusions
+from exactstream.checkpoint.exclusions import relocate_compiled_lists
 from exactstream.checkpoint.manifest import Manifest
 from exactstream.checkpoint.records import CheckpointEntry, Skip
 from exactstream.checkpoint.skip_replay import ReplayResult, ReplayTask, SkipResolver
@@ -49,7 +50,9 @@ class Resumption:
     def create_point(self) -> ResumePoint:
         entry, skip_store, settings = self._entry, self.skip_store, self._settings
         if self._resolvers:
-            return ResumePoint(entry, *self._resolvers[0].create_task(settings))
+            state, task = self._resolvers[0].create_task(settings)
+            exclusions = relocate_compiled_lists(state.exclusions, self._exclusions)
+            return ResumePoint(entry, replace(state, exclusions=exclusions), task)
         self._skips = skip_store.mark_passed_skips(
             select_skips(skip_store, entry, settings), self._state
         )
