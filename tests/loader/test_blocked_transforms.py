@@ -57,17 +57,12 @@ def test_every_queued_step_can_be_saved_during_a_blocked_call(arguments, tmp_pat
             (tmp_path / "released").touch()
 
 
-WAITS_FOR_ANY_CONFIRMATION = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an earlier failure can have the same cause"
-)
-
-
 @pytest.mark.parametrize(
     ("bad_ids", "step_count", "must_wait"),
     [
         ([61], 61, False),
         ([61], 62, True),
-        pytest.param([0, 61], 60, False, marks=WAITS_FOR_ANY_CONFIRMATION),
+        ([0, 61], 60, False),
     ],
 )
 def test_a_checkpoint_waits_only_for_the_confirmation_of_its_bad_rows(

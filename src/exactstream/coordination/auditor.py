@@ -44,11 +44,12 @@ class TransformAuditor:
     """Has workers evaluate chosen rows, and raises if the outcomes show that rows would be lost.
 
     `AuditedPlanner` passes it the workers' events. It performs no I/O and reclassifies no row.
-    Checkpoints and the ends of epochs wait until it `is_idle`. A checkpoint that adds no transform
-    failure needs no confirmation.
+    Checkpoints and the ends of epochs wait until it `is_idle`. A checkpoint waits for no
+    confirmation if all transform failures that it adds are in `confirmed_rows`.
 
     Attributes:
         samples: By source name, the outcomes that checkpoints store and later runs must reproduce.
+        confirmed_rows: The source name, epoch and ID of each row that has failed on two workers.
     """
 
     def __init__(
@@ -61,6 +62,7 @@ class TransformAuditor:
     ) -> None:
         self.samples = state.samples
         self._earlier_samples = state.earlier_samples
+        self.confirmed_rows: set[tuple[str, int, int]] = set()
         self._settings = settings
         self._sources = {source.settings.name: source for source in state.phase.sources}
         self._world_size = world_size
@@ -242,6 +244,8 @@ class TransformAuditor:
                     f"accepts on {self._describe_worker(other)}. {_WORKER_REMEDY}. In source "
                     f"{cause.source!r}, {cause.description}"
                 )
+            if report.outcomes:  # A row with an environment error has none.
+                self.confirmed_rows.add((cause.source, cause.epoch, cause.row_id))
 
         if other != worker:
             request = ProbeRequest(cause.source, cause.epoch, [cause.row_id], cause.content)

@@ -40,7 +40,7 @@ class _PendingCheckpoint:
     dependent_workers: set[int] = field(default_factory=set)  # Their `commit_after` is unfinished.
     reports: dict[int, CursorReport] = field(default_factory=dict)
     are_reports_checked: bool = False
-    has_transform_failures: bool | None = None  # Decoded on demand.
+    transform_failures: set[tuple[str, int, int]] | None = None  # Decoded on demand.
 
 
 class CheckpointCollector:
@@ -228,7 +228,8 @@ class CheckpointCollector:
                 position_count = sum(sum(pending.reports[r].cursors[index].cursors) for r in ranks)
                 auditor.check_checkpoint(name, epoch, position_count, counts[name, epoch])
         if auditor.is_idle or (
-            auditor.awaits_only_confirmations and not self._has_transform_failures(key)
+            auditor.awaits_only_confirmations
+            and self._find_transform_failures(key) <= auditor.confirmed_rows
         ):
             return True
         if self._closed_workers and (
@@ -238,12 +239,14 @@ class CheckpointCollector:
             self._refuse_checkpoint(key, f"{names} closed before its transform was checked")
         return False
 
-    def _has_transform_failures(self, key: CheckpointKey) -> bool:
-        """Return whether checkpoint `key` adds a bad row that a faulty host could have caused."""
-        if (pending := self._pending[key]).has_transform_failures is None:
+    def _find_transform_failures(self, key: CheckpointKey) -> set[tuple[str, int, int]]:
+        """Return the new bad rows of checkpoint `key` that a faulty host could have caused."""
+        if (pending := self._pending[key]).transform_failures is None:
             rows = decode_bad_rows(c for entry in self._chunks if entry[0] <= key for c in entry[2])
-            pending.has_transform_failures = any(row.stage != "decode" for row in rows)
-        return pending.has_transform_failures
+            pending.transform_failures = {
+                (row.source, row.epoch, row.row_id) for row in rows if row.stage != "decode"
+            }
+        return pending.transform_failures
 
     def _count_bad_rows(self, key: CheckpointKey) -> Counter[tuple[str, int]]:
         """Return the bad rows up to checkpoint `key`, by source name and epoch."""
