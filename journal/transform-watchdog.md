@@ -9,8 +9,11 @@ the child prints the row's ID and kills it. Time for which either is stopped doe
 because a process has only one such timer and it cannot name the row.
 
 The first version also killed a trainer whose training thread held the GIL during a harmless call, as a reviewing model
-pointed out. The transform's thread must now use the CPU in those 10 s. A call that sleeps with the GIL is therefore not ended.
+pointed out. The second required the transform's thread to use the CPU in those 10 s, and so missed a call that sleeps with the GIL.
+
+A thread that waits for the GIL wakes every 5 ms, in a futex. The watchdog now also kills the trainer if the transform's thread has not
+woken in those 10 s, or is in `nanosleep`, `poll` or `select` at their start and end. Such a call has exceeded its timeout, whoever holds the GIL.
 
 **Cost.** One more process while a transform runs in the trainer, on Linux. The worker ends with SIGKILL and no exception.
 
-**Tests.** `test_only_a_call_that_holds_the_trainers_gil_kills_it` and the next one in `tests/loader/test_blocked_transforms.py`.
+**Tests.** `test_only_a_call_that_holds_the_trainers_gil_kills_it` and the next two in `tests/loader/test_blocked_transforms.py`.

@@ -167,12 +167,10 @@ def test_only_a_call_that_holds_the_trainers_gil_kills_it(index_location):
     assert all(b"timeout_seconds=2, at row ID 413" in output for output in outputs[:2])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=subprocess.TimeoutExpired, reason="the GIL's holder is known by its CPU use"
-)
 def test_a_call_that_sleeps_with_the_trainers_gil_kills_it(index_location):
     call = "__import__('ctypes').PyDLL(None).sleep(999)"
-    subprocess.call([sys.executable, "-c", BLOCKED_TRAINER, index_location, "0", call], timeout=25)
+    command = [sys.executable, "-c", BLOCKED_TRAINER, index_location, "0", call]
+    assert subprocess.call(command, timeout=100) == -signal.SIGKILL
 
 
 PAUSED_TRAINER = """

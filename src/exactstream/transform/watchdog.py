@@ -4,6 +4,7 @@ No thread of that process can raise or log, so a child process watches its `Call
 """
 
 import os
+import re
 import select
 import signal
 import sys
@@ -21,6 +22,7 @@ from exactstream.transform.call_monitor import CallMonitor, CallTable
 _POLL_SECONDS = 0.5
 _REPLY_SECONDS = 10.0
 _MIN_CPU_SECONDS = 0.5  # In that time. A thread that waits for the GIL only wakes briefly.
+_NATIVE_WAIT_FUNCTION = re.compile(rb"nanosleep|poll|select")  # Of a native loop that retries.
 
 
 def start_watchdog(calls: CallTable, options: TransformOptions) -> ChildProcess:
@@ -61,6 +63,26 @@ class _Watchdog:
         ticks = (field for i in thread_ids for field in self._read_thread_status(i)[11:13])
         return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
 
+    def _read_sleep_state(self, thread_id: int) -> tuple[int, bool]:
+        """Return how often a thread has gone to sleep, and whether it is in a wait without a futex.
+
+        A thread that waits for the GIL uses a futex, and wakes at every switch interval.
+        """
+        directory = Path(f"/proc/{self._process_id}/task/{thread_id}")
+        status, function_name = (directory / "status").read_bytes(), b""
+        match = re.search(rb"^voluntary_ctxt_switches:\s*(\d+)", status, re.MULTILINE)
+        with suppress(OSError):  # Some kernels lack this file.
+            function_name = (directory / "wchan").read_bytes()
+        return int(match[1]) if match else 0, bool(_NATIVE_WAIT_FUNCTION.search(function_name))
+
+    def _is_sleeping(self, thread_id: int, earlier_state: tuple[int, bool]) -> bool:
+        """Return whether a thread has waited for something other than the GIL since that state."""
+        sleep_count, is_in_native_wait = self._read_sleep_state(thread_id)
+        is_asleep = self._read_thread_status(thread_id)[0] in b"SD"
+        return (is_asleep and 0 < sleep_count == earlier_state[0]) or (
+            is_in_native_wait and earlier_state[1]
+        )
+
     def _advance_clock(self) -> None:
         time.sleep(_POLL_SECONDS)
         if self._read_thread_status(self._process_id)[0] not in b"Tt":
@@ -77,15 +99,17 @@ class _Watchdog:
     def _handle_timeout(self, error: Exception, table: CallTable) -> None:
         """A trainer that can still run Python code raises the error itself.
 
-        If the transform uses no CPU, it may be waiting for a GIL that the training thread holds.
+        A transform that only waits for a GIL that the training thread holds has not timed out.
         """
         self._link.start_call("answer_ping")
         while True:
             start_seconds = self._sum_cpu_seconds(thread_ids := table.list_calling_threads())
+            sleep_states = list(map(self._read_sleep_state, thread_ids))
             if self._wait_for_reply():
                 break
-            if self._sum_cpu_seconds(thread_ids) > start_seconds + _MIN_CPU_SECONDS:
-                message = f"exactstream: {error}. It holds the GIL, so its process is killed"
+            is_computing = self._sum_cpu_seconds(thread_ids) > start_seconds + _MIN_CPU_SECONDS
+            if is_computing or any(map(self._is_sleeping, thread_ids, sleep_states)):
+                message = f"exactstream: {error}. The GIL is not released, so the process is killed"
                 with suppress(OSError):
                     print(message, file=sys.stderr)
                 os.kill(self._process_id, signal.SIGKILL)
