@@ -57,6 +57,11 @@ def test_restart_after_a_launch_that_went_back(run_case, case):
     run_case(case)
 
 
+@pytest.mark.parametrize("run_case", ["huggingface", "megatron", "torchtitan"], indirect=True)
+def test_restart_restores_a_replaced_rollback_target(run_case):
+    run_case("replaced_rollback_target")
+
+
 @pytest.mark.parametrize("run_case", ["deepspeed_async"], indirect=True)
 def test_asynchronous_deepspeed_save_is_complete(run_case):
     run_case("kill_after_save")

@@ -26,7 +26,7 @@ from exactstream.integrations.huggingface_checkpoints import (
     list_trainer_checkpoints,
     list_zero_types,
 )
-from exactstream.integrations.model_directory import ModelDirectory
+from exactstream.integrations.model_directory import ModelDirectory, fence_directories
 from exactstream.integrations.trainer_state import (
     SavedState,
     WrongModelError,
@@ -329,6 +329,7 @@ class LoaderTrainer(Trainer):
         try:
             self._resume_loader(*checkpoint, is_explicit=is_explicit)
         except WrongModelError as error:
+            checkpoints = {c.directory: c for c in list_trainer_checkpoints(path.parent)}
             by_id = {c.state["loader"]["checkpoint_id"]: c for c in checkpoints.values() if c.state}
             if not (candidates := [by_id[key] for key in error.loadable_ids if key in by_id]):
                 raise
@@ -380,7 +381,13 @@ class LoaderTrainer(Trainer):
             size = self.get_tp_size() * self.get_cp_size()
             loader = open_training_loader(self._create_loader, self.args.world_size, size)
             self._loader = self._cleanup.push(loader)
-        resume_loader(loader, state, is_explicit=is_explicit, option="resume_from_checkpoint")
+        resume_loader(
+            loader,
+            state,
+            is_explicit=is_explicit,
+            option="resume_from_checkpoint",
+            restore_models=partial(fence_directories, [str(self.args.output_dir)]),
+        )
         self._model_directory = None
         self._open_model_directory(str(self.args.output_dir))
         if state:

@@ -17,7 +17,11 @@ from lightning.pytorch.strategies import Strategy
 
 from exactstream.errors import CheckpointError, redact_secrets
 from exactstream.integrations.attributes import override_attribute
-from exactstream.integrations.model_directory import ModelDirectory, restore_replaced_models
+from exactstream.integrations.model_directory import (
+    ModelDirectory,
+    fence_directories,
+    restore_replaced_models,
+)
 from exactstream.integrations.model_files import sync_entry, sync_tree
 from exactstream.integrations.model_objects import (
     BACKUP_DIRECTORY,
@@ -302,8 +306,7 @@ def fence_earlier_runs(trainer: Trainer, loader: Loader) -> None:
         directories = {*map(_get_local_path, _list_directories(trainer))}
         if trainer.ckpt_path and (path := _get_local_path(trainer.ckpt_path)):
             directories.add(path.parent)
-        for directory in filter(None, directories):
-            ModelDirectory(directory, loader).fence_earlier_runs()
+        fence_directories(filter(None, directories), loader)
     trainer.strategy.barrier()
 
 

@@ -66,6 +66,7 @@ class MegatronLoader:
         allow_older_state: bool = True,
         masks_documents: bool = False,
         sample_options: SampleOptions | None = None,
+        _restore_models: Callable[[Loader], None] = lambda loader: None,
     ) -> None:
         check_integer("microbatch_size", microbatch_size, 1)
         options = sample_options or SampleOptions()
@@ -89,7 +90,13 @@ class MegatronLoader:
         with ExitStack() as cleanup:
             if self.loader:
                 check_position(cleanup.push(self.loader), position)
-            resume_loader(self.loader, state, is_explicit=allow_older_state, option=_OPTIONS)
+            resume_loader(
+                self.loader,
+                state,
+                is_explicit=allow_older_state,
+                option=_OPTIONS,
+                restore_models=_restore_models,
+            )
             cleanup.pop_all()
         self._state = create_state_dict(self.loader.resumed_checkpoint if self.loader else None)
 

@@ -15,7 +15,11 @@ from megatron.training.global_vars import get_args, get_run_config, get_train_st
 from exactstream.checkpoint.names import parse_record_number
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.attributes import override_attribute
-from exactstream.integrations.model_directory import ModelDirectory, restore_replaced_models
+from exactstream.integrations.model_directory import (
+    ModelDirectory,
+    fence_directories,
+    restore_replaced_models,
+)
 from exactstream.integrations.model_files import list_directory, sync_entry, sync_tree
 from exactstream.integrations.trainer_state import mark_model_saved, run_in_first_process
 from exactstream.loader import Loader
@@ -166,6 +170,12 @@ class MegatronCheckpoints:
         if expired_names:
             trash_directory = directory.move_to_trash(expired_names)
             threading.Thread(target=shutil.rmtree, args=(trash_directory, True)).start()
+
+
+def restore_models(loader: Loader) -> None:
+    """Restore a rollback's target that a killed run has replaced."""
+    settings = get_run_config().checkpoint
+    fence_directories(_list_model_directories(settings.save, settings).values(), loader)
 
 
 def _list_model_directories(root: str | None, settings: Any) -> dict[bool, Path]:

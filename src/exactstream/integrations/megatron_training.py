@@ -17,7 +17,7 @@ from exactstream.errors import ConfigurationError
 from exactstream.integrations.attributes import override_attribute
 from exactstream.integrations.fixed_microbatches import get_packing
 from exactstream.integrations.megatron import MegatronLoader, MicrobatchIterator
-from exactstream.integrations.megatron_checkpoints import MegatronCheckpoints
+from exactstream.integrations.megatron_checkpoints import MegatronCheckpoints, restore_models
 from exactstream.integrations.megatron_flags import convert_flags
 from exactstream.integrations.trainer_state import run_in_first_process
 from exactstream.loader import Loader
@@ -95,7 +95,11 @@ class DatasetProvider(ExitStack[bool | None]):
         size = config.train.micro_batch_size
         is_explicit = self._checkpoints.is_explicit
         source = open_loader(
-            self._create_loader, microbatch_size=size, state=state, allow_older_state=is_explicit
+            self._create_loader,
+            microbatch_size=size,
+            state=state,
+            allow_older_state=is_explicit,
+            _restore_models=restore_models,
         )
         iterator = source.create_iterator(get_num_microbatches)
         iterator.save_state = partial(self._save_state, source)

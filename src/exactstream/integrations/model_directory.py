@@ -147,6 +147,12 @@ class ModelDirectory:
         check_fence(self._checkpoint_store, self._run_number)
 
 
+def fence_directories(paths: Iterable[str | os.PathLike[str]], loader: Loader) -> None:
+    """Fence earlier runs, which restores a rollback's target that one of them has replaced."""
+    for path in paths:
+        ModelDirectory(path, loader).fence_earlier_runs()
+
+
 def restore_replaced_models(directory: str | os.PathLike[str]) -> None:
     """Undo a replacement that ended between its two renames. Call this before selecting a model."""
     for path in list_directory(Path(directory)):

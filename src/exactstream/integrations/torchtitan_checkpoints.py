@@ -17,7 +17,11 @@ from torchtitan.components.checkpointer import DATALOADER, dcp
 from torchtitan.tools import filesystem
 
 from exactstream.integrations.attributes import override_attribute
-from exactstream.integrations.model_directory import ModelDirectory, restore_replaced_models
+from exactstream.integrations.model_directory import (
+    ModelDirectory,
+    fence_directories,
+    restore_replaced_models,
+)
 from exactstream.integrations.saved_models import check_fence
 from exactstream.integrations.trainer_state import (
     DiscardedModelError,
@@ -63,11 +67,17 @@ class TorchtitanCheckpoints:
         self._model_path = ""  # Of the model that a restart would load.
 
     def resume_loader(self, state: dict[str, Any] | None) -> None:
-        resume_loader(self._loader, state, is_explicit=self._is_explicit, option=_OPTIONS)
+        manager = self._manager
+        is_local = manager and not (manager.load_only or filesystem.is_remote(manager.folder))
+        resume_loader(
+            self._loader,
+            state,
+            is_explicit=self._is_explicit,
+            option=_OPTIONS,
+            restore_models=partial(fence_directories, [manager.folder] if is_local else []),
+        )
         self.state = state or {}
-        if self._manager and not (
-            self._manager.load_only or filesystem.is_remote(self._manager.folder)
-        ):
+        if is_local:
             self._directory = ModelDirectory(self._manager.folder, self._loader)
             run_in_first_process(self._directory.fence_earlier_runs)
 

@@ -112,7 +112,12 @@ def get_loader_state(state: SavedState | None, global_step: int) -> dict[str, An
 
 
 def resume_loader(
-    loader: Loader | None, state: Mapping[str, Any] | None, *, is_explicit: bool, option: str
+    loader: Loader | None,
+    state: Mapping[str, Any] | None,
+    *,
+    is_explicit: bool,
+    option: str,
+    restore_models: Callable[[Loader], None] = lambda loader: None,
 ) -> None:
     """Load the state of the trainer's model. Every process calls this, also without a loader.
 
@@ -120,6 +125,8 @@ def resume_loader(
         state: None if the trainer has found no model with a loader state.
         is_explicit: Whether the user has named the model, which may then be an older one.
         option: How the user names a model to this trainer, for the error message.
+        restore_models: Called in process 0 before a `WrongModelError`. A killed run may have
+            left the model that the error names in a staging directory.
 
     Raises:
         WrongModelError: The model is missing, outdated, expired or discarded. The loader can then
@@ -130,7 +137,11 @@ def resume_loader(
 
     def check_model() -> None:
         if loader and loader._resources.saves_checkpoints:
-            _check_model(get_checkpoint_store(loader), state, is_explicit, option)
+            try:
+                _check_model(get_checkpoint_store(loader), state, is_explicit, option)
+            except WrongModelError:
+                restore_models(loader)
+                raise
 
     run_in_first_process(check_model)
     if loader and (state or loader._resources.checkpoint_store):

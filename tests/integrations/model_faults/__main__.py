@@ -103,6 +103,17 @@ def check_interrupted_replacement(job):
     assert not list(job.directory.glob("model/**/.exactstream-*"))
 
 
+def check_replaced_rollback_target(job):
+    """The rollback's target is in the staging directory of the run that was replacing it."""
+    job.train_until_killed(5, keeps_models=True)
+    checkpoint_id = job.find_checkpoint(4).checkpoint_id
+    job.expect_failure(keeps_models=True, load_step=2, fault="kill_after_rename")
+    call_in_child(roll_back_to_checkpoint, job.directory / "data", checkpoint_id)
+    if job.trainer_name != "huggingface":
+        job.expect_refusal("rolled back.* at loader step 4")
+    job.finish_training(4)
+
+
 def check_kill_after_save(job):
     job.train_until_killed(2)
     job.finish_training(2)

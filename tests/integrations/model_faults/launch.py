@@ -20,8 +20,8 @@ class FaultyLaunch(Launch):
     """Attributes:
 
     fault: It strikes process 0 at the launch's first save. One of `pause_before_save`,
-        `pause_before_write`, `pause_before_rename`, `pause_before_upload`, `kill_before_rename`
-        and `deny_writes`, or a function to call.
+        `pause_before_write`, `pause_before_rename`, `pause_before_upload`, `kill_before_rename`,
+        `kill_after_rename` and `deny_writes`, or a function to call.
     load_step: The trainer's step of the model to load, instead of the last one.
     """
 
@@ -80,6 +80,10 @@ class FaultyLaunch(Launch):
         # The rename that makes a model visible, after any check that the run is still current.
         name = path.relative_to(directory).parts[0]
         is_published = event == "os.rename" and not name.startswith(".")
+        if self.fault == "kill_after_rename":  # The replaced model is about to be deleted.
+            if path.name == ".deleted":
+                self._kill_process(self.fault)
+            return
         if self.fault == "kill_before_rename" and is_published:
             self._kill_process(self.fault)
         if self.fault == "pause_before_write" or (self.fault and is_published):
