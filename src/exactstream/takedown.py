@@ -120,6 +120,7 @@ def remove_copies(
                     f"checkpoint_locations has {checkpoint_store.location}, which no job has used"
                 )
         log, sorted_ids = read_index_log(store), sort_row_ids(row_ids)
+        log.read_listed_state()
         while True:  # A build that is published before the start record changes the scope.
             builds = resources.enter_context(open_builds(store, storage_options))
             scope = select_scope(store, storage_options, builds, paths, sorted_ids, fingerprint)

@@ -1,8 +1,10 @@
 """Builds and takedowns that overlap, are killed, or whose writes arrive late."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from threading import Event
 
 import pytest
 
@@ -10,6 +12,7 @@ from exactstream import remove_copies
 from exactstream.cli import main
 from exactstream.errors import CoordinationError, DataError, StorageError
 from exactstream.index import open_index
+from tests.index.test_build_sequences import convert_to_version
 from tests.support.marker_search import find_markers
 from tests.support.rebuilds import (
     inject_call,
@@ -231,3 +234,77 @@ def test_partial_copy_of_an_index_keeps_its_takedowns(patterns):
     write_keys("b.jsonl", B)
     build_copy()
     assert find_markers("index") == {*A, *B} - {"a7"}
+
+
+@pytest.mark.parametrize("is_published", [True, False])
+def test_stalled_deletion_removes_no_sidecar_of_the_next_build(monkeypatch, is_published):
+    write_keys("a.jsonl", keys := list_keys("a", 2000))
+    write_keys("b.jsonl.gz", B)
+    is_checked, is_deleted = Event(), Event()
+
+    def wait_for_deletion():
+        is_checked.set()
+        is_deleted.wait()
+
+    def start_build():
+        if not is_published:  # The build has checked its objects by then.
+            inject_call(monkeypatch, "write_object", "/backup-", wait_for_deletion)
+        futures.append(executor.submit(rebuild_index))
+        futures[0].add_done_callback(lambda _: is_checked.set())
+        is_checked.wait()
+
+    with ThreadPoolExecutor(1) as executor:
+        futures = []
+        inject_call(monkeypatch, "delete_objects", "sidecars/", start_build)
+        try:
+            build_copy()
+        finally:
+            is_deleted.set()
+    assert isinstance(futures[0].exception(), type(None) if is_published else CoordinationError)
+    assert read_keys() == {*keys, *B}
+
+
+@pytest.mark.parametrize("command", ["build", "takedown"])
+def test_command_finds_the_records_behind_a_gap(command):
+    build_copy()
+    first_records = read_files("exactstream-log/latest")
+    remove_copies("index", row_ids=[7])
+    write_keys("b.jsonl", B)
+    build_copy()
+    write_files(first_records)
+    Path("index/exactstream-log/000000000002").unlink()
+    if command == "takedown":
+        remove_copies("index", row_ids=[7])
+    write_keys("c.jsonl", C)
+    build_copy()
+    assert read_keys(excluded_row_ids=[7]) == find_markers("index") == {*A, *B, *C} - {"a7"}
+
+
+def test_root_that_an_earlier_release_wrote_past_the_log_is_refused_and_replaced():
+    build_copy()
+    Path("data/a.jsonl").rename("data/x.jsonl")
+    build_copy()
+    remove_copies("index", row_ids=[7])
+    trained_keys = read_keys(subset=(0, 0.5), excluded_row_ids=[7])
+    # 925260f and 503a2e6 do not read the root that they replace.
+    Path("index").rename("original")
+    rebuild_index()
+    convert_to_version("index", 2)
+    shutil.copytree("index", "original", dirs_exist_ok=True)
+    shutil.rmtree("index")
+    Path("original").rename("index")
+    with pytest.raises(DataError, match="an earlier release has overwritten"):
+        read_keys()
+    build_copy()
+    with pytest.raises(DataError, match="takedown has erased"):
+        read_keys()
+    assert read_keys(subset=(0, 0.5), excluded_row_ids=[7]) == trained_keys
+
+
+def test_distributed_build_adds_keys_to_an_unchanged_index_of_an_earlier_release():
+    build_copy()
+    convert_to_version("index", 3)
+    shutil.rmtree("index/keys")
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(lambda rank: build_copy(rank=rank, world_size=2), range(2)))
+    assert list(Path("index").glob("keys/*"))

@@ -16,6 +16,7 @@ from tests.support.rebuilds import (
     list_keys,
     read_keys,
     rebuild_index,
+    run_killed_command,
     write_keys,
 )
 
@@ -40,10 +41,23 @@ def test_late_upload_restores_no_erased_text():
     assert "a8" not in find_markers("index")
 
 
-@expect_failure(raises=DataError, reason="a deletion of sidecars fences only earlier builds")
-def test_late_deletion_removes_no_sidecar_of_the_next_build(monkeypatch):
+@expect_failure(raises=DataError, reason="a store has no conditional deletion")
+def test_late_deletion_removes_no_sidecar_of_the_next_build():
     write_keys("a.jsonl", keys := list_keys("a", 2000))
     write_keys("b.jsonl.gz", B)
-    inject_call(monkeypatch, "delete_objects", "sidecars/", rebuild_index)
+    run_killed_command("upload_file", "sidecars/", "index", "data", "index", "--always-copy")
+    (path,) = Path("index/sidecars").iterdir()
     rebuild_index(always_copy=True)
+    rebuild_index()
+    path.unlink(missing_ok=True)  # An attempt of the first build's deletion had timed out.
     assert read_keys() == {*keys, *B}
+
+
+@expect_failure(raises=DataError, reason="a store has no conditional deletion")
+def test_stalled_deletion_removes_no_copy_of_the_next_build(monkeypatch):
+    write_keys("b.jsonl", B)
+    run_killed_command("upload_file", "copies/", "index", "data", "index", "--always-copy")
+    next(Path("index").glob("copies/*/0.blocks")).unlink()
+    inject_call(monkeypatch, "delete_objects", "copies/", partial(rebuild_index, always_copy=True))
+    remove_copies("index", paths=["a.jsonl"])
+    assert read_keys(excluded_paths=["a.jsonl"]) == set(B)

@@ -16,7 +16,7 @@ from exactstream.formats.token_options import TokenFileOptions
 from exactstream.index import distributed
 from exactstream.index.build_plan import BuildPlan
 from exactstream.index.builder import RankBuilder, ReportProgress
-from exactstream.index.file_table import FileTable, IndexedFile, ScanOptions, read_file_table
+from exactstream.index.file_table import FileTable, IndexedFile, ScanOptions
 from exactstream.index.index_log import read_index_log
 from exactstream.index.kept_blocks import plan_scan_tasks
 from exactstream.index.layout import Root
@@ -30,8 +30,7 @@ from exactstream.index.previous_build import (
     find_previous_build,
     plan_digest_tasks,
 )
-from exactstream.index.reader import read_root
-from exactstream.index.recovery import restore_tables
+from exactstream.index.recovery import recover_build, restore_tables
 from exactstream.index.scan import TaskInputs, compute_key
 from exactstream.index.selection import IgnoredFile, SelectionRequest
 from exactstream.index.shuffled.groups import find_kept_files
@@ -206,7 +205,7 @@ def build_index(
         files = add_content_versions(data_store, files)
         # A scan does not depend on `columns`, so a build with a misspelled one keeps its results.
         scan_options = msgspec.structs.replace(options, columns=None)
-        log_state = read_index_log(index_store).state
+        log_state = read_index_log(index_store).read_listed_state()
         if world_size == 1:  # Another rank would not notice that a result is gone.
             delete_incomplete_results(index_store)
         # Rank 0 deletes results after publishing, so a late rank lists them before anything else.
@@ -273,8 +272,7 @@ def build_index(
             process_count,
             report_progress,
         ).run_build()
-        root = read_root(index_store)
-        table = read_file_table(index_store, root.fingerprint)
+        root, table = recover_build(index_store, allow_damaged_index=False)
     summary = _create_summary(index_store.location, root, table, ignored_files)
     if rank == 0:
         if remedy := describe_confirmation(table):

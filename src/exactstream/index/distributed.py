@@ -44,11 +44,14 @@ def list_finished_tasks(store: Store) -> set[str]:
 
 
 def read_published_key(store: Store) -> str:
-    """Return the `BuildPlan.key` of the index in `store`, or "" if it has none."""
+    """Return the `BuildPlan.key` of the index in `store`, or "" if it has none.
+
+    An index of an earlier release has none either, so that a distributed build adds its row keys.
+    """
     state = read_index_log(store).state
     with suppress(ConfigurationError, DataError):
-        if not state.has_replaced(root := read_root(store)):
-            return root.plan_key
+        if not state.has_replaced(root := read_root(store), store.location):
+            return root.plan_key if root.generation else ""
     return state.plan_key
 
 
@@ -70,7 +73,7 @@ def is_root_current(store: Store) -> bool:
     """Return whether a job would open the build that the log has published."""
     state = read_index_log(store).state
     try:
-        return not state.has_replaced(read_root(store))
+        return not state.has_replaced(read_root(store), store.location)
     except (ConfigurationError, DataError):
         return False
 

@@ -6,9 +6,10 @@ import numpy as np
 
 from exactstream.errors import DataError
 from exactstream.index.file_table import IndexedFile
+from exactstream.index.index_log import read_index_log
 from exactstream.index.layout import ROOT_NAME
 from exactstream.index.optional_objects import allow_optional_objects
-from exactstream.index.reader import Index
+from exactstream.index.reader import Index, read_root
 from exactstream.index.shuffled.reader import create_tombstone_error
 from exactstream.index.shuffled.tombstones import locate_file_rows
 from exactstream.index.tombstone_list import Tombstones, is_file_erased, read_tombstones
@@ -21,8 +22,17 @@ def _read_tombstones(index: Index) -> Tombstones:
 
 
 def check_erased_rows(index: Index) -> None:
-    """Raise `DataError` if `index.selection` has a row that a takedown has erased."""
-    if not (tombstones := _read_tombstones(index)):
+    """Raise `DataError` if `index.selection` has a row that a takedown has erased, or may have."""
+    store = allow_optional_objects(index.index_store, ROOT_NAME)
+    state = read_index_log(store).state
+    if state.generation and index.fingerprint not in state.fingerprints:
+        root = read_root(store)
+        if root.fingerprint == index.fingerprint and state.has_replaced(root, store.location):
+            raise DataError(
+                f"an earlier release has overwritten the index at {index.location}, without its "
+                "takedowns and subset values; build the index again with this release"
+            )
+    if not (tombstones := read_tombstones(store, state)):
         return
     rows = locate_file_rows(index.list_files(), tombstones)
     rows = rows.subtract_rows(rows.subtract_rows(index.selection.list_candidates()))

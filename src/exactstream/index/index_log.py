@@ -33,7 +33,7 @@ class IndexState(Struct, frozen=True):
         backup_name: The immutable object with that build's root and file table.
         plan_key: `Root.plan_key` of that build.
         fingerprints: Those of all builds that a record has published or replaced.
-        deletion_count: Counts the deletions of sidecars. Each begins after its record.
+        deletion_count: Grows before and after each deletion of sidecars.
         tombstone_checksum: Identifies the list of all erased rows, if there are any.
         erased_paths: The erased files that had no ID, because no build had finished their scan.
         takedown: The one that has started and not ended.
@@ -48,9 +48,14 @@ class IndexState(Struct, frozen=True):
     erased_paths: tuple[str, ...] = ()
     takedown: Takedown | None = None
 
-    def has_replaced(self, root: Root) -> bool:
-        """Return whether `root` is outdated. That of an index copied over this one is not."""
-        return root.generation < self.generation and root.fingerprint in self.fingerprints
+    def has_replaced(self, root: Root, location: str) -> bool:
+        """Return whether `root` is outdated, or an earlier release wrote it past the log.
+
+        That of an index which was copied to `location` from another one is neither.
+        """
+        is_past_log = not root.generation and root.index_location == location
+        is_known = root.fingerprint in self.fingerprints
+        return root.generation < self.generation and (is_known or is_past_log)
 
 
 IndexLog = RecordLog[IndexState]

@@ -45,6 +45,20 @@ class RecordLog(Generic[State]):
             self.number, self.state = self.number + 1, state
         return self.state
 
+    def read_listed_state(self) -> State:
+        """Like `read_state`, but also find the records that a partial copy has behind a gap."""
+        names = (i.name.rpartition("/")[2] for i in self.store.list_objects(self._directory))
+        last_number = max((int(name) for name in names if name.isdecimal()), default=0)
+        self._is_listed = True
+        if last_number > self.number:
+            self.read_state()
+        if last_number > self.number:
+            name = self._get_name(last_number)
+            self.number, self.state = self._read_record(name)
+            self.store.write_object(f"{self._directory}/latest", self.store.read_object(name))
+            self.read_state()
+        return self.state
+
     def find_state(self, number: int) -> State | None:
         """Return the value of record `number`, or None if that record does not exist."""
         try:
@@ -54,13 +68,10 @@ class RecordLog(Generic[State]):
 
     def append_state(self, state: State) -> bool:
         """Append directly after record `number`. If another record follows, read it instead."""
-        if not self._is_listed:  # A partial copy may have records behind a missing one.
-            names = (i.name.rpartition("/")[2] for i in self.store.list_objects(self._directory))
-            last_number = max((int(name) for name in names if name.isdecimal()), default=0)
-            self._is_listed = True
-            if last_number > self.number:
-                self.number = last_number - 1
-                self.read_state()
+        if not self._is_listed:
+            number = self.number
+            self.read_listed_state()
+            if self.number > number:
                 return False
         encoded_state = msgspec.Raw(msgspec.msgpack.encode(state))
         record = _Record(self.number + 1, secrets.token_hex(16), encoded_state)

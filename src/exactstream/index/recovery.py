@@ -78,7 +78,7 @@ def _read_latest_build(store: Store, state: IndexState) -> tuple[layout.Root, by
     """
     root = None
     try:
-        if state.has_replaced(stored_root := read_root(store)):
+        if state.has_replaced(stored_root := read_root(store), store.location):
             raise layout.create_damage_error(layout.ROOT_NAME, "it is older than the log")
         root = stored_root
         return root, read_encoded_file_table(store, root.fingerprint), False
