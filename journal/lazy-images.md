@@ -13,9 +13,6 @@ Decoding every image before the transform was rejected without building it. It c
 jobs, or doubles the work. It would also ignore a factory's `LOAD_TRUNCATED_IMAGES` with a process pool, but not without one.
 
 **Cost.** Without a transform, the loader decodes the pixels, and prefetched rows are larger. Truncated images are now bad
-rows, so later steps of a stored job with such images differ from those of 4c9f779.
-
-**Stored jobs.** 4c9f779 saved each step of an epoch of 400 rows, 27 of them truncated. All 8 checkpoints resumed on two workers
-with each row delivered or listed once.
+rows, but [only in new jobs](skip-after-image-became-bad.md).
 
 **Test.** `tests/loader/test_images.py`.

@@ -19,6 +19,7 @@ from exactstream import (
     TransformOptions,
     build_index,
     iterate_bad_rows,
+    roll_back_to_checkpoint,
 )
 from exactstream.errors import TransformError
 from tests.token_formats.files import write_mds
@@ -133,7 +134,7 @@ def test_a_result_may_hold_an_image_without_its_file(tmp_path, method_name, proc
 def test_a_skip_covers_its_rows_if_an_earlier_image_has_become_bad(tmp_path, values, monkeypatch):
     location, job_location = index_images(tmp_path, values), tmp_path / "job"
     arguments = {"global_batch_size": 4, "split_count": 1, "shuffle": False}
-    with monkeypatch.context() as patch:  # Release 4c9f779 has delivered truncated images.
+    with monkeypatch.context() as patch:  # Only the first run accepts truncated images.
         patch.setattr("PIL.ImageFile.LOAD_TRUNCATED_IMAGES", True)
         with Loader(location, checkpoint_location=job_location, **arguments) as loader:
             next(loader)
@@ -290,3 +291,24 @@ def test_the_trainer_may_register_a_plugin(tmp_path, values, monkeypatch):
     values[50] = b"blank"
     factory = TransformFactory(lambda: get_size)
     assert run_epoch(tmp_path, index_images(tmp_path, values), factory)[0].get(50) == (3, 5)
+
+
+@pytest.mark.parametrize("functions", [{}, {"filter": bool}, {"transform": dict}], ids=str)
+def test_a_job_of_an_earlier_release_keeps_its_truncated_images(
+    tmp_path, values, monkeypatch, functions
+):
+    values[0] = values[1]
+    source, location = Source(index_images(tmp_path, values), **functions), tmp_path / "job"
+    arguments = {"global_batch_size": 4, "split_count": 1, "shuffle": False}
+    with monkeypatch.context() as patch:
+        patch.setattr("exactstream.order.resume.ORDER_VERSION", 3)
+        with Loader(source, checkpoint_location=location, **arguments) as loader:
+            next(loader)
+            checkpoint_id = loader.save_checkpoint().result().checkpoint_id
+            list(loader)
+    roll_back_to_checkpoint(location, checkpoint_id, skip_steps=range(12, 13))
+    with Loader(source, checkpoint_location=location, **arguments) as loader:
+        rows = dict(pair for b in loader for pair in zip(b.row_ids, b.rows, strict=True))
+    assert list(rows) == [*range(4, 48), *range(52, 60)]
+    with pytest.raises(OSError, match="truncated"):
+        rows[41]["text"].load()

@@ -211,6 +211,11 @@ class Phase(Struct, frozen=True):
     first_batch_sizes: tuple[int, ...] = ()
 
     @property
+    def checks_images(self) -> bool:
+        """Whether an image that nothing has decoded makes its row bad if its pixels are invalid."""
+        return self.order_version >= 4
+
+    @property
     def settings_by_name(self) -> dict[str, SourceSettings]:
         return {source.settings.name: source.settings for source in self.sources}
 

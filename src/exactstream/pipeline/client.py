@@ -72,6 +72,7 @@ class PipelineClient(StepQueue):
         self._definitions = definitions
         self._monitor = monitor
         self._pool = pool
+        self._checks_images = state.phase.checks_images
         self._main_cause: str | None = None
         self._wakeups: SimpleQueue[None] = SimpleQueue()
         self._record_sizes: deque[int] = deque()  # Of the unpickled steps.
@@ -159,7 +160,9 @@ class PipelineClient(StepQueue):
             if (entry := decode_record(record)) is None:
                 self.end_steps(None)
                 return False
-            replace_missing_results(entry.step, self._settings, self._pool)
+            replace_missing_results(
+                entry.step, self._settings, self._pool, checks_images=self._checks_images
+            )
             self._record_sizes.append(len(record))
             byte_count += len(record)
             self.add_step(entry)

@@ -77,8 +77,16 @@ class RowProcessor:
         self._source_names = names = scheduler.sequencer.source_names
         self._source_epochs = scheduler.sequencer.source_epochs
         self._indexes = {i: indexes[name] for i, name in enumerate(names) if name in indexes}
+        self._checks_images = checks_images = state.phase.checks_images
         self.classifiers = {
-            name: FailureClassifier(pool, settings, name, index, state.samples.get(name, ()))
+            name: FailureClassifier(
+                pool,
+                settings,
+                name,
+                index,
+                state.samples.get(name, ()),
+                checks_images=checks_images,
+            )
             for name, index in indexes.items()
             if pool
         }
@@ -166,7 +174,7 @@ class RowProcessor:
             offsets = (order := task.list_delivery_order())[is_decoded[order]]
         started = _StartedTask(task, offsets, stored_tokens=stored_tokens)
         rows, errors = task.rows.take_rows(offsets).decode_rows()
-        if has_decoded_images():
+        if self._checks_images and has_decoded_images():
             indices = np.flatnonzero(self._delivers_decoded_rows[task.source_indices[offsets]])
             _, image_errors = map_values(load_images, (rows[index] or {} for index in indices))
             errors |= {indices.item(index): error for index, error in image_errors.items()}
@@ -198,6 +206,7 @@ class RowProcessor:
             row_keys=row_keys,
             source_runs=runs,
             unfiltered_sources=self._unfiltered_sources,
+            checks_images=self._checks_images,
         )
 
     def _describe_row(self, started: _StartedTask, offsets: IntArray, index: int) -> str:

@@ -111,7 +111,7 @@ class TrainerPool(WatchedPool):
 
 
 def replace_missing_results(
-    step: Step, settings: PipelineSettings, pool: TrainerPool | None
+    step: Step, settings: PipelineSettings, pool: TrainerPool | None, *, checks_images: bool
 ) -> None:
     """Replace each `MissingResult` in `step` by reading and transforming its row again."""
     if not isinstance(results := step.rows, list) or MissingResult not in map(type, results):
@@ -127,7 +127,9 @@ def replace_missing_results(
     for offset, row in zip(offsets, rows, strict=True):
         if pool:
             index = indexes[names[offset]]
-            classifier = FailureClassifier(pool, settings.job, names[offset], index, ())
+            classifier = FailureClassifier(
+                pool, settings.job, names[offset], index, (), checks_images=checks_images
+            )
             source_row = SourceRow(index, row_ids[offset], epochs[offset], row)
             row = pool.recompute_result(classifier, source_row, results[offset].problem)
         results[offset] = row

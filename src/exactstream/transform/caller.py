@@ -70,6 +70,7 @@ class TransformTask(NamedTuple):
     source_runs: SourceRuns = ()
     is_filter_only: bool = False  # Whether the rows that a filter keeps get the result None.
     unfiltered_sources: Collection[str] = ()  # Their filters are not applied.
+    checks_images: bool = True  # See `Phase.checks_images`.
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _load_task, (pickle_rows(tuple(self)),)
@@ -84,7 +85,7 @@ class _Call(NamedTuple):
 
     rows: list[Any]
     contexts: list[RowContext] | None
-    is_unbatched: bool
+    task: TransformTask
     progress: memoryview
     values: list[Any]
     failures: dict[int, Failure]
@@ -131,7 +132,7 @@ class TransformCaller:
         if sum(1 for _ in traceback.walk_stack(sys._getframe())) < _STACK_DEPTH:
             return self.transform_rows(task, progress)
         rows = task.rows
-        call = _Call(rows, task.contexts, task.is_unbatched, progress, [None] * len(rows), {})
+        call = _Call(rows, task.contexts, task, progress, [None] * len(rows), {})
         if not self.source_functions:
             self._call_transform(self.function, call, range(len(rows)))
             return call.values, call.failures
@@ -185,13 +186,14 @@ class TransformCaller:
         *,
         has_filter: bool = False,
     ) -> None:
-        rows, contexts, is_unbatched, progress, values, failures = call
+        rows, contexts, task, progress, values, failures = call
         if is_unchanged := function is None and not self.convert_result:
-            function = _load_row if has_filter and has_decoded_images() else _get_row
+            loads_images = has_filter and task.checks_images and has_decoded_images()
+            function = _load_row if loads_images else _get_row
         elif function is None:
             function = _get_token_ids
         elif self.batch_size:
-            size = 1 if is_unbatched else self.batch_size
+            size = 1 if task.is_unbatched else self.batch_size
             self._call_batches(self._resolve_function(function, progress), call, indices, size)
             return
         function = self._resolve_function(function, progress)
@@ -200,14 +202,14 @@ class TransformCaller:
             install_tokenizer_locks()
             try:
                 holder = [function(row, contexts[index]) if contexts else function(row)]
-                values[index] = row if is_unchanged else self._copy_result(holder, row)
+                values[index] = row if is_unchanged else self._copy_result(holder, row, task)
             except BaseException as error:
                 failures[index] = self._describe_error(error)
 
     def _call_batches(
         self, function: RowFunction, call: _Call, indices: Sequence[int], size: int
     ) -> None:
-        rows, contexts, _, progress, values, failures = call
+        rows, contexts, task, progress, values, failures = call
         columns = [rows, contexts] if contexts else [rows]
         for batch in (indices[start : start + size] for start in range(0, len(indices), size)):
             progress[0] = batch[0]
@@ -226,16 +228,16 @@ class TransformCaller:
             _check_results(results, len(batch))
             for index, holder in zip(batch, results, strict=True):
                 try:
-                    values[index] = self._copy_result(holder, rows[index])
+                    values[index] = self._copy_result(holder, rows[index], task)
                 except Exception as error:
                     failures[index] = self._describe_error(error)
 
-    def _copy_result(self, holder: list[Any], row: Any) -> Any:
+    def _copy_result(self, holder: list[Any], row: Any, task: TransformTask) -> Any:
         """Copy or convert `holder[0]`, before a call that could reuse its buffers."""
         try:
             if self.convert_result:
                 return self.convert_result(holder[0])
-            return copy_result(holder, row, self._large_copies)
+            return copy_result(holder, row, self._large_copies, checks_images=task.checks_images)
         finally:
             holder.clear()  # A remaining view would keep that call from resizing its buffer.
 

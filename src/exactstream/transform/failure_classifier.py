@@ -81,6 +81,8 @@ class FailureClassifier:
         source_name: str,
         index: Index,
         saved_sample: Iterable[RowOutcome],
+        *,
+        checks_images: bool,
     ) -> None:
         """`saved_sample` provides a known-good row from before the resume."""
         self.first_accepted_id: Future[int] = Future()
@@ -88,6 +90,7 @@ class FailureClassifier:
         self._settings = settings
         self._source_name = source_name
         self._index = index
+        self._checks_images = checks_images
         self._saved_good_row_ids = [
             o.row_id for o in saved_sample if not (o.error_type or o.is_filtered)
         ]
@@ -133,6 +136,7 @@ class FailureClassifier:
             keys,
             runs,
             unfiltered_sources=unfiltered_sources,
+            checks_images=self._checks_images,
         )
 
     def classify_failure(

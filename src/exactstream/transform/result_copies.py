@@ -6,7 +6,7 @@ import gc
 import pickle
 import sys
 from collections import deque
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from operator import is_
 from types import MappingProxyType, MemberDescriptorType, SimpleNamespace
@@ -36,7 +36,9 @@ Copies = dict[int, Any]
 """By the ID of an original: its copy. A reference to the original would prevent its `resize`."""
 
 
-def copy_result(holder: list[Any], row: object, large_copies: Copies) -> Any:
+def copy_result(
+    holder: list[Any], row: object, large_copies: Copies, *, checks_images: bool = True
+) -> Any:
     """Return a result that shares no mutable data with the transform, and decode its images.
 
     Objects that only the result refers to keep their identity. So do the parts that are not data:
@@ -47,12 +49,13 @@ def copy_result(holder: list[Any], row: object, large_copies: Copies) -> Any:
         row: The transform's argument.
         large_copies: Those of earlier results. While a large value such as a cached attention mask
             is unchanged, all results share one copy of it.
+        checks_images: Whether to raise for invalid pixels. Otherwise their image stays undecoded.
     """
     if type(holder[0]) in IMMUTABLE_TYPES:
         return holder[0]
     if type(holder[0]) in (list, dict) and is_flat(holder[0]):
         return holder[0].copy()
-    copier = _ResultCopier(ResultReferences(holder, row), large_copies)
+    copier = _ResultCopier(ResultReferences(holder, row), large_copies, checks_images)
     result = copier.copy_value(holder[0])
     while copier.unfilled_copies:
         copier.fill_copy(*copier.unfilled_copies.pop())
@@ -159,7 +162,10 @@ def _list_slots(value: object) -> list[Any]:
 
 
 class _ResultCopier:
-    def __init__(self, references: ResultReferences, large_copies: Copies) -> None:
+    def __init__(
+        self, references: ResultReferences, large_copies: Copies, checks_images: bool
+    ) -> None:
+        self._checks_images = checks_images
         self.unfilled_copies: list[tuple[Any, Any]] = []
         self.new_large_copies: Copies = {}
         self._references = references
@@ -228,7 +234,8 @@ class _ResultCopier:
         if is_image_file(value):
             keep_file_data(value)
             if is_open_image(value):
-                value.load()  # Invalid pixels fail the row here, and not the training loop.
+                with nullcontext() if self._checks_images else suppress(Exception):
+                    value.load()  # Invalid pixels fail the row here, and not the training loop.
             if not self._references.is_shared(value):
                 return value
         value_type: Any = type(value)
