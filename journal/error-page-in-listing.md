@@ -10,7 +10,7 @@
 the last key was rejected, because a second error page would confirm the first. After an empty listing, a read
 of an absent key must give one of the store's error codes, and the listing is repeated. A listing thus costs one more request, or two if
 it is empty. Workers that poll for rank 0's address omit them. A gateway that answers every listing with such a page,
-but forwards reads, still makes a prefix seem empty ([short-outage-during-listing.md](short-outage-during-listing.md)).
+but forwards reads, needed [another fix](error-page-as-empty-listing.md).
 
 **Test.** `tests/storage/test_listings.py::test_error_page_with_status_200_omits_no_object` and
 `test_lasting_error_page_is_no_empty_location`

@@ -1,7 +1,7 @@
 """A gateway's page with status 200 is neither an object nor the answer to a write or a listing."""
 
-from contextlib import suppress
-from urllib.parse import parse_qs, urlsplit
+from contextlib import closing, suppress
+from urllib.parse import parse_qs, unquote, urlsplit
 
 import pytest
 
@@ -71,7 +71,6 @@ def test_listing_in_the_order_of_a_directory_tree_is_confirmed():
         assert [info.name for info in store.list_objects()] == sorted(keys)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="obstore hides a listing's body")
 def test_gateway_that_forwards_only_reads_makes_no_prefix_empty(bucket):
     def intercept_request(request):
         return (200, {}, PAGE) if "list-type" in request.path else None
@@ -80,6 +79,61 @@ def test_gateway_that_forwards_only_reads_makes_no_prefix_empty(bucket):
     with run_gateway(bucket, intercept_request) as options, suppress(StorageError):
         options = bucket.get_options(config=dict(options.config), retry_timeout_seconds=1)
         assert open_store(bucket.url, options).list_objects("data") == [("data/a", 100)]
+
+
+@pytest.mark.parametrize("page", [PAGE, b"<!DOCTYPE html><html><br></html>", b"<Error/>"])
+@pytest.mark.parametrize("prefix", ["", "data", "data/a"])
+def test_intermittent_pages_make_no_prefix_empty(bucket, prefix, page):
+    def intercept_request(request):
+        return (200, {}, page) if "list-type" in request.path and next(faults, False) else None
+
+    open_store(bucket.url).write_object("data/a/b", DATA)
+    with run_gateway(bucket, intercept_request) as options:
+        for pattern in ([1, 0, 1], [1, 1, 0, 1], [1, 1, 1, 0, 1], [1, 1, 1, 1]):
+            faults = iter(pattern)
+            assert open_store(bucket.url, options).list_objects(prefix) == [("data/a/b", 100)]
+
+
+def test_directory_with_only_earlier_versions_is_empty(bucket):
+    store = open_store(bucket.url, bucket.get_options(retry_timeout_seconds=0))
+    with closing(store.s3_settings.create_botocore_client()) as client:
+        settings = {"Status": "Enabled"}
+        client.put_bucket_versioning(Bucket=store.url.bucket, VersioningConfiguration=settings)
+    for name in ("data/a/b", "root"):
+        store.write_object(name, DATA)
+        assert store.read_object(name) == DATA
+        store.delete_objects([name])
+        assert [store.list_objects(prefix) for prefix in ("", "data", "data/a")] == [[], [], []]
+
+
+def run_gcs_gateway():
+    """Answers every listing with a page, and forwards the reads of `job/data/a` and `job/root`."""
+
+    def respond(request, body):
+        if "list-type" in request.path:
+            return 200, {}, PAGE
+        if unquote(request.path).endswith(("job/data/a", "job/root")):
+            return 200, OBJECT_HEADERS, DATA
+        return 404, {}, b"<Error><Code>NoSuchKey</Code></Error>"
+
+    return run_http_server(respond)
+
+
+@pytest.mark.parametrize("prefix", ["", "data"])
+@pytest.mark.parametrize("name", ["root", "data/a"])
+def test_gcs_location_with_a_known_object_is_not_empty(prefix, name):
+    with run_gcs_gateway() as url:
+        store = open_store("gs://bucket/job", create_options("gs", url, retry_timeout_seconds=0))
+        store.read_object(name)
+        with pytest.raises(StorageError, match="not the store's answer"):
+            store.list_objects(prefix)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="obstore hides a listing's body")
+def test_gcs_location_without_a_known_object_is_not_empty():
+    with run_gcs_gateway() as url, suppress(StorageError):
+        options = create_options("gs", url, retry_timeout_seconds=0)
+        assert open_store("gs://bucket/job", options).list_objects()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its headers are an object's")

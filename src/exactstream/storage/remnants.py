@@ -12,10 +12,9 @@ from exactstream.storage.base import Store
 from exactstream.storage.durable_file import TEMPORARY_PREFIX
 from exactstream.storage.remote import RemoteStore
 from exactstream.storage.retry import TransientError
+from exactstream.storage.s3_config import TRANSIENT_STATUS_CODES
 from exactstream.storage.wait_clock import poll_future
 from exactstream.threads import map_requests
-
-_TRANSIENT_STATUS_CODES = (408, 429, 500, 502, 503, 504)
 
 
 class Remnants(NamedTuple):
@@ -92,7 +91,7 @@ def _send_request(store: RemoteStore, request: Callable[[], Any]) -> Any:
         except exceptions.ClientError as error:
             cause = f"{error.operation_name} failed with {error.response['Error']['Code']}"
             status = error.response["ResponseMetadata"]["HTTPStatusCode"]
-            is_transient = status in _TRANSIENT_STATUS_CODES
+            is_transient = status in TRANSIENT_STATUS_CODES
         except exceptions.BotoCoreError as error:
             cause = type(error).__name__
             is_network = isinstance(error, exceptions.ConnectionError | exceptions.HTTPClientError)

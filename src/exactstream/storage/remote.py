@@ -22,7 +22,7 @@ from exactstream.storage.base import (
 from exactstream.storage.client import Backend, get_client
 from exactstream.storage.hedging import RequestRunner
 from exactstream.storage.location_config import select_location_options
-from exactstream.storage.remote_listing import confirm_listing, list_keys
+from exactstream.storage.remote_listing import ListingCheck, list_keys
 from exactstream.storage.retry import Result, RetryingStore, TransientError
 from exactstream.storage.urls import parse_url
 from exactstream.storage.write_check import confirm_write
@@ -59,6 +59,7 @@ class RemoteStore(RetryingStore):
         self._client = get_client(self.url, options)
         self.s3_settings = self._client.s3_settings
         self._multipart_timeout_multiplier = 1
+        self._known_key = ""  # The last key that `read_object` has found.
         self._runner = RequestRunner(
             self._client.thread_pool,
             self._client.hedge_policy,
@@ -85,7 +86,9 @@ class RemoteStore(RetryingStore):
                 return result
             return self._runner.run_request(partial(self._read_body, result))
 
-        return self._run_with_retries("read", name, run_attempt)
+        data = self._run_with_retries("read", name, run_attempt)
+        self._known_key = key
+        return data
 
     def get_object_size(self, name: str) -> int:
         return self.get_object_version(name).size
@@ -143,9 +146,12 @@ class RemoteStore(RetryingStore):
         directory_key = f"{self._get_key(prefix)}/" if prefix else self.url.key_prefix
 
         def request_listing() -> list[ObjectVersion]:
-            entries = list_keys(backend := self._client.multi_request_backend, directory_key)
+            check = ListingCheck(
+                self._client, self.url, directory_key, self._known_key, self._count_request
+            )
+            entries = list_keys(self._client.multi_request_backend, directory_key)
             if confirms_end:
-                entries = confirm_listing(backend, directory_key, entries, self._count_request)
+                entries = check.confirm_entries(entries)
             return [
                 entry._replace(name=entry.name.removeprefix(self.url.key_prefix))
                 for entry in entries

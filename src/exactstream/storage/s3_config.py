@@ -18,6 +18,8 @@ from exactstream.storage.base import Config
 if TYPE_CHECKING:
     from obstore.store import ClientConfig, S3Credential, S3CredentialProvider
 
+TRANSIENT_STATUS_CODES = (408, 429, 500, 502, 503, 504)
+
 _ENDPOINT_KEYS = ("endpoint_url_s3", "endpoint_url", "endpoint")
 _STS_ENDPOINT_KEYS = ("endpoint_url_sts", "sts_endpoint")
 _REGION_KEYS = ("region", "default_region")
@@ -111,8 +113,11 @@ class S3Settings:
                 "AWS_PROFILE, or AWS_SKIP_SIGNATURE=true for a public bucket"
             )
 
-    def create_botocore_client(self) -> Any:
+    def create_botocore_client(self, max_attempt_count: int = 3) -> Any:
         """Return a client with the same endpoint and keys, for the requests that obstore lacks."""
+        from urllib.parse import urlsplit
+        from urllib.request import proxy_bypass_environment  # type: ignore[attr-defined]
+
         from botocore import UNSIGNED
         from botocore.config import Config as BotocoreConfig
 
@@ -126,6 +131,12 @@ class S3Settings:
         session = create_botocore_session(profile_name, str(self.config.get("region", "")))
         system_paths = ssl.get_default_verify_paths()  # obstore trusts these, unlike botocore.
         ca_path = os.path.expanduser(str(self._ca_bundle)) or system_paths.cafile
+        proxy_url = str(self._settings.get("proxy_url", ""))
+        excluded_hosts = {"no": str(self._settings.get("proxy_excludes", ""))}
+        if proxy_bypass_environment(
+            urlsplit(endpoint).netloc or "s3.amazonaws.com", excluded_hosts
+        ):
+            proxy_url = ""
         return session.create_client(
             "s3",
             endpoint_url=endpoint or None,
@@ -135,7 +146,8 @@ class S3Settings:
             aws_session_token=keys.get("token") or keys.get("session_token"),
             config=BotocoreConfig(
                 s3={"addressing_style": style},
-                retries={"mode": "standard"},
+                retries={"mode": "standard", "total_max_attempts": max_attempt_count},
+                proxies=dict.fromkeys(["http", "https"], proxy_url) if proxy_url else None,
                 connect_timeout=self._timeout_seconds,
                 read_timeout=self._timeout_seconds,
                 signature_version=UNSIGNED if is_true(keys.get("skip_signature")) else None,
