@@ -12,8 +12,7 @@ counted as permanent.
 must be absent, because a proxy can remove the ETag. An endpoint that names a web server by mistake now gives warnings
 for `retry_timeout_seconds` before it fails.
 
-A page with one of those headers is still taken for the object. Its `Content-Type` proves nothing, since data can be
-uploaded with any. Deletions on GCS have [their own check](error-page-as-deletion.md).
+A page with one of those headers needed [another fix](error-page-with-etag.md).
+Deletions on GCS have [their own check](error-page-as-deletion.md).
 
 **Test.** `tests/storage/test_error_pages.py::test_outage_of_any_length_is_retried`.
-`test_page_with_an_etag_is_no_object` is expected to fail.

@@ -1,12 +1,13 @@
 """A gateway's page with status 200 is neither an object nor the answer to a write or a listing."""
 
 from contextlib import closing, suppress
+from functools import partial
 from urllib.parse import parse_qs, unquote, urlsplit
 
 import pytest
 
 from exactstream.errors import StorageError
-from exactstream.storage import open_store
+from exactstream.storage import ObjectChangedError, open_store
 from tests.storage.test_error_text import OBJECT_HEADERS, create_options, run_scripted_server
 from tests.storage.test_redirects import PAGE, create_redirector, run_gateway
 from tests.support.credential_server import run_http_server
@@ -136,11 +137,66 @@ def test_gcs_location_without_a_known_object_is_not_empty():
         assert open_store("gs://bucket/job", options).list_objects()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its headers are an object's")
 def test_page_with_an_etag_is_no_object(bucket):
     open_store(bucket.url).write_object("a", DATA)
     with run_gateway(bucket, create_redirector(1, ["GET"])) as options:
         assert open_store(bucket.url, options).read_object("a") == DATA
+
+
+@pytest.mark.parametrize("content_type", ["text/html", "text/plain", "application/problem+json"])
+@pytest.mark.parametrize("data", [DATA, b"x", PAGE.upper()], ids=len)
+def test_static_page_that_serves_ranges_is_no_object(bucket, data, content_type):
+    def intercept_request(request):
+        if not next(faults, False):
+            return None
+        headers = OBJECT_HEADERS | {"Content-Type": content_type}
+        if "Range" not in request.headers:
+            return 200, headers, PAGE
+        first, last = map(int, request.headers["Range"].removeprefix("bytes=").split("-"))
+        headers["Content-Range"] = f"bytes {first}-{min(last, len(PAGE) - 1)}/{len(PAGE)}"
+        return (206, headers, PAGE[first : last + 1]) if first < len(PAGE) else (416, {}, b"")
+
+    open_store(bucket.url).write_object("a", data)
+    version = open_store(bucket.url).get_object_version("a")
+    with run_gateway(bucket, intercept_request) as options:
+        store = open_store(bucket.url, options)
+        for failure_count in (1, 2):
+            for read, expected in [
+                (store.read_object, data),
+                (store.get_object_version, version),
+                (partial(store.read_range, start=0, stop=len(data)), data),
+                (
+                    partial(
+                        store.read_range,
+                        start=0,
+                        stop=len(data),
+                        object_size=len(data),
+                        object_version=version.version,
+                    ),
+                    data,
+                ),
+            ]:
+                faults = iter([True] * failure_count)
+                assert read("a") == expected
+
+
+@pytest.mark.parametrize("data", [PAGE, b""], ids=len)
+def test_object_with_the_type_of_a_page_is_read(bucket, data):
+    store = open_store(bucket.url, bucket.get_options(retry_timeout_seconds=0))
+    with closing(store.s3_settings.create_botocore_client()) as client:
+        client.put_object(Bucket=bucket.name, Key="a", Body=data, ContentType="text/html")
+    assert store.read_object("a") == store.read_range("a", 0, len(data)) == data
+    assert store.get_object_size("a") == len(data)
+    with pytest.raises(ObjectChangedError):
+        store.read_range("a", 0, 1, object_size=100)
+
+
+def test_page_with_an_etag_confirms_no_gcs_deletion():
+    page_response = (200, OBJECT_HEADERS | {"Content-Type": "text/html"}, PAGE)
+    with run_scripted_server((200, OBJECT_HEADERS, DATA), *[page_response] * 3) as endpoint:
+        store = open_store("gs://bucket", create_options("gs", endpoint, retry_timeout_seconds=0))
+        with pytest.raises(StorageError, match="gateway's page"):
+            store.delete_objects(["a"])
 
 
 @pytest.mark.parametrize("scheme", ["s3", "az", "gs"])

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 
 from obstore.exceptions import AlreadyExistsError, GenericError, NotSupportedError
 
-from exactstream.storage import client_errors
+from exactstream.storage import client_errors, read_check
 from exactstream.storage.base import (
     ObjectChangedError,
     ObjectVersion,
@@ -77,7 +77,7 @@ class RemoteStore(RetryingStore):
         def start_read() -> "bytes | GetResult":
             response = self._backend.get(key)
             is_small = self._get_size(response.meta) <= _SMALL_OBJECT_BYTES
-            return self._read_body(response) if is_small else response
+            return self._read_confirmed_body(key, response) if is_small else response
 
         def run_attempt() -> bytes:
             # The size is unknown until the headers arrive, so a large body is not hedged.
@@ -180,19 +180,36 @@ class RemoteStore(RetryingStore):
 
     def _request_version(self, key: str) -> ObjectVersion:
         try:
-            metadata = self._backend.head(key)
+            metadata = self._request_metadata(key, is_head=True)
         except Exception as error:
             if client_errors.get_http_status(error) not in (400, 403, 404):
                 raise
-            metadata = self._backend.get(key).meta  # Only the body of a GET has the error code.
-        return ObjectVersion(key, self._get_size(metadata), metadata["e_tag"] or "")
+            metadata = self._request_metadata(key)  # Only the body of a GET has the error code.
+        return ObjectVersion(key, metadata["size"], metadata["e_tag"] or "")
+
+    def _request_metadata(self, key: str, *, is_head: bool = False) -> "ObjectMeta":
+        if self.url.service == "http":
+            return self._backend.head(key) if is_head else self._backend.get(key).meta
+        response = self._backend.get(key, options={"head": is_head})
+        read_check.check_headers(response.meta)
+        if read_check.has_page_type(response):
+            read_check.confirm_object(self._backend, key, response.meta, self._count_request)
+        return response.meta
 
     def _get_size(self, metadata: "ObjectMeta") -> int:
-        """Raise `TransientError` for a gateway's error page, which obstore takes for the object."""
-        is_bucket = self.url.service != "http"
-        if is_bucket and not metadata["e_tag"] and not metadata["last_modified"].timestamp():
-            raise TransientError("the response has no ETag or Last-Modified, unlike the store's")
+        if self.url.service != "http":
+            read_check.check_headers(metadata)
         return metadata["size"]
+
+    def _read_confirmed_body(self, key: str, response: "GetResult") -> bytes:
+        """Raise `TransientError` for a gateway's error page, which obstore takes for the object."""
+        if self.url.service == "http":
+            return self._read_body(response)
+        metadata, has_page_type = response.meta, read_check.has_page_type(response)
+        data = self._read_body(response)
+        if has_page_type or read_check.has_markup(data):
+            read_check.confirm_object(self._backend, key, metadata, self._count_request)
+        return data
 
     def _read_part(
         self, name: str, start: int, stop: int, object_size: int | None, object_version: str
@@ -210,9 +227,16 @@ class RemoteStore(RetryingStore):
                 # HTTP allows status 200, which obstore rejects even for a whole object's range.
                 if (response := self._backend.get(key)).meta["size"] > stop:
                     raise
-            check_object_size(path, self._get_size(response.meta), stop, object_size)
-            _check_etag(path, response.meta["e_tag"], object_version)
-            return self._read_body(response)
+            size, etag, data = self._get_size(response.meta), response.meta["e_tag"], None
+            is_expected = size == object_size and _is_version(etag, object_version)
+            if not is_expected and size <= read_check.MAX_PAGE_BYTES and self.url.service != "http":
+                data = self._read_confirmed_body(key, response)
+            check_object_size(path, size, stop, object_size)
+            if not _is_version(etag, object_version):
+                raise ObjectChangedError(
+                    f"{path} has changed: its ETag is {etag!r}, expected {object_version!r}"
+                )
+            return self._read_body(response) if data is None else data
 
         return self._run_request("read", name, request_range, hedge_bytes=stop - start)
 
@@ -300,13 +324,11 @@ class RemoteStore(RetryingStore):
         """Return None only if the store's own error code reports that `key` is absent."""
         self._count_request()
         try:
-            metadata = self._backend.get(key).meta
+            return self._request_metadata(key)
         except FileNotFoundError as error:
             if client_errors.is_absent_object_error(error):
                 return None
             raise
-        self._get_size(metadata)  # Rejects an error page.
-        return metadata
 
     def _request_delete(self, keys: list[str]) -> None:
         try:
@@ -365,13 +387,10 @@ class RemoteStore(RetryingStore):
         return self._client.describe_error(error)
 
 
-def _check_etag(path: str, etag: str | None, expected_version: str) -> None:
+def _is_version(etag: str | None, expected_version: str) -> bool:
     """A version can also be a time or a hash. Azure's listing has ETags without their quotes."""
     match = re.fullmatch(r'(?:W/)?"(.*)"|(0x[0-9A-F]+)', expected_version)
-    if etag and match and etag.removeprefix("W/").strip('"') != (match[2] or match[1]):
-        raise ObjectChangedError(
-            f"{path} has changed: its ETag is {etag!r}, expected {expected_version!r}"
-        )
+    return not etag or not match or etag.removeprefix("W/").strip('"') == (match[2] or match[1])
 
 
 def _remove_directory_markers(objects: list[ObjectVersion]) -> list[ObjectVersion]:
