@@ -198,6 +198,51 @@ def test_redacted_segment_of_another_checkpoint_is_refused(location):
         read_messages(location / "run")
 
 
+def remove_first_file(location):
+    remove_copies(
+        location / "index", paths=["0.jsonl.zst"], checkpoint_locations=[location / "run"]
+    )
+
+
+def test_segment_that_is_deleted_during_a_takedown_is_skipped(location, monkeypatch):
+    def delete_and_read(store, name):
+        if name == f"bad-rows/{path.name}":
+            path.unlink(missing_ok=True)
+        return read_object(store, name)
+
+    run_first_steps(location)
+    path, read_object = min((location / "run/bad-rows").iterdir()), PosixStore.read_object
+    monkeypatch.setattr(PosixStore, "read_object", delete_and_read)
+    remove_first_file(location)
+    assert min(find_numbers(location / "run")) >= FILE_ROW_COUNT
+
+
+def test_damaged_segment_stops_no_other_redaction(location):
+    run_first_steps(location)
+    path = min((location / "run/bad-rows").iterdir())
+    path.write_bytes((content := path.read_bytes())[:-1])
+    with pytest.raises(DamagedCheckpointError, match=f"{path.name} is damaged.*Restore it"):
+        remove_first_file(location)
+    assert list(path.parent.iterdir()) == [path]
+    path.unlink()
+    remove_first_file(location)
+    path.write_bytes(content)
+    remove_first_file(location)
+    assert min(find_numbers(location / "run")) >= FILE_ROW_COUNT
+
+
+def test_takedown_replaces_damaged_objects_that_hold_no_unique_data(location):
+    run_first_steps(location)
+    row_ids = read_messages(location / "run").keys()
+    name = min((location / "run/bad-rows").iterdir()).name
+    open_store(location / "run").write_object(f"redacted/bad-rows/{name}", b"<<3>>")
+    (status_path,) = (location / "run/status").iterdir()
+    status_path.write_bytes(b"<<3>>")
+    remove_first_file(location)
+    assert min(find_numbers(location / "run")) >= FILE_ROW_COUNT
+    assert read_messages(location / "run").keys() == row_ids
+
+
 def test_error_of_a_failed_run_and_temporary_files_are_erased(location):
     with (
         pytest.raises(TooManyBadRowsError),

@@ -18,6 +18,7 @@ from exactstream.checkpoint.bad_rows import (
 )
 from exactstream.checkpoint.encoding import compute_checksum, encode_object, read_object
 from exactstream.checkpoint.status import StoredStatus
+from exactstream.errors import DamagedCheckpointError
 from exactstream.order.state import BadRow
 from exactstream.storage import Store
 from exactstream.threads import map_requests
@@ -41,19 +42,32 @@ def redact_location(store: Store, is_erased: Callable[[BadRow], bool]) -> Redact
     """Erase the selected bad rows' messages, all row caches, and all runs' final error messages.
 
     The last two do not record which rows they hold. The caller excludes other redactions.
+
+    Raises:
+        DamagedCheckpointError: A segment is unreadable. All other objects have been redacted.
     """
 
     def redact_object(name: str) -> Redaction:
         if name.startswith(names.STATUS_DIRECTORY):
             return _redact_status(store, name)
-        return _redact_segment(store, name, is_erased, stored_names)
+        try:
+            return _redact_segment(store, name, is_erased, stored_names)
+        except DamagedCheckpointError as error:
+            errors.append(str(error))
+            return Redaction([], [])
 
+    errors: list[str] = []
     cache_names = delete_row_caches(store)
     directories = (names.BAD_ROW_DIRECTORY, names.REDACTED_PREFIX, names.STATUS_DIRECTORY)
     stored_names = {info.name for prefix in directories for info in store.list_objects(prefix)}
     original_names = {name.removeprefix(names.REDACTED_PREFIX) for name in stored_names}
     own_names = sorted(filter(names.is_own_name, original_names))
     results = map_requests(redact_object, own_names, is_concurrent=store.has_high_latency)
+    if errors:
+        raise DamagedCheckpointError(
+            f"{'; '.join(sorted(errors))}. A damaged object can quote an erased row. Restore it, "
+            "or delete it and lose its list of bad rows. Then repeat the takedown"
+        )
     return Redaction(
         [*cache_names, *(name for result in results for name in result.changed_names)],
         [f"{names.ROW_CACHE_DIRECTORY}/", *(name for r in results for name in r.prefixes)],
@@ -73,6 +87,9 @@ def _redact_status(store: Store, name: str) -> Redaction:
         status = read_object(store, name, StoredStatus)
     except FileNotFoundError:  # A newer run has deleted it.
         return Redaction([], [])
+    except DamagedCheckpointError:  # No resume reads it.
+        store.delete_objects([name])
+        return Redaction([name], [name])
     if status.error in (None, REDACTED_MESSAGE):
         return Redaction([], [name] if status.error else [])
     store.write_object(name, encode_object(replace(status, error=REDACTED_MESSAGE)))
@@ -83,14 +100,23 @@ def _redact_segment(
     store: Store, name: str, is_erased: Callable[[BadRow], bool], stored_names: set[str]
 ) -> Redaction:
     redacted_name, changed_names = names.REDACTED_PREFIX + name, []
-    if has_replacement := redacted_name in stored_names:
-        segment = read_object(store, redacted_name, RedactedSegment)
-    else:
-        checksum = compute_checksum(store.read_object(name))
-        segment = RedactedSegment(checksum, read_object(store, name, list[BadRowChunk], checksum))
+    has_replacement, segment = redacted_name in stored_names, None
+    try:
+        if has_replacement:
+            segment = read_object(store, redacted_name, RedactedSegment)
+    except FileNotFoundError:
+        has_replacement = False
+    except DamagedCheckpointError:
+        if name not in stored_names:
+            raise
+    needs_repair = has_replacement and segment is None
+    try:
+        segment = segment or _read_original_segment(store, name)
+    except FileNotFoundError:  # It was deleted after the listing. A version may have its text.
+        return Redaction([], [name, redacted_name])
     rows = list(decode_bad_rows(segment.chunks))
     new_rows = [replace(row, message=REDACTED_MESSAGE) if is_erased(row) else row for row in rows]
-    if new_rows != rows:
+    if new_rows != rows or needs_repair:
         segment = replace(segment, chunks=encode_bad_rows(new_rows))
         store.write_object(redacted_name, encode_object(segment))
         changed_names += [redacted_name] * has_replacement
@@ -99,3 +125,8 @@ def _redact_segment(
         store.delete_objects([name])
         changed_names.append(name)
     return Redaction(changed_names, [name, redacted_name] * any(map(is_erased, rows)))
+
+
+def _read_original_segment(store: Store, name: str) -> RedactedSegment:
+    checksum = compute_checksum(store.read_object(name))
+    return RedactedSegment(checksum, read_object(store, name, list[BadRowChunk], checksum))
