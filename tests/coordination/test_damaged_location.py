@@ -77,6 +77,8 @@ def test_damaged_file_fails_exactly_the_readers_that_need_it(store, tmp_path, en
         path.unlink()
         if (damaged := DAMAGE_FUNCTIONS[damage](original)) is not None:
             path.write_bytes(damaged)
+        elif name.startswith("bad-rows/"):
+            expected_readers.add("resume")
         assert list_failing_readers(store, name) == expected_readers, name
         path.write_bytes(original)
 

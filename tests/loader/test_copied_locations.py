@@ -2,6 +2,7 @@
 
 import shutil
 from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
 
@@ -12,6 +13,7 @@ from exactstream import (
     list_checkpoints,
     roll_back_to_checkpoint,
 )
+from exactstream.checkpoint import bad_row_check, log
 from exactstream.errors import CheckpointLocationLostError, DamagedCheckpointError
 from exactstream.storage import open_store
 from tests.coordination.commit_log import commit_step, create_state, start_run
@@ -118,11 +120,35 @@ def test_commit_during_a_restore_leaves_no_record(tmp_path, monkeypatch):
     assert [commit_step(run_log, step).step for step in (2, 3, 4)] == [2, 3, 4]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a resume verifies only the newest bad rows"
-)
-def test_copy_without_older_bad_rows_is_refused(arguments):
-    first, _ = train_steps(arguments, 15), train_steps(arguments, 15)
-    (arguments["checkpoint_location"] / "bad-rows" / first.checkpoint_id).unlink()
-    with pytest.raises(DamagedCheckpointError):
+@pytest.mark.parametrize("remedy", ["restore", "rollback", "empty object"])
+def test_copy_without_older_bad_rows_is_refused(arguments, tmp_path, remedy):
+    location = arguments["checkpoint_location"]
+    first, second, third = (train_steps(arguments, 10) for _ in range(3))
+    (path := location / "bad-rows" / second.checkpoint_id).rename(tmp_path / "removed")
+    with pytest.raises(DamagedCheckpointError, match=f"{second.checkpoint_id}.*an empty object"):
         train_steps(arguments, 1)
+    if remedy == "empty object":
+        path.touch()
+        assert train_steps(arguments, 1).step == third.step + 1
+        return
+    if remedy == "restore":
+        (tmp_path / "removed").rename(path)
+    else:
+        roll_back_to_checkpoint(location, first.checkpoint_id)
+    check_job_finishes(arguments, location)
+
+
+def test_only_an_unknown_bad_row_object_makes_a_resume_read_the_whole_log(tmp_path, monkeypatch):
+    def count_log_reads(step):
+        read_records.reset_mock()
+        entries.append(commit_step(start_run(store), step))
+        return read_records.call_count
+
+    monkeypatch.setattr(bad_row_check, "read_records", read_records := Mock(wraps=log.read_records))
+    store, entries = open_store(tmp_path), []
+    assert [count_log_reads(step) for step in (1, 2, 3)] == [0, 0, 0]
+    roll_back_to_checkpoint(store.location, entries[0].checkpoint_id)
+    store.write_object("bad-rows/00000004-6-2-killed", b"")
+    assert [count_log_reads(step) for step in (2, 3)] == [0, 0]
+    store.write_object("bad-rows/00000002-2-2-paused", b"")
+    assert [count_log_reads(step) for step in (4, 5)] == [1, 0]

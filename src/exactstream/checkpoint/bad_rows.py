@@ -66,17 +66,6 @@ def read_segment(store: Store, segment: ObjectReference) -> list[BadRowChunk]:
         raise
 
 
-def check_last_segment(store: Store, entry: CheckpointEntry) -> None:
-    """Raise if a copy of a live location has the record of `entry`, but not its bad rows."""
-    if segment := entry.last_bad_row_segment:
-        try:
-            read_segment(store, segment)
-        except DamagedCheckpointError as error:
-            raise DamagedCheckpointError(
-                f"{error}. Restore it, or roll back to a checkpoint before the one in its name"
-            ) from None
-
-
 def iterate_chunks(store: Store, entries: Iterable[CheckpointEntry]) -> Iterator[BadRowChunk]:
     """Yield the chunks that each of `entries` added. Remote segments are read ahead."""
     segments = (entry.bad_row_segment for entry in entries if entry.bad_row_segment)

@@ -7,6 +7,7 @@ from contextlib import closing, suppress
 from msgspec.structs import replace
 
 from exactstream.checkpoint import names
+from exactstream.checkpoint.bad_row_check import compute_name_digest
 from exactstream.checkpoint.bad_rows import iterate_chunks
 from exactstream.checkpoint.encoding import PendingObjects
 from exactstream.checkpoint.exclusions import (
@@ -121,6 +122,8 @@ def _copy_checkpoint(source: Store, checkpoint_id: str, target: Store) -> ForkRe
         root_run_number=0,
         manifest=reference,
         bad_row_segment=segment,
+        earlier_bad_row_segment=None,
+        bad_row_name_digest=compute_name_digest([segment.name] if segment else []),
     )
     exclusion_reference = write_exclusions(target, None, exclusions)
     return ForkRecord(1, writer_id, time.time(), entry, exclusions=exclusion_reference)

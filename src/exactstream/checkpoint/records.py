@@ -98,6 +98,8 @@ class CheckpointEntry(Struct, frozen=True):
     skips: tuple[Skip, ...] = ()  # Pending or withheld. Their step ranges are equal or disjoint.
     has_ended: bool = False  # As in its manifest, which can expire.
     earlier_bad_row_segment: ObjectReference | None = None  # The last one of any ancestor.
+    # Of the bad-row objects up to this checkpoint, on any branch. None before format 4.
+    bad_row_name_digest: int | None = None
 
     @property
     def last_bad_row_segment(self) -> ObjectReference | None:

@@ -9,7 +9,12 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from exactstream.checkpoint.bad_rows import BadRowChunk, check_last_segment
+from exactstream.checkpoint.bad_row_check import (
+    check_last_segment,
+    check_segment_names,
+    compute_name_digest,
+)
+from exactstream.checkpoint.bad_rows import BadRowChunk
 from exactstream.checkpoint.corpora import (
     CorpusFiles,
     JobExclusions,
@@ -105,6 +110,7 @@ class RunLog:
         self._has_exclusions_for_replaced_build = False  # New ones, which no record has yet.
         self._resumption: Resumption | None = None
         self._uncommitted_chunks: list[BadRowChunk] = []
+        self._bad_row_name_digest = 0
         self._attempt_count = 0
         self._retained: RetainedCheckpoints | None = None
         self._hint_number = 0  # The last that this run has written.
@@ -387,7 +393,7 @@ class RunLog:
                 self._advance_to_record(record, is_starting=is_starting)
             else:
                 return self._resume_manifest(entry, manifest)
-        self._resumption = None
+        self._resumption, self._bad_row_name_digest = None, 0
         recorded = read_exclusions(self.store, self._find_exclusion_record())
         settings, self._exclusions = extend_exclusions(
             self.store, self._run.settings, recorded, self._run.corpora
@@ -403,8 +409,12 @@ class RunLog:
         self._run_requests(
             lambda: manifests.append(read_manifest(self.store, entry)),
             partial(check_last_segment, self.store, entry),
+            partial(self._check_segment_names, entry),
         )
         return manifests[0]
+
+    def _check_segment_names(self, entry: CheckpointEntry) -> None:
+        self._bad_row_name_digest = check_segment_names(self.store, entry)
 
     def _select_entry(self) -> CheckpointEntry | None:
         self._check_predecessor(self._last)
@@ -463,6 +473,7 @@ class RunLog:
             self._may_have_unused_manifests = True
             raise
         self._changes = [last_change]
+        self._bad_row_name_digest ^= compute_name_digest([segment.name] if segment else [])
         parent = self._last.latest if self._last else None
         new_bad_row_count = sum(chunk.row_count + chunk.dropped_row_count for chunk in chunks)
         return CheckpointEntry(
@@ -483,4 +494,5 @@ class RunLog:
             skips=self._resumption.list_checkpoint_skips(state) if self._resumption else (),
             has_ended=state.has_ended,
             earlier_bad_row_segment=parent.last_bad_row_segment if parent else None,
+            bad_row_name_digest=self._bad_row_name_digest,
         )
