@@ -6,9 +6,9 @@
 
 **Cause.** `fence_run` appended its record before the rollback checked the target again.
 
-**Fix, partial.** `fence_run` appends nothing if the last record, which it has already read, expires the target. This adds no request.
-An expiry before the last record still ends the run. Finding it needs reads between the last record and the fence,
-which would let a run that commits often delay more rollbacks. That was not tried.
+**Fix.** `fence_run` checks the target as of the record that its fence would follow, if retention has run since the rollback's own check.
+Those reads let a busy run take more numbers first, which the [fence request](rollback-starved-by-commits.md) makes harmless.
+The request names the target, and a run that has expired it continues.
 
-**Tests.** In `tests/coordination/test_fence_races.py`: `test_rollback_to_a_checkpoint_that_expires_meanwhile_ends_no_run`, and for
-the open case `test_rollback_whose_target_expired_before_the_last_commit_ends_no_run`.
+**Tests.** In `tests/coordination/test_fence_races.py`: `test_rollback_to_a_checkpoint_that_expires_meanwhile_ends_no_run`,
+`test_rollback_whose_target_expired_before_the_last_commit_ends_no_run` and `test_run_ignores_the_request_of_a_rollback_whose_target_it_has_expired`.

@@ -160,6 +160,7 @@ class Monitor:
         directory, _, checkpoint_id = name.partition("/")
         # A later commit of a deleted manifest fails in `_apply_commit`, which reads it.
         is_unused = directory == "manifests" and checkpoint_id not in self.list_retained_ids()
+        is_unused |= directory == "fence-requests"
         check_condition(is_unused, f"promise 1: {name} was deleted without an expiry record")
         self.objects.pop(name, None)
 

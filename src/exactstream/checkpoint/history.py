@@ -6,9 +6,9 @@ from collections.abc import Iterable, Iterator
 from contextlib import closing
 
 from exactstream.checkpoint.bad_rows import iterate_segments
+from exactstream.checkpoint.fence import fence_run
 from exactstream.checkpoint.log import (
     append_record,
-    fence_run,
     read_last_record,
     read_record,
     read_records,

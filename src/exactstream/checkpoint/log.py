@@ -1,6 +1,5 @@
 """The append-only commit log: one conditionally created object per record, numbered from 1."""
 
-import time
 from collections.abc import Iterator, Sequence
 from functools import partial
 from itertools import pairwise
@@ -11,8 +10,6 @@ from exactstream.checkpoint.encoding import encode_object, read_object
 from exactstream.checkpoint.names import get_record_name
 from exactstream.checkpoint.records import (
     CommitRecord,
-    ExpiryRecord,
-    FenceRecord,
     LogRecord,
     TakeoverRecord,
 )
@@ -29,34 +26,6 @@ _PROBED_RECORD_COUNT = 4
 def append_record(store: Store, record: LogRecord) -> bool:
     """Return whether `record` is in the log. False means that another has its number."""
     return store.create_object(get_record_name(record.number), encode_object(record))
-
-
-def fence_run(
-    store: Store, record: LogRecord, writer_id: str, target_id: str | None = None
-) -> LogRecord:
-    """Return the end of the log, after `record` has taken the number that `writer_id` tried.
-
-    If a run's commit took it, end that run first. It may commit again in less time than the caller
-    needs to prepare a start or a rollback, but a fence record needs no preparation.
-    The run continues if the last record expires `target_id`, the checkpoint of a rollback.
-    """
-    while True:
-        last = read_last_record(store) or record
-        if isinstance(record, TakeoverRecord) or last.writer_id != record.writer_id:
-            return last
-        if isinstance(last, ExpiryRecord) and target_id in last.expired_ids:
-            return last
-        fence = FenceRecord(
-            last.number + 1,
-            writer_id,
-            time.time(),
-            last.latest,
-            last.snapshot_number,
-            last.exclusions,
-            last.writer_id,
-        )
-        if append_record(store, fence):
-            return fence
 
 
 def write_hint(store: Store, record: LogRecord) -> None:

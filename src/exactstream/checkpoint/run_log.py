@@ -24,10 +24,10 @@ from exactstream.checkpoint.corpora import (
 )
 from exactstream.checkpoint.encoding import ObjectReference, PendingObjects, encode_object
 from exactstream.checkpoint.exclusions import extend_exclusions, read_exclusions, write_exclusions
+from exactstream.checkpoint.fence import fence_run, find_fence_request
 from exactstream.checkpoint.history import RetainedCheckpoints, read_entry, read_retained
 from exactstream.checkpoint.log import (
     append_record,
-    fence_run,
     find_record,
     iterate_takeovers,
     read_last_record,
@@ -41,7 +41,12 @@ from exactstream.checkpoint.manifest import (
     read_manifest,
     read_settings_changes,
 )
-from exactstream.checkpoint.names import BAD_ROW_DIRECTORY, create_checkpoint_id, get_record_name
+from exactstream.checkpoint.names import (
+    BAD_ROW_DIRECTORY,
+    FENCE_REQUEST_DIRECTORY,
+    create_checkpoint_id,
+    get_record_name,
+)
 from exactstream.checkpoint.records import (
     CheckpointEntry,
     CommitRecord,
@@ -117,6 +122,7 @@ class RunLog:
         self._has_written_file_tables = False
         self._may_have_unused_manifests = True  # After an earlier run, or any failure in this one.
         self._location_error: CheckpointLocationLostError | None = None
+        self._fence_request_error: RunSupersededError | None = None
         self._predecessor: LogRecord | None = None
         self._first_unused_start: StartRecord | None = None  # Of the same loader's earlier runs.
         self._refused_log: RunLog | None = None  # The loader's first, while none has started.
@@ -226,7 +232,7 @@ class RunLog:
 
     def maintain_location(self) -> None:
         """Update the log's hint and delete the checkpoints beyond the retention."""
-        if self._unresolved or self._location_error:
+        if self._unresolved or self._location_error or self._fence_request_error:
             return
         retained_count = self._run.retained_checkpoint_count
         if retained_count is not None and isinstance(self._last, CommitRecord):
@@ -242,6 +248,21 @@ class RunLog:
     def _check_next_record(self) -> None:
         if record := find_record(self.store, self._next_number):
             raise self._create_superseded_error(record)
+
+    def _check_fence_request(self) -> None:
+        """Raise if another writer waits for a pause in this run's commits to append its fence."""
+        if not self._fence_request_error and (
+            request := find_fence_request(self.store, self._run.writer_id)
+        ):
+            retained = self._retained  # None until retention may delete a checkpoint.
+            if not (retained and request.target_id) or request.target_id in retained.retained:
+                cause = "a rollback" if request.target_id else "a newer run"
+                self._fence_request_error = RunSupersededError(
+                    f"this run was superseded by {cause} "
+                    f"(a request under {self.store.location}/{FENCE_REQUEST_DIRECTORY})"
+                )
+        if self._fence_request_error:
+            raise self._fence_request_error
 
     @property
     def _next_number(self) -> int:
@@ -468,7 +489,11 @@ class RunLog:
         manifest = Manifest(state.phase.order_version, run.world_size, self._changes, state)
         reference, last_change = add_manifest(objects, checkpoint_id, manifest)
         try:
-            self._run_requests(self._check_location, partial(objects.write_objects, self.store))
+            self._run_requests(
+                self._check_location,
+                self._check_fence_request,
+                partial(objects.write_objects, self.store),
+            )
         except Exception:
             self._may_have_unused_manifests = True
             raise
