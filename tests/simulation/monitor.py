@@ -155,6 +155,8 @@ class Monitor:
             self._record_count += 1
             check_equal(int(base_name), self._record_count, "the number of a new log record")
             self._apply_record(read_record(self, self._record_count), creator)
+        elif directory == "fence-requests" and self._owner:
+            self._owner.launch.may_be_superseded |= self._owner.record.writer_id == base_name
 
     def delete_object(self, name):
         directory, _, checkpoint_id = name.partition("/")

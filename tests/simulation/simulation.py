@@ -14,6 +14,7 @@ from tests.simulation.workload import Workload
 _MAX_LAUNCH_COUNT = 5
 _HANG_SECONDS = 1000  # Longer than any chain of faults and timeouts.
 FIRST_VERSION_4_SEED = 1_000_000_000  # Smaller seeds keep their schedules.
+FIRST_LATER_REQUEST_SEED = 2_000_000_000  # See `SimulatedStore._perform_operation`.
 
 
 class Simulation:
@@ -22,6 +23,7 @@ class Simulation:
 
     def __init__(self, seed):
         self.random = random.Random(seed)
+        self.delays_later_requests = seed >= FIRST_LATER_REQUEST_SEED
         self.scheduler = Scheduler()
         self.statistics = Counter()
         self.trace = []

@@ -65,6 +65,10 @@ def test_skip_selects_the_run_of_a_partly_delivered_step(seed):
     assert run_schedules([seed]).failures == []
 
 
+def test_schedules_with_faults_in_fence_requests_and_bad_row_listings():
+    assert run_schedules(range(2_000_000_000, 2_000_000_030)).failures == []
+
+
 def test_skip_while_a_live_run_stores_its_resolution():
     assert run_schedules([1_000_005_887]).failures == []
 
