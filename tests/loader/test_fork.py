@@ -8,6 +8,7 @@ from exactstream import (
     CheckpointError,
     Loader,
     LoaderOptions,
+    Source,
     fork_checkpoint,
     iterate_bad_rows,
     list_checkpoints,
@@ -87,3 +88,70 @@ def test_the_command_completes_an_interrupted_fork(arguments, tmp_path, capsys):
     assert main(["status", str(fork), "--json"]) == 0
     assert json.loads(capsys.readouterr().out)["state"] == "forked"
     assert save_every_step(arguments, 1, checkpoint_location=fork) == expected
+
+
+@pytest.mark.parametrize("launch_count", [1, 2])
+def test_fork_into_the_location_of_a_refused_launch(arguments, tmp_path, launch_count):
+    origin, fork = arguments["checkpoint_location"], tmp_path / "fork"
+    with Loader(**arguments) as loader:
+        state = next(loader) and loader.state_dict()
+        expected = [batch.row_ids for batch in islice(loader, 4)]
+    arguments["checkpoint_location"] = fork
+    for _ in range(launch_count):
+        with pytest.raises(CheckpointError, match="no saved"), Loader(**arguments) as loader:
+            loader.load_state_dict(state)
+    for _ in range(2):
+        fork_checkpoint(origin, state["checkpoint_id"], fork)
+        with Loader(**arguments) as loader:
+            loader.load_state_dict(state)
+            assert [batch.row_ids for batch in islice(loader, 4)] == expected
+            loader.save_checkpoint()
+    assert (
+        main(
+            [
+                "show",
+                str(arguments["index_location"]),
+                "--step",
+                "2",
+                "--checkpoint-location",
+                str(fork),
+            ]
+        )
+        == 0
+    )
+    roll_back_to_checkpoint(fork, state["checkpoint_id"], skip_steps=range(2, 4))
+    with Loader(**arguments) as loader:
+        loader.load_state_dict(state)
+        assert [batch.row_ids for batch in islice(loader, 2)] == expected[::3]
+
+
+def test_a_job_that_has_trained_without_saving_is_no_destination(arguments, tmp_path):
+    save_every_step(arguments, 1)
+    with Loader(**arguments | {"checkpoint_location": tmp_path / "other"}) as loader:
+        next(loader)
+    (checkpoint,) = list_checkpoints(origin := arguments["checkpoint_location"])
+    with pytest.raises(ConfigurationError, match="use an empty location"):
+        fork_checkpoint(origin, checkpoint.checkpoint_id, tmp_path / "other")
+
+
+@pytest.mark.parametrize("change", ["skip", "exclusion"])
+def test_repeated_fork_copies_a_later_change_until_its_first_run(arguments, tmp_path, change):
+    origin, fork = arguments["checkpoint_location"], tmp_path / "fork"
+    omitted_ids = save_every_step(arguments, 3)[2][0]
+    checkpoint_id = list_checkpoints(origin)[0].checkpoint_id
+    for location in (fork, started_fork := tmp_path / "started"):
+        fork_checkpoint(origin, checkpoint_id, location)
+    save_every_step(arguments, 0, checkpoint_location=started_fork)
+    if change == "skip":
+        roll_back_to_checkpoint(origin, checkpoint_id, skip_steps=range(2, 3))
+    else:
+        source = Source(arguments["index_location"], excluded_row_ids=omitted_ids)
+        save_every_step(arguments, 0, index_location=source)
+    fork_checkpoint(origin, checkpoint_id, fork)
+    files = read_files(tmp_path)
+    for location in (fork, started_fork):
+        fork_checkpoint(origin, checkpoint_id, location)
+    fork_checkpoint(tmp_path / "deleted", checkpoint_id, fork)
+    assert read_files(tmp_path) == files
+    steps = save_every_step(arguments, 4, checkpoint_location=fork)
+    assert {row_id for row_ids, _ in steps for row_id in row_ids}.isdisjoint(omitted_ids)

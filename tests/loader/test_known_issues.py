@@ -11,11 +11,10 @@ from exactstream import (
     PackedSequence,
     TokenFileOptions,
     build_index,
-    fork_checkpoint,
     iterate_bad_rows,
     remove_copies,
 )
-from exactstream.errors import CheckpointError, ConfigurationError, DataError, TransformError
+from exactstream.errors import ConfigurationError, DataError, TransformError
 from tests.support.loader_jobs import create_corpus
 
 
@@ -82,15 +81,3 @@ def test_packed_documents_are_independent_in_a_loop_without_a_trainer():
         return model(**PackedCollator(shift_labels=False)([sequence])).logits[0, 2:]
 
     assert compute_second_document(1).allclose(compute_second_document(2))
-
-
-@mark_known_issue("a fork must be the first record of its location", ConfigurationError)
-def test_fork_into_the_location_of_a_refused_launch(arguments, tmp_path):
-    with Loader(**arguments) as loader:
-        state = next(loader) and loader.state_dict()
-    with (
-        pytest.raises(CheckpointError, match="has no saved checkpoint"),
-        Loader(**arguments | {"checkpoint_location": tmp_path / "fork"}) as loader,
-    ):
-        loader.load_state_dict(state)
-    fork_checkpoint(arguments["checkpoint_location"], state["checkpoint_id"], tmp_path / "fork")

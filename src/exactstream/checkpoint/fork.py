@@ -2,6 +2,7 @@
 
 import secrets
 import time
+from collections.abc import Iterator
 from contextlib import closing, suppress
 
 from msgspec.structs import replace
@@ -15,7 +16,7 @@ from exactstream.checkpoint.exclusions import (
     read_exclusions,
     write_exclusions,
 )
-from exactstream.checkpoint.history import CheckpointHistory, read_checkpoint
+from exactstream.checkpoint.history import CheckpointHistory, read_checkpoint, read_entry
 from exactstream.checkpoint.log import (
     append_record,
     find_record,
@@ -24,10 +25,11 @@ from exactstream.checkpoint.log import (
     write_hint,
 )
 from exactstream.checkpoint.manifest import add_manifest, read_settings_changes
-from exactstream.checkpoint.records import Checkpoint, ForkRecord
+from exactstream.checkpoint.past_runs import find_status
+from exactstream.checkpoint.records import Checkpoint, ForkRecord, LogRecord, find_fork_record
 from exactstream.checkpoint.skip_definition import upgrade_skips
 from exactstream.checkpoint.skips import SkipStore, list_saved_skips
-from exactstream.errors import ConfigurationError
+from exactstream.errors import CheckpointError, ConfigurationError, StorageError
 from exactstream.storage import Location, StorageOptions, Store, open_store
 
 
@@ -42,13 +44,14 @@ def fork_checkpoint(
 
     The copy has the checkpoint's ID, metadata, skipped steps and bad rows, so a model's
     `state_dict` loads in either location. `checkpoint_location` is only read, and a live job there
-    continues. Repeating the call changes nothing, so a launcher may do so at every restart. The
-    fork also has all exclusions of the job, including those added after the checkpoint.
+    continues. The fork also has all exclusions of the job, including those added after the
+    checkpoint. A repeated call copies newer skips and exclusions until a run has started on the
+    fork, and then changes nothing, so a launcher may call it at every restart.
 
     Args:
         checkpoint_location: That of the job to copy from.
         checkpoint_id: As `list_checkpoints` returns it.
-        new_location: A location that no other job has used.
+        new_location: A location in which no other job has taken a step or saved a checkpoint.
         storage_options: For both locations.
 
     Raises:
@@ -64,12 +67,13 @@ def fork_checkpoint(
         closing(open_store(checkpoint_location, storage_options)) as source,
         closing(open_store(new_location, storage_options)) as target,
     ):
-        if find_record(target, 1) is None and not _has_objects_of_a_run(target):
-            record = _copy_checkpoint(source, checkpoint_id, target)
+        last = _find_last_setup_record(target)
+        if _is_unused(target, last) or _is_outdated_fork(source, checkpoint_id, target, last):
+            record = _copy_checkpoint(source, checkpoint_id, target, last)
             if append_record(target, record):
                 write_hint(target, record)
-        first = find_record(target, 1)
-        forked = first.latest if isinstance(first, ForkRecord) else None
+        fork = find_fork_record(_iterate_records(target))
+        forked = fork.latest if fork else None
         if forked is None or forked.checkpoint_id != checkpoint_id:
             raise ConfigurationError(
                 f"new_location {target.location} holds a job that is no fork of checkpoint "
@@ -78,15 +82,58 @@ def fork_checkpoint(
         return forked.to_checkpoint()
 
 
-def _has_objects_of_a_run(store: Store) -> bool:
-    """An interrupted fork leaves only objects with record number 0, which do not count."""
+def _iterate_records(store: Store) -> Iterator[LogRecord]:
+    number = 1
+    while record := find_record(store, number):
+        yield record
+        number += 1
+
+
+def _find_last_setup_record(store: Store) -> LogRecord | None:
+    """Return the first record of a run with a checkpoint, or else the last record.
+
+    `read_last_record` would take the objects of an interrupted fork for a partial copy.
+    """
+    record = None
+    for record in _iterate_records(store):
+        if record.latest and not isinstance(record, ForkRecord):
+            break
+    return record
+
+
+def _is_unused(store: Store, last: LogRecord | None) -> bool:
+    """Return whether at most launches without a step, or an interrupted fork, have used `store`."""
+    last_number = last.number if last else 0
+    if (last and last.latest) or len(store.list_objects(names.LOG_DIRECTORY)) > last_number:
+        return False
     manifests = store.list_objects(names.MANIFEST_DIRECTORY)
-    has_manifest = any(names.parse_record_number(info.name) for info in manifests)
-    return has_manifest or bool(store.list_objects(names.LOG_DIRECTORY))
+    if any(names.parse_record_number(info.name) for info in manifests):  # A fork's have number 0.
+        return False
+    statuses = (find_status(store, number) for number in range(1, last_number + 1))
+    return not any(status and status.max_step for status in statuses)
 
 
-def _copy_checkpoint(source: Store, checkpoint_id: str, target: Store) -> ForkRecord:
-    """Write the checkpoint's objects to `target`, and return the record that commits them."""
+def _is_outdated_fork(
+    source: Store, checkpoint_id: str, target: Store, last: LogRecord | None
+) -> bool:
+    """Return whether `last` is a fork whose original now has other skips or exclusions."""
+    forked = last.latest if isinstance(last, ForkRecord) else None
+    if forked is None or forked.checkpoint_id != checkpoint_id:
+        return False
+    try:
+        entry = read_entry(source, source_record := read_last_record(source), checkpoint_id)
+        exclusions = read_exclusions(source, source_record)
+    except (CheckpointError, StorageError):  # A complete fork does not need its original.
+        return False
+    has_skips = entry.skipped_steps == forked.skipped_steps and {*entry.skips} <= {*forked.skips}
+    return not has_skips or exclusions != read_exclusions(target, last)
+
+
+def _copy_checkpoint(
+    source: Store, checkpoint_id: str, target: Store, previous: LogRecord | None
+) -> ForkRecord:
+    """Write the checkpoint's objects to `target`, and return the record after `previous`."""
+    number = previous.number + 1 if previous else 1
     last = read_last_record(source)
     entry, manifest = read_checkpoint(source, last, checkpoint_id)
     skip_store = SkipStore(source)
@@ -118,7 +165,7 @@ def _copy_checkpoint(source: Store, checkpoint_id: str, target: Store) -> ForkRe
     entry = replace(
         entry,
         parent_id=None,
-        run_number=1,  # The fork record's number.
+        run_number=number,
         root_run_number=0,
         manifest=reference,
         bad_row_segment=segment,
@@ -126,4 +173,11 @@ def _copy_checkpoint(source: Store, checkpoint_id: str, target: Store) -> ForkRe
         bad_row_name_digest=compute_name_digest([segment.name] if segment else []),
     )
     exclusion_reference = write_exclusions(target, None, exclusions)
-    return ForkRecord(1, writer_id, time.time(), entry, exclusions=exclusion_reference)
+    return ForkRecord(
+        number,
+        writer_id,
+        time.time(),
+        entry,
+        exclusions=exclusion_reference,
+        previous_writer_id=previous.writer_id if previous else None,
+    )

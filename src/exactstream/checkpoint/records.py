@@ -1,6 +1,7 @@
 """The records of the commit log, and the public description of a checkpoint."""
 
 import json
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 
@@ -173,12 +174,25 @@ class ExpiryRecord(_Record, frozen=True, tag="expiry"):
 
 
 class ForkRecord(_Record, frozen=True, tag="fork"):
-    """The first record of a location that continues another location's checkpoint."""
+    """The location continues another one's checkpoint. No earlier record of it has a commit."""
+
+    previous_writer_id: str | None = None
 
 
 # These end the run that appended the record before them.
-TakeoverRecord = StartRecord | RollbackRecord | FenceRecord
-LogRecord = TakeoverRecord | CommitRecord | ExpiryRecord | ForkRecord
+TakeoverRecord = StartRecord | RollbackRecord | FenceRecord | ForkRecord
+LogRecord = TakeoverRecord | CommitRecord | ExpiryRecord
+
+
+def find_fork_record(records: Iterable[LogRecord]) -> ForkRecord | None:
+    """Return the fork that a log continues. It reads `records` only up to the fork's first run."""
+    fork = None
+    for record in records:
+        if isinstance(record, ForkRecord):
+            fork = record
+        elif record.latest:
+            break
+    return fork
 
 
 def is_state_dict_metadata(metadata: Any) -> bool:

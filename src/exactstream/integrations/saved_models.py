@@ -8,11 +8,12 @@ from msgspec import Struct
 
 from exactstream.checkpoint.encoding import encode_object, read_object
 from exactstream.checkpoint.history import read_entry
-from exactstream.checkpoint.log import iterate_takeovers, read_last_record
+from exactstream.checkpoint.log import iterate_takeovers, read_last_record, read_record
 from exactstream.checkpoint.names import SAVED_MODEL_DIRECTORY, is_own_name
 from exactstream.checkpoint.records import (
     SAVED_MODEL_STEP_KEY,
     CheckpointEntry,
+    ForkRecord,
     LogRecord,
     RollbackRecord,
     TakeoverRecord,
@@ -67,7 +68,7 @@ def find_saved_model(store: Store, last: LogRecord) -> SavedModel | None:
     run_number, model = _read_newest_record(store, last)
     if target := find_rollback_target(store, last, run_number):
         return SavedModel(target.step, target)
-    return model or (_infer_saved_model(last.latest) if last.latest else None)
+    return model or (_infer_saved_model(store, last.latest) if last.latest else None)
 
 
 def _get_name(run_number: int) -> str:
@@ -91,9 +92,11 @@ def _read_newest_record(store: Store, last: LogRecord) -> tuple[int, SavedModel 
     return 1, None
 
 
-def _infer_saved_model(latest: CheckpointEntry) -> SavedModel | None:
+def _infer_saved_model(store: Store, latest: CheckpointEntry) -> SavedModel | None:
     metadata = latest.to_checkpoint().metadata
-    is_fork = (latest.run_number, latest.root_run_number, latest.parent_id) == (1, 0, None)
+    is_fork = latest.parent_id is None and isinstance(
+        read_record(store, latest.run_number), ForkRecord
+    )
     if is_fork or not is_state_dict_metadata(metadata):
         return SavedModel(latest.step, latest)
     # Up to 4c9f779, a run marked no step before its first save, which may have been completed.

@@ -14,7 +14,7 @@ from exactstream.checkpoint.exclusions import read_exclusions
 from exactstream.checkpoint.history import CheckpointHistory
 from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.manifest import read_manifest
-from exactstream.checkpoint.records import CheckpointEntry, ForkRecord, Skip
+from exactstream.checkpoint.records import CheckpointEntry, Skip, find_fork_record
 from exactstream.checkpoint.skips import RunOrder, SkipStore, list_saved_skips
 from exactstream.errors import CheckpointError, ConfigurationError
 from exactstream.index import Index
@@ -51,7 +51,7 @@ class StepReplayer:
         if not self._retained:
             raise CheckpointError(f"{store.location} has no saved checkpoint")
         self._last_record = records[-1]
-        self._forked_entry = records[0].latest if isinstance(records[0], ForkRecord) else None
+        self._forked_entry = fork.latest if (fork := find_fork_record(records)) else None
         exclusions = read_exclusions(store, self._last_record).values()
         self._compiled_lists = {h.checksum: h for entry in exclusions for h in entry.compiled_lists}
         self._get_interval = lru_cache(maxsize=1)(self._find_interval)

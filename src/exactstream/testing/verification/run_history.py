@@ -5,7 +5,13 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
 from exactstream.checkpoint.names import parse_record_number
-from exactstream.checkpoint.records import ForkRecord, LogRecord, RollbackRecord, StartRecord
+from exactstream.checkpoint.records import (
+    ForkRecord,
+    LogRecord,
+    RollbackRecord,
+    StartRecord,
+    find_fork_record,
+)
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.testing.events import ProcessFinished, RunJoined
 from exactstream.testing.verification.log_reader import WorkerLog
@@ -19,7 +25,7 @@ def group_runs(logs: Iterable[WorkerLog], records: Sequence[LogRecord] = ()) -> 
     """
     logs = [log for log in logs if log.get_events(RunJoined)]
     history, inherited_runs = _RunHistory(records), []
-    if records and isinstance(fork := records[0], ForkRecord):
+    if fork := find_fork_record(records):
         # The original's later runs are no part of the fork's history.
         inherited_runs = group_runs(
             log
