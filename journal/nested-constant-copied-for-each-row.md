@@ -8,7 +8,9 @@ Each result that referred to one large dict of lists had its own copy of it.
 **Fix.** Nested built-in containers are compared by their pickles. So are arrays, tensors and plain instances inside them,
 by their bytes and `__dict__`, because their own pickles may omit state.
 
-**Still open:** instances that hold instances. With parent pointers, each list of a tree would pickle the whole tree.
+Instances that hold instances were left out at first: with parent pointers, each list of a tree would pickle the whole tree. They are now
+followed from a value through which alone the result reaches them, so each is visited once. A result that also refers to a node gets
+its own copy, in which that node keeps its identity.
 
 **Cost.** Two pickles of the constant per row.
 

@@ -128,9 +128,10 @@ def create_nested_instance_table():
     return [{key: Node(child=Node(values=np.zeros(1000))) for key in range(100)}]
 
 
-IS_NOT_COMPARED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="instances that hold instances are not compared"
-)
+def create_tree():
+    root = Node(parse=len)
+    root.children = [Node(parent=root, values=np.zeros(1000)) for _ in range(100)]
+    return root
 
 
 @pytest.mark.parametrize(
@@ -140,7 +141,8 @@ IS_NOT_COMPARED = pytest.mark.xfail(
         create_nested_table,
         create_array_table,
         create_instance_table,
-        pytest.param(create_nested_instance_table, marks=IS_NOT_COMPARED),
+        create_nested_instance_table,
+        lambda: [create_tree()],
     ],
 )
 def test_the_rows_of_a_step_share_large_constants(index_location, create_values):
@@ -436,3 +438,18 @@ class LazyEncoder:
 def test_a_generator_may_refer_to_the_transform(arguments):
     rows = read_rows(arguments, TransformFactory(LazyEncoder), process_count=0)
     assert sorted(map(next, rows.values())) == GOOD_IDS
+
+
+def test_a_large_tree_may_change_and_keeps_the_identity_of_its_nodes(index_location):
+    tree = create_tree()
+
+    def transform_row(row):
+        tree.children[7].values[3] = row["id"] % 5 == 0
+        return {"tree": tree, "node": tree.children[7] if row["id"] % 3 == 0 else None}
+
+    with Loader(index_location, global_batch_size=32, transform=transform_row) as loader:
+        batch = next(loader)
+    for row_id, row in zip(batch.row_ids, batch.rows, strict=True):
+        node = row["tree"].children[7]
+        assert (node.values[3], node.parent) == (row_id % 5 == 0, row["tree"])
+        assert row["node"] is (node if row_id % 3 == 0 else None)

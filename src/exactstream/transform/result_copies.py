@@ -7,6 +7,7 @@ import pickle
 import sys
 from collections import deque
 from contextlib import nullcontext, suppress
+from enum import Enum
 from functools import partial
 from operator import is_
 from types import MappingProxyType, MemberDescriptorType, SimpleNamespace
@@ -87,6 +88,8 @@ def _copy_tensor(value: Any) -> Any:
 
 
 class _DigestPickler(pickle.Pickler):
+    is_deep: bool  # Whether instances may hold other instances.
+
     def reducer_override(self, value: Any) -> Any:
         if value is list:
             return NotImplemented
@@ -95,32 +98,44 @@ class _DigestPickler(pickle.Pickler):
         elif type(value) in (np.ndarray, *IMMUTABLE_TYPES) and not value.dtype.hasobject:
             state = [str(value.dtype), value.shape, value.ravel().view(np.uint8).data]
             state[-1] = pickle.PickleBuffer(state[-1].toreadonly())
-        elif _is_flat_instance(value):
+        elif callable(value) or isinstance(value, Enum):  # A copy refers to the same object.
+            state = [id(value)]
+        elif _is_plain_instance(value) and (self.is_deep or _has_flat_attributes(value)):
             state = list(vars(value).items())
         else:
             raise TypeError(f"the pickle of a {type(value).__name__} may omit some of its state")
-        return list, ([id(type(value)), *state],)
+        return list, (), None, iter([id(type(value)), *state])  # The items can form a cycle.
 
 
-def _is_flat_instance(value: Any) -> bool:
-    """Return whether all state of `value` is in its `__dict__`, and holds no other instance."""
+def _is_plain_instance(value: Any) -> bool:
+    """Return whether all state of `value` is in its `__dict__`."""
     value_type: Any = type(value)
     is_plain = value_type is SimpleNamespace or value_type.__new__ is object.__new__
-    if not is_plain or _list_slots(value) or not (attributes := get_attributes(value)):
-        return False
+    return is_plain and not _list_slots(value) and bool(get_attributes(value))
+
+
+def _has_flat_attributes(value: object) -> bool:
     return all(
         is_flat(item) if type(item) in (list, tuple, dict) else type(item) is np.ndarray
-        for item in attributes.values()
+        for item in vars(value).values()
         if type(item) not in IMMUTABLE_TYPES
     )
 
 
-def _compute_digest(value: object) -> tuple[int, bytes]:
-    """Return the size and hash of a nested container's pickle. The size is 0 if there is none."""
+def _needs_digest(value: Any, is_deep: bool) -> bool:
+    if type(value) in (list, dict):
+        return not is_flat(value)
+    return is_deep and (type(value) is tuple or _is_plain_instance(value))
+
+
+def _compute_digest(value: object, is_deep: bool) -> tuple[int, bytes]:
+    """Return the size and hash of a nested value's pickle. The size is 0 if there is none."""
     parts: list[Any] = []
+    pickler = _DigestPickler(SimpleNamespace(write=parts.append), protocol=5)
+    pickler.is_deep = is_deep
     try:
-        _DigestPickler(SimpleNamespace(write=parts.append), protocol=5).dump(value)
-    except (AttributeError, TypeError, ValueError, RuntimeError):
+        pickler.dump(value)
+    except (AttributeError, TypeError, ValueError, RuntimeError, pickle.PicklingError):
         return 0, b""
     hasher = xxhash.xxh3_128()
     for part in parts:
@@ -128,24 +143,28 @@ def _compute_digest(value: object) -> tuple[int, bytes]:
     return sum(memoryview(part).nbytes for part in parts), hasher.digest()
 
 
-def _is_large(value: Any) -> bool:
-    """Return whether `value` is a large array, tensor or container that can be compared."""
-    if type(value) in (list, dict):
-        if is_flat(value):
-            return sys.getsizeof(value) >= _MIN_LARGE_VALUE_BYTES
-        size, _ = _compute_digest(value)
+def _is_large(value: Any, is_deep: bool = False) -> bool:
+    """Return whether `value` is large and can be compared.
+
+    `is_deep` also follows nested instances. That suits only a value that `is_only_entry`: with
+    parent pointers, each node of a tree would pickle all of it, and would belong to another copy.
+    """
+    if _needs_digest(value, is_deep):
+        size, _ = _compute_digest(value, is_deep)
         return size > 0 and size + sys.getsizeof(value) >= _MIN_LARGE_VALUE_BYTES
+    if type(value) in (list, dict):
+        return sys.getsizeof(value) >= _MIN_LARGE_VALUE_BYTES
     is_array = type(value) is np.ndarray and not value.dtype.hasobject
     is_dense = _is_tensor(value) and str(value.layout) == "torch.strided" and not value.is_nested
     return (is_array or (is_dense and not vars(value))) and value.nbytes >= _MIN_LARGE_VALUE_BYTES
 
 
-def _is_unchanged(earlier: Any, value: Any) -> bool:
+def _is_unchanged(earlier: Any, value: Any, is_deep: bool) -> bool:
     """Compare a large value with its copy. `==` would confuse 0.0 with -0.0, and reject NaN."""
     if type(value) is not type(earlier):  # Another object has the original's ID.
         return False
-    if type(value) in (list, dict) and not is_flat(value):
-        return (0, b"") != _compute_digest(value) == _compute_digest(earlier)
+    if _needs_digest(value, is_deep):
+        return (0, b"") != _compute_digest(value, is_deep) == _compute_digest(earlier, is_deep)
     if type(value) is dict and not all(map(is_, value.values(), earlier.values())):
         return False
     if type(value) in (list, dict):
@@ -212,7 +231,7 @@ class _ResultCopier:
             return None
         if (earlier := self._large_copies.pop(id(value), None)) is not None:
             with suppress(RuntimeError):  # A tensor has no view of bytes, or the copy is modified.
-                if _is_unchanged(earlier, value):
+                if _is_unchanged(earlier, value, self._references.is_only_entry(value)):
                     return self._large_copies.setdefault(id(value), earlier), value
         return None
 
@@ -222,7 +241,8 @@ class _ResultCopier:
             return copy_iterator(value, self._references, copy_item), value
         is_private = self._references.is_private(value) and not isinstance(value, _READ_ONLY_TYPES)
         pair = (value if is_private else self._create_copy(value), value)
-        if pair[0] is not value and self._references.is_shared(value) and _is_large(value):
+        is_copied = pair[0] is not value and self._references.is_shared(value)
+        if is_copied and _is_large(value, self._references.is_only_entry(value)):
             self.new_large_copies[id(value)] = pair[0]
         if is_private or pair[0] is not value:
             # `__copy__` or `__setstate__` may have created parts that refer to the copy.

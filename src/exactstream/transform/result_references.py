@@ -10,6 +10,7 @@ import sys
 import threading
 from collections import Counter
 from collections.abc import Iterable
+from functools import cached_property
 from itertools import chain
 from types import FunctionType, GeneratorType, ModuleType
 from typing import Any
@@ -105,8 +106,11 @@ class ResultReferences:
             for value_id, count in zip(self._values, reference_counts, strict=True)
             if count != base_count + edge_counts[value_id] and value_id not in (id(holder), id(row))
         ]
+        self._shared_edges: dict[int, list[int]] = {}
         while shared_ids:  # This leaves the edges of the values that are not shared.
-            shared_ids += self._edges.pop(shared_ids.pop(), ())
+            if (value_id := shared_ids.pop()) in self._edges:
+                self._shared_edges[value_id] = self._edges.pop(value_id)
+                shared_ids += self._shared_edges[value_id]
 
     def is_shared(self, value: object) -> bool:
         """Return whether an object outside the result may refer to `value`."""
@@ -119,6 +123,26 @@ class ResultReferences:
         if type(value) is np.ndarray:
             return value.flags.owndata or self.is_private(value.base)
         return (attributes := get_attributes(value)) is None or not self.is_shared(attributes)
+
+    def is_only_entry(self, value: object) -> bool:
+        """Return whether `value` is shared, and the result reaches its parts only through it."""
+        return id(value) in self._only_entry_ids
+
+    @cached_property
+    def _only_entry_ids(self) -> set[int]:
+        entry_ids = self._shared_edges.keys() & chain.from_iterable(self._edges.values())
+        owners = {entry_id: entry_id for entry_id in entry_ids}
+        overlapping_ids: set[int] = set()
+        for entry_id in entry_ids:
+            pending = [entry_id]
+            while pending:
+                for part_id in self._shared_edges.get(pending.pop(), ()):
+                    if part_id not in owners:
+                        owners[part_id] = entry_id
+                        pending.append(part_id)
+                    elif owners[part_id] != entry_id:
+                        overlapping_ids.update((entry_id, owners[part_id]))
+        return entry_ids - overlapping_ids
 
     def _add_values(self, root: object) -> None:
         pending = [root]
