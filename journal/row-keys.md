@@ -21,6 +21,8 @@ stay refused, and an edited or ambiguous origin marks the file as edited.
 - Every ambiguous match made a file edited. A new shard with another schema and one duplicate of a repeated text was then refused for
   subsets, without a remedy that keeps it. Such a row now takes an origin's value if all origins stay and most of the file is unambiguous.
 - A row with more than 16 matches counted as new, even if all were copies with one inherited value. It now inherits that value.
+- With `previous_index`, the refusal of a build listed only the rows that one location had erased, so its remedy had to be applied
+  twice. One in twenty seeds of `tests.promises.rebuilds` showed that.
 
 **Cost.** These figures are those of the first attempt, which hashed less. CPU seconds and peak memory of one process on a shared machine, before → after. Times are the worst of three alternating
 runs, or of one with 60,000 files. Rows are synthetic JSON Lines with an ID and a text. The index has a shuffled copy unless noted.

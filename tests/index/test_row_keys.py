@@ -256,3 +256,14 @@ def test_keys_in_a_bucket_find_copied_and_erased_rows(bucket):
     write_keys("c.jsonl", [*C, "a7"])
     with pytest.raises(DataError, match=r"indices \[200\]"):
         build_copy(bucket.url, cleaned_paths="c.jsonl")
+
+
+def test_refusal_lists_the_rows_that_either_location_has_erased():
+    write_keys("b.jsonl", B)
+    build_copy()
+    remove_copies("index", row_ids=[3])
+    build_copy("second", previous_index="index")
+    remove_copies("second", row_ids=[207])
+    write_keys("c.jsonl", [*C, "a3", "b7"])
+    with pytest.raises(DataError, match=r"indices \[200, 201\]"):
+        build_copy("second", previous_index="index")

@@ -147,6 +147,16 @@ def test_a_damaged_list_raises_and_a_moved_one_is_found(tmp_path, job):
     assert list_row_ids(earlier + later) == list(range(100, 300))
 
 
+def test_all_lists_of_a_moved_location_are_found(tmp_path, job):
+    index_location, steps = create_corpus(tmp_path, 300), []
+    for row_ids in (range(50), range(50, 100)):
+        compile_excluded_row_ids(index_location, row_ids, tmp_path / "list")
+        steps += run_steps(Source(index_location, excluded_row_ids=tmp_path / "list"), 1, 2, **job)
+    (tmp_path / "list").rename(tmp_path / "moved")
+    later = run_steps(Source(index_location, excluded_row_ids=tmp_path / "moved"), **job)
+    assert list_row_ids(later) == sorted(set(range(100, 300)).difference(list_row_ids(steps)))
+
+
 @pytest.mark.parametrize("has_location", [False, True])
 @pytest.mark.parametrize(
     ("source_arguments", "message"),

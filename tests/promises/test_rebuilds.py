@@ -17,7 +17,11 @@ def test_moves_that_no_sample_shows_keep_subsets_and_exclusions(seed, tmp_path):
     assert check_job(seed, tmp_path, has_hidden_moves=True)["refused_files"]
 
 
-@pytest.mark.parametrize("seed", range(2))
+def test_boilerplate_of_an_excluded_file_is_refused_by_row_id(tmp_path):
+    assert check_job(100254, tmp_path, build_count=2)["rows"]
+
+
+@pytest.mark.parametrize("seed", [0, 1, 100010])
 def test_copied_rows_keep_subsets_exclusions_and_takedowns(seed, tmp_path):
     assert check_copies(seed, tmp_path)["copied_rows"]
 

@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Collection, Iterable
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import NamedTuple
 
 import msgspec
@@ -15,6 +15,7 @@ from exactstream.index.layout import ROOT_NAME, get_replaced_root_name
 from exactstream.index.optional_objects import allow_optional_objects
 from exactstream.index.reader import Index, open_index
 from exactstream.index.row_id_lists import (
+    HEADER_NAME,
     find_list_header,
     list_later_lists,
     read_list_header,
@@ -166,6 +167,10 @@ class ExclusionRequest(NamedTuple):
             ]
         )
         new_headers = self._read_headers(index, job_exclusions, latest_index or index)
+        checksums = {header.checksum for header in new_headers}
+        new_headers += self._find_moved_lists(
+            index, [h for h in recorded.compiled_lists if h.checksum not in checksums]
+        )
         headers = {h.checksum: h for h in (*recorded.compiled_lists, *new_headers)}
         return Exclusions(
             index.fingerprint,
@@ -174,6 +179,19 @@ class ExclusionRequest(NamedTuple):
             ranges.row_count,
             tuple(headers.values()),
         )
+
+    def _find_moved_lists(
+        self, index: Index, headers: Collection[CompiledRowIds]
+    ) -> list[CompiledRowIds]:
+        """Return those of `headers` that have another location, but are in `list_location` too."""
+        if self.list_location is None or not headers:
+            return []
+        store = allow_optional_objects(index.open_location(self.list_location), HEADER_NAME)
+        moved_headers = []
+        for header in (header for header in headers if header.location != store.location):
+            with suppress(ConfigurationError):  # It was compiled only into the other location.
+                moved_headers.append(read_list_header(store, header.checksum))
+        return moved_headers
 
     def _read_headers(
         self, index: Index, job_exclusions: Collection[Exclusions], latest_index: Index

@@ -80,9 +80,10 @@ def check_edited_files(
     }
     restored: dict[str, list[int]] = {}
     for tombstones, checked_files, _ in entries:
-        restored |= find_restored_rows(
+        found = find_restored_rows(
             store, table.files, old_files, checked_files, tombstones, all_origins
         )
+        restored |= {path: sorted({*rows, *restored.get(path, ())}) for path, rows in found.items()}
     reasons = {
         path: f"rows of the earlier {origin} were erased" for path, origin in origins.items()
     }

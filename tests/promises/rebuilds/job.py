@@ -17,7 +17,7 @@ LOSSLESS_CHANGES = {"add", "append", "rename", "convert", "restore"}
 
 
 class Job:
-    """Confirms every deletion, unless it `has_hidden_moves`, which a build's samples can miss."""
+    """Confirms every deletion, unless it `has_hidden_moves`, which a confirmation could hide."""
 
     def __init__(self, seed, directory, url, has_hidden_moves=False):
         self.has_hidden_moves, self.may_have_lost_files = has_hidden_moves, True
@@ -27,6 +27,7 @@ class Job:
         self.index_location, self.fingerprint = directory / "index", None
         self.subsets_by_key, self.excluded_keys = {}, set()
         self.excluded_file_keys, self.refusable_keys = set(), set()
+        self.has_excluded_boilerplate = False
 
     def damage_index(self):
         """Damage the root, the file table or both, or else their backup."""
@@ -96,6 +97,11 @@ class Job:
                 print(error)
                 if "leave no row" in str(error):
                     break
+                if row_ids := self.find_refused_boilerplate(str(error), expected_keys):
+                    earlier_ids = keywords.get("excluded_row_ids", [])
+                    assert set(row_ids).isdisjoint(earlier_ids), "the remedy has no effect"
+                    keywords["excluded_row_ids"] = earlier_ids + row_ids
+                    continue
                 if not (match := re.search(r"(\['.*'\]) to excluded_paths", str(error))):
                     raise
                 refused_paths += ast.literal_eval(match[1])
@@ -104,6 +110,11 @@ class Job:
                 assert all(get_key(row) == expected_keys[i] for i, row in rows), "content"
                 return [key for _, row in rows if (key := get_key(row))], refused_paths
         return [], refused_paths
+
+    def find_refused_boilerplate(self, message, keys):
+        """No build can tell a new boilerplate row from an excluded one that has moved."""
+        listed_ids = map(int, re.findall(r"\d+", message.partition("row_ids instead: ")[2]))
+        return [i for i in listed_ids if not keys[i] and self.has_excluded_boilerplate]
 
     def check_delivery(self, keys, refused_paths, optional_keys=frozenset()):
         delivered = set(keys)
@@ -149,9 +160,11 @@ class Job:
         self.check_delivery(
             keys, refused_paths, self.excluded_keys.union(*(f.keys for f in versions))
         )
+        self.has_excluded_boilerplate |= 0 in self.excluded_keys
         for file in files:
             if (file.path in refused_paths or file in versions) and set(keys).isdisjoint(file.keys):
                 self.excluded_file_keys |= set(file.keys) - {0}
+                self.has_excluded_boilerplate |= 0 in file.keys
         return bool(keys)
 
     def change_corpus(self):
