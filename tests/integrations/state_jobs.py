@@ -7,6 +7,7 @@ saves. Its states after the resume and at the save, or its refusal, go to DIRECT
 import copy
 import sys
 from collections import OrderedDict
+from importlib import import_module
 from itertools import islice
 from pathlib import Path
 from types import SimpleNamespace
@@ -160,7 +161,7 @@ class PartialSumJob(ShardedJob):
 
 
 class FlatShardedJob(StateJob):
-    """FSDP 1. Without a device mesh, `async_save` cannot copy its tensors."""
+    """FSDP 1."""
 
     def create_model(self):
         return FullyShardedDataParallel(
@@ -185,6 +186,39 @@ class FlatBufferJob(FlatShardedJob):
             device_mesh=init_device_mesh("cpu", (distributed.get_world_size(),)),
             mixed_precision=MixedPrecision(buffer_dtype=torch.float32),
         )
+
+
+class MeshlessJob(FlatShardedJob):
+    """FSDP 1 without a device mesh has `ShardedTensor` values."""
+
+    def create_model(self):
+        return FullyShardedDataParallel(StateJob.create_model(self), device_id=torch.device("cpu"))
+
+
+class PartitionedJob(StateJob):
+    """Each parameter's optimizer state is on one rank. Some ranks have none of the second group."""
+
+    def create_model(self):
+        return nn.parallel.DistributedDataParallel(super().create_model())
+
+    def create_optimizer(self, parameters):
+        first, *others = parameters
+        groups = [{"params": others}, {"params": [first], "lr": 0.2}]
+        module = import_module("torch.distributed.optim")
+        optimizer = module.ZeroRedundancyOptimizer(groups, torch.optim.Adam, lr=0.1)
+        self.extra_state["scheduler"] = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
+        return optimizer
+
+    def train_step(self, batch):
+        super().train_step(batch)
+        self.extra_state["scheduler"].step()
+
+    def describe_state(self):
+        for rank in range(distributed.get_world_size()):
+            self.optimizer.consolidate_state_dict(rank)  # It discards the previous rank's copy.
+            if rank == distributed.get_rank():
+                state = super().describe_state()
+        return state
 
 
 class CacheOrderJob(StateJob):

@@ -309,6 +309,12 @@ def test_data_parallel_state_is_restored_at_any_world_size(run_jobs):
         previous_results = results
 
 
+@pytest.mark.parametrize("job_name", ["MeshlessJob", "PartitionedJob"])
+def test_state_without_dtensors_is_restored_after_a_resize(run_jobs, job_name):
+    assert_restored(run_jobs(2, [job_name]), results := run_jobs(3, [job_name]))
+    assert_restored(results, run_jobs(2, [job_name]))
+
+
 def test_each_rank_keeps_the_order_of_its_ordered_dict(run_jobs):
     assert_restored(run_jobs(2, ["CacheOrderJob"]), run_jobs(2, ["CacheOrderJob"]))
 

@@ -9,6 +9,7 @@ import torch
 from exactstream import Loader, roll_back_to_checkpoint
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.distributed_checkpoint import DistributedCheckpointer
+from tests.integrations.state_jobs import describe_value
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
@@ -191,3 +192,24 @@ def test_outdated_batch_after_a_skip_is_refused(create_loader, tmp_path, skip_st
         with pytest.raises(ConfigurationError, match="trained on batches after"):
             checkpointer.save_checkpoint(batches[1])
         assert checkpointer.save_checkpoint(batches[2]).result().step == 4 + len(skip_steps)
+
+
+def test_optimizer_and_scheduler_of_accelerate(create_loader, tmp_path):
+    accelerator = pytest.importorskip("accelerate").Accelerator(cpu=True)
+    expected_states = None
+    for _ in range(2):
+        model = torch.nn.Linear(1, 1)
+        optimizer = torch.optim.Adam(model.parameters())
+        scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
+        objects = model, optimizer, scheduler = accelerator.prepare(model, optimizer, scheduler)
+        with create_loader() as loader:
+            checkpointer = DistributedCheckpointer(
+                loader, model, optimizer, tmp_path / "model", extra_state={"scheduler": scheduler}
+            )
+            assert expected_states in (None, describe_value([o.state_dict() for o in objects]))
+            for batch in islice(loader, 2):
+                accelerator.backward(model(torch.ones(1)).sum())
+                optimizer.step()
+                checkpointer.save_checkpoint(batch)
+                scheduler.step()
+        expected_states = describe_value([value.state_dict() for value in objects])

@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Collection, Iterable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from functools import partial
 from pathlib import Path
 from typing import Any, cast
 
@@ -19,7 +20,7 @@ from exactstream.integrations.model_location import METADATA_KEY, ModelLocation,
 from exactstream.integrations.model_restore import restore_model_state
 from exactstream.integrations.model_state import ModelState
 from exactstream.integrations.replica_keys import Processes, ReplicaSavePlanner
-from exactstream.integrations.scheduler_tracker import create_tracker
+from exactstream.integrations.scheduler_tracker import create_tracker, unwrap_optimizer
 from exactstream.ipc.descriptors import raise_descriptor_limit
 from exactstream.loader import Loader
 from exactstream.storage import Location, Store, open_store
@@ -115,7 +116,10 @@ class DistributedCheckpointer:
         for observed_optimizer in {tracker.optimizer for tracker in self._trackers.values()}:
             observed_optimizer.register_step_pre_hook(self._update_trackers)
         for observed_optimizer in self._state.optimizers:
-            observed_optimizer.register_step_post_hook(self._record_optimizer_step)
+            hook = partial(self._record_optimizer_step, observed_optimizer)
+            (unwrap_optimizer(observed_optimizer) or observed_optimizer).register_step_post_hook(
+                hook
+            )
 
     def save_checkpoint(self, batch: Batch) -> Future[Checkpoint]:
         """Save the model and the loader. Every process calls this with its last trained batch.

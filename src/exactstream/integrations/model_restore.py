@@ -54,10 +54,13 @@ def restore_model_state(
         requests |= {("model", keys[name]): Request(value) for name, value in weights.items()}
         required_paths = [path for path in requests if path[0].startswith(("model", "extra/"))]
         parameter_keys = list(get_parameter_keys(optimizer_states, keys))
-        for name, key in (item for keys in parameter_keys for item in keys.items()):
-            requests["optimizer", "state", key] = Request(parameter=weights.get(name))
-            requests["optimizer", "hyperparameters", key] = Request()
-            requests["optimizer", "attributes", key] = Request()
+        for optimizer, names in zip(state.optimizers, parameter_keys, strict=True):
+            foreign_names = state.list_foreign_names(optimizer)
+            for name, key in names.items():
+                if name not in foreign_names:
+                    requests["optimizer", "state", key] = Request(parameter=weights.get(name))
+                requests["optimizer", "hyperparameters", key] = Request()
+                requests["optimizer", "attributes", key] = Request()
         values = reader.read_values({**requests, _VERSION_1_GROUPS_PATH: Request()})
     except Exception as error:
         processes.reduce_reports(repr(error), partial(_find_error, reader, ()))

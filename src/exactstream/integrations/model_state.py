@@ -58,16 +58,19 @@ class ModelState:
             ("model", weight_keys[name]): split_value(value) for name, value in weights.items()
         }
         states = [self.get_optimizer_state(optimizer) for optimizer in self.optimizers]
-        for state, keys in zip(states, get_parameter_keys(states, weight_keys), strict=True):
+        foreign_names = map(self.list_foreign_names, self.optimizers)
+        parameter_keys = get_parameter_keys(states, weight_keys)
+        for state, keys, omitted_names in zip(states, parameter_keys, foreign_names, strict=True):
             for index, group in enumerate(state.pop("param_groups")):
                 if not group["params"]:
                     state.setdefault(EMPTY_GROUPS_KEY, {})[index] = get_hyperparameters(group)
                 hyperparameters = split_value(get_hyperparameters(group))
                 for name in group["params"]:
                     values["optimizer", "hyperparameters", keys[name]] = hyperparameters
-                    values["optimizer", "state", keys[name]] = split_value(
-                        state["state"].get(name, {}), weights.get(name)
-                    )
+                    if name not in omitted_names:
+                        values["optimizer", "state", keys[name]] = split_value(
+                            state["state"].get(name, {}), weights.get(name)
+                        )
             state["state"] = {k: v for k, v in state["state"].items() if k not in keys}
             if keys and state != {"state": {}}:
                 values["optimizer", "attributes", min(keys.values())] = split_value(state)
@@ -109,14 +112,22 @@ class ModelState:
         state_dict.update({key: weights[self._get_name(key)] for key in state_dict})
         self.model.load_state_dict(state_dict)
 
+    def list_foreign_names(self, optimizer: Optimizer) -> set[str]:
+        """Return the parameters whose state `ZeroRedundancyOptimizer` keeps in other processes."""
+        if (local := _get_local_optimizer(optimizer)) is None:
+            return set()
+        return set(self._list_names(optimizer)) - set(self._list_names(local))
+
     def get_optimizer_state(self, optimizer: Optimizer) -> dict[str, Any]:
         """Return the optimizer's state dict, with names in place of parameter indexes."""
         if self._uses_fsdp_1:
             with _suppress_step(optimizer):
                 return get_optimizer_state_dict(self.model, optimizer)
-        return _rename_parameters(
-            optimizer.state_dict(), dict(enumerate(self._list_names(optimizer)))
-        )
+        names = dict(enumerate(self._list_names(optimizer)))
+        if local := _get_local_optimizer(optimizer):  # Its `state_dict` needs a consolidation.
+            state = _rename_parameters(Optimizer.state_dict(optimizer), names)
+            return state | {"state": self.get_optimizer_state(local)["state"]}
+        return _rename_parameters(optimizer.state_dict(), names)
 
     def set_optimizer_state(
         self, optimizer: Optimizer, state: dict[str, Any], weights: Mapping[str, Any]
@@ -125,6 +136,14 @@ class ModelState:
         if self._uses_fsdp_1:
             with _unfreeze_parameters(optimizer), _suppress_step(optimizer):
                 set_optimizer_state_dict(self.model, optimizer, state)
+            return
+        if local := _get_local_optimizer(optimizer):
+            local_state = self.get_optimizer_state(local)
+            for groups in (optimizer.param_groups, local_state["param_groups"]):
+                for group, saved_group in zip(groups, state["param_groups"], strict=True):
+                    group.update(get_hyperparameters(saved_group))
+            local_state["state"] = {name: state["state"][name] for name in self._list_names(local)}
+            self.set_optimizer_state(local, local_state, weights)
             return
         indexes = {name: index for index, name in enumerate(self._list_names(optimizer))}
         states = {k: v for k, v in state["state"].items() if k not in indexes or v}
@@ -166,6 +185,13 @@ def get_parameter_keys(
 
 def get_hyperparameters(group: Mapping[str, Any]) -> dict[str, Any]:
     return {key: value for key, value in group.items() if key not in ("params", "param_names")}
+
+
+def _get_local_optimizer(optimizer: Optimizer) -> Optimizer | None:
+    """Return the optimizer of this process's partition of a `ZeroRedundancyOptimizer`."""
+    # An import of that class emits hundreds of deprecation warnings.
+    is_partitioned = not getattr(optimizer, "_overlap_with_ddp", True)
+    return getattr(optimizer, "optim", None) if is_partitioned else None
 
 
 def _list_parameters(optimizer: Optimizer) -> list[torch.nn.Parameter]:

@@ -12,6 +12,8 @@ from typing import Any, NamedTuple, TypeVar
 import torch
 import xxhash
 from torch import distributed
+from torch.distributed._shard.sharded_tensor.api import ShardedTensor
+from torch.distributed._shard.sharded_tensor.shard import Shard
 from torch.distributed.checkpoint.default_planner import DefaultSavePlanner
 from torch.distributed.tensor import DTensor
 
@@ -84,11 +86,17 @@ class ReplicaSavePlanner(DefaultSavePlanner):
             for path, value in self.items.items()
             if _count_holders(value) < len(processes.positions)
         }
+        # FSDP 1 has these without a device mesh, and `async_save` cannot copy them.
+        self._sharded_copies = {
+            path: _copy_sharded_tensor(self.items.pop(path))
+            for path, value in list(self.items.items())
+            if isinstance(value, ShardedTensor)
+        }
 
     def set_up_planner(
         self, state_dict: Any, storage_meta: Any = None, is_coordinator: bool = False
     ) -> None:
-        state, processes = dict(state_dict), self._processes
+        state, processes = {**state_dict, **self._sharded_copies}, self._processes
         report = [
             (path, owner, self._structure_digests.get(path) or _hash_tensor(state[path]))
             for path, owner in self._owners.items()
@@ -119,6 +127,17 @@ def add_suffix(
         name += f"@rank-{owner[0]}-of-{counts[0]}"
         return ("ranks", *path[:-1], name)
     return (*path[:-1], name)
+
+
+def _copy_sharded_tensor(value: ShardedTensor) -> ShardedTensor:
+    """Return a copy in host memory."""
+    shards = [Shard(shard.tensor, shard.metadata) for shard in value.local_shards()]
+    result = ShardedTensor._init_from_local_shards_and_global_metadata(
+        shards, value.metadata(), value._process_group
+    )
+    for shard in result.local_shards():  # The constructor requires the metadata's device.
+        shard.tensor = shard.tensor.detach().to("cpu", copy=True)
+    return result
 
 
 def _count_holders(value: Any) -> int:

@@ -152,9 +152,7 @@ class SchedulerTracker:
 
 def create_tracker(value: Any, *, can_skip_steps: bool) -> SchedulerTracker | None:
     """Return a tracker if `value` is or wraps a scheduler whose `step` needs no argument."""
-    optimizer = getattr(_unwrap_scheduler(value), "optimizer", None)
-    while optimizer is not None and not hasattr(optimizer, "_optimizer_step_pre_hooks"):
-        optimizer = getattr(optimizer, "optimizer", None)  # A wrapper cannot take step hooks.
+    optimizer = unwrap_optimizer(getattr(_unwrap_scheduler(value), "optimizer", None))
     if isinstance(value, Optimizer) or not isinstance(optimizer, Optimizer):
         return None
     try:
@@ -162,6 +160,13 @@ def create_tracker(value: Any, *, can_skip_steps: bool) -> SchedulerTracker | No
     except (AttributeError, TypeError):  # `ReduceLROnPlateau` needs a metric.
         return None
     return SchedulerTracker(value, optimizer, can_skip_steps=can_skip_steps)
+
+
+def unwrap_optimizer(optimizer: Any) -> Any:
+    """Return the optimizer that takes step hooks, which a wrapper such as Accelerate's does not."""
+    while optimizer is not None and not hasattr(optimizer, "_optimizer_step_pre_hooks"):
+        optimizer = getattr(optimizer, "optimizer", None)
+    return optimizer
 
 
 def _unwrap_scheduler(value: Any) -> Any:
