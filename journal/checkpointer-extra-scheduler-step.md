@@ -13,6 +13,6 @@ exact ratios, and subtracts the batches that were read ahead.
 
 **Limits.** With skipped steps allowed, two histories remain that equal those of a loop with a pending step: a save at the job's first
 optimizer step that has two batches, and a save after the first skipped step of a loop that steps its scheduler after the save, and only
-after applied steps. Both have an expected-failure test.
+after applied steps. See [checkpointer-scheduler-observation.md](checkpointer-scheduler-observation.md) for both.
 
 **Cost.** None. **Test.** `test_scheduler_that_stepped_before_the_save_gets_no_further_step`.

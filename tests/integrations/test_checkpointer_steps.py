@@ -48,28 +48,8 @@ class OptimizingWrapper(SchedulerWrapper):
         ("optimize schedule_if_applied save", {2, 8}, None),
         ("optimize save schedule_if_applied", {0, 3, 5}, SchedulerWrapper),
         ("schedule save", set(), OptimizingWrapper),
-        pytest.param(
-            "optimize save schedule",
-            {2},
-            None,
-            id="first-skip-at-first-save",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="nothing has shown yet that the scheduler steps after a skipped step",
-            ),
-        ),
-        pytest.param(
-            "optimize save schedule_if_applied",
-            {5},
-            None,
-            id="first-skip-without-a-scheduler-step",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="nothing has shown yet that the scheduler omits a skipped step",
-            ),
-        ),
+        ("optimize save schedule", {2}, None),
+        ("optimize save schedule_if_applied", {5}, None),
     ],
 )
 def test_scheduler_with_skipped_optimizer_steps(
@@ -164,11 +144,36 @@ def test_scheduler_that_stepped_before_the_save_gets_no_further_step(
     check_resumed_scheduler(increment, order, overflow_steps, select_batches)
 
 
+@pytest.mark.parametrize("overflow_steps", [set(), {1}], ids=str)
+def test_scheduler_before_the_first_optimizer_step_of_two_batches(
+    check_resumed_scheduler, overflow_steps
+):
+    def select_batches(loader):
+        return islice(loader, 1, 2)
+
+    check_resumed_scheduler(None, "schedule optimize", overflow_steps, select_batches)
+
+
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="two accumulated batches look like a skipped step"
+    strict=True, raises=AssertionError, reason="no run has shown what follows a skipped step"
 )
-def test_scheduler_before_the_first_optimizer_step_of_two_batches(check_resumed_scheduler):
-    check_resumed_scheduler(None, "schedule optimize", set(), lambda loader: islice(loader, 1, 2))
+def test_exit_before_the_scheduler_step_of_the_first_skipped_step(create_loader, tmp_path):
+    for is_resumed in (False, True):
+        model = torch.nn.Linear(1, 1)
+        optimizer = torch.optim.SGD(model.parameters())
+        scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
+        options = {"extra_state": {"scheduler": scheduler}, "check_optimizer_step": False}
+        with create_loader() as loader:
+            checkpointer = DistributedCheckpointer(
+                loader, model, optimizer, tmp_path / "model", **options
+            )
+            for batch in () if is_resumed else loader:
+                if batch.step == 2:
+                    checkpointer.save_checkpoint(batch)
+                    break
+                optimizer.step()
+                scheduler.step()
+    assert scheduler.last_epoch == 3
 
 
 @pytest.mark.parametrize("skip_steps", [range(1, 4), range(2, 9)])

@@ -28,6 +28,8 @@ from exactstream.storage import Location, Store, open_store
 _SPARE_DESCRIPTOR_COUNT = 1024
 # Added to a checkpoint of the first step if the second shows that no scheduler step was pending.
 _SCHEDULER_MARKER = "scheduler-{}-is-current"
+# Added to a checkpoint after a first skipped optimizer step, if the loop refutes its guess.
+_GUESS_MARKER = "scheduler-{}-guess-is-wrong"
 
 logger = logging.getLogger(__name__)
 
@@ -96,6 +98,7 @@ class DistributedCheckpointer:
         can_skip_steps = not check_optimizer_step or any(
             isinstance(value, torch.amp.GradScaler) for value in extra_state.values()
         )
+        self._can_skip_steps = can_skip_steps
         self._trackers = {
             f"scheduler_tracker/{name}": tracker
             for name, value in extra_state.items()
@@ -116,10 +119,11 @@ class DistributedCheckpointer:
         for observed_optimizer in {tracker.optimizer for tracker in self._trackers.values()}:
             observed_optimizer.register_step_pre_hook(self._update_trackers)
         for observed_optimizer in self._state.optimizers:
+            inner_optimizer = unwrap_optimizer(observed_optimizer) or observed_optimizer
             hook = partial(self._record_optimizer_step, observed_optimizer)
-            (unwrap_optimizer(observed_optimizer) or observed_optimizer).register_step_post_hook(
-                hook
-            )
+            inner_optimizer.register_step_post_hook(hook)
+        if can_skip_steps and self._trackers:
+            loader._batch_end_hooks.append(self._finish_batch)
 
     def save_checkpoint(self, batch: Batch) -> Future[Checkpoint]:
         """Save the model and the loader. Every process calls this with its last trained batch.
@@ -212,6 +216,8 @@ class DistributedCheckpointer:
                 f"got {checkpoint.metadata!r}"
             )
         storage = self._location.create_reader(name)
+        for index, tracker in enumerate(self._trackers.values() if self._can_skip_steps else ()):
+            tracker.inverts_saved_guess = self._location.has_file(name, _GUESS_MARKER.format(index))
         restore_model_state(self._state, storage, self._processes, allow_state_loss)
         for index, tracker in enumerate(self._trackers.values()):
             marker = _SCHEDULER_MARKER.format(index)
@@ -243,6 +249,11 @@ class DistributedCheckpointer:
             is_refuted = tracker.record_optimizer_step(batch_count)
             if is_refuted and self._last_name and self._is_first_process:
                 self._location.create_marker(self._last_name, _SCHEDULER_MARKER.format(index))
+
+    def _finish_batch(self, is_interrupted: bool) -> None:
+        for index, tracker in enumerate(self._trackers.values()):
+            if tracker.finish_batch(is_interrupted) and self._last_name and self._is_first_process:
+                self._location.create_marker(self._last_name, _GUESS_MARKER.format(index))
 
     def _record_optimizer_step(self, optimizer: Optimizer, *_: object) -> None:
         step_count = self._loader.get_metrics().step

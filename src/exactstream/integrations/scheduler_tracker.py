@@ -21,6 +21,9 @@ class SchedulerTracker:
 
     Args:
         can_skip_steps: Whether the loop may skip optimizer steps, as `GradScaler` does.
+
+    Attributes:
+        inverts_saved_guess: Set it before `load_state_dict` if `finish_batch` refuted the state.
     """
 
     def __init__(self, scheduler: Any, optimizer: Optimizer, *, can_skip_steps: bool) -> None:
@@ -37,6 +40,10 @@ class SchedulerTracker:
         self._read_ahead_count = 0  # The batches that the loop takes before it trains on them.
         self._steps_optimizer = False  # Its `step` calls the optimizer's, so none is ever pending.
         self._was_behind = False  # At the previous checkpoint.
+        self._epoch_at_guess: list[int | str] | None = None  # Of a `_was_behind` without evidence.
+        self._epoch_at_fetch: list[int | str] | None = None
+        self._steps_after_fetch = False  # And before the optimizer's step.
+        self.inverts_saved_guess = False
         self._state_before_assumed_step: tuple[dict[str, Any], list[dict[str, Any]]] | None = None
 
     @property
@@ -47,6 +54,7 @@ class SchedulerTracker:
     def record_optimizer_step(self, batch_count: int) -> bool:
         """Call this before each optimizer step. Return whether it refutes that assumption."""
         step_count, is_refuted = self._count_scheduler_steps(), False
+        self._steps_after_fetch |= self._has_stepped_since_fetch()
         if not self._observed_batch_count:
             self._first_step = batch_count, step_count
             self._steps_optimizer = _is_executing(self._scheduler.step)
@@ -62,7 +70,20 @@ class SchedulerTracker:
         """Call this before `state_dict`."""
         read_ahead_count = self._observed_batch_count - batch_count
         self._read_ahead_count = max(self._read_ahead_count, read_ahead_count)
-        self._was_behind = not self._steps_optimizer and self._is_behind(batch_count)
+        is_behind = not self._steps_optimizer and self._is_behind(batch_count)
+        self._epoch_at_guess = self._get_epoch() if is_behind is None else None
+        if is_behind is not None:
+            self._was_behind = is_behind
+
+    def finish_batch(self, is_interrupted: bool) -> bool:
+        """Call this before each fetch and at the end. Return whether it refutes the checkpoint."""
+        epoch_at_guess, self._epoch_at_guess = self._epoch_at_guess, None
+        self._epoch_at_fetch = self._get_epoch()
+        if epoch_at_guess is None:
+            return False
+        if self._epoch_at_fetch != epoch_at_guess:
+            return not self._was_behind
+        return self._was_behind and not (is_interrupted or self._steps_after_fetch)
 
     def state_dict(self) -> dict[str, Any]:
         return {
@@ -73,7 +94,7 @@ class SchedulerTracker:
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         self._follows_optimizer = state_dict["follows_optimizer"]
-        self._was_behind = state_dict["is_behind"]
+        self._was_behind = state_dict["is_behind"] != self.inverts_saved_guess
         self._gaps = Counter(state_dict.get("gaps"))
         if self._was_behind and self._follows_optimizer is not False:
             if self.is_undecided:
@@ -94,8 +115,13 @@ class SchedulerTracker:
                 group.update(hyperparameters)
         self._follows_optimizer, self._observed_epoch = False, self._get_epoch()
 
-    def _is_behind(self, batch_count: int) -> bool:
-        """Return whether a scheduler that follows the optimizer has yet to step for this batch."""
+    def _has_stepped_since_fetch(self) -> bool:
+        return self._epoch_at_fetch is not None and self._get_epoch() != self._epoch_at_fetch
+
+    def _is_behind(self, batch_count: int) -> bool | None:
+        """Return whether the scheduler has yet to step for this batch, or None if it is unknown."""
+        if not self._gaps and self._has_stepped_since_fetch():
+            return False  # Without a known period, accumulated batches look like skipped steps.
         interval, stride = self._estimate_period()
         first_batch_count, first_step_count = self._first_step
         first_batch_count -= self._read_ahead_count
@@ -119,7 +145,7 @@ class SchedulerTracker:
         observations = [count > stride for gap, count in self._gaps if gap > interval]
         if observations or first_batch_count > interval:
             return any(observations)
-        return self._was_behind
+        return None
 
     def _estimate_period(self) -> tuple[int, int]:
         """Return the usual counts of batches and of scheduler steps per optimizer step."""

@@ -1,0 +1,15 @@
+# A resume left the scheduler one step off after a first skipped step
+
+- **Found by:** The model that tested the fixes of checkpoints.
+- **Symptom:** With `GradScaler` or `check_optimizer_step=False`, a save at the job's first skipped optimizer step, or at its
+  first optimizer step of two batches, resumed with the scheduler one step off.
+- **Cause:** The tracker saw the scheduler only at optimizer steps and saves. Different loops have equal histories there.
+- **Fix:** The loader calls it before each fetch and at its close. That shows during which batch the scheduler stepped, and
+  what the loop did after a save. If that refutes the checkpoint's guess, process 0 adds a marker to the model. A wrapper of
+  `scheduler.step` was not used, because `LRScheduler.state_dict` would include the attribute.
+- **Still open:** A run that ends between that save and the rest of its iteration. `save; scheduler.step()` and
+  `save; if is_applied: scheduler.step()` have then made exactly the same calls, and need different schedulers, so no
+  observation can tell them apart. Refusing the save would end a valid job at a random overflow.
+- **Cost:** Only in a loop that can skip steps: one request per scheduler and process at a resume.
+- **Test:** `test_scheduler_with_skipped_optimizer_steps` and `test_scheduler_before_the_first_optimizer_step_of_two_batches`.
+  `test_exit_before_the_scheduler_step_of_the_first_skipped_step` is expected to fail.
