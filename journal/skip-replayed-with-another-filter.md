@@ -12,6 +12,9 @@ fault: its settings seemed unchanged, so it consumed the steps by their numbers.
 **Fix.** A skip's definition has the samples of each run that changed a function. The replay starts with them, and so does any run that
 relies on the skip's order. They come from the run's status snapshot, which now has them, or from its last checkpoint.
 
+The same tester then showed that two runs from one checkpoint, with different new filters, counted as having equal settings, so that a
+skip took the rows of the later, killed one. Branches now also compare those samples, and such a skip needs `--run-number`.
+
 **Limit.** A run that left neither has no samples: one that was killed in its first seconds, or one of an earlier release that saved nothing.
 
 **Cost.** About 1 kB per source in each status snapshot.

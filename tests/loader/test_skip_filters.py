@@ -4,9 +4,15 @@ import shutil
 from itertools import islice
 
 import pytest
+from msgspec.structs import replace
 
-from exactstream import Loader, Source, TransformFactory
-from exactstream.errors import TransformError
+from exactstream import Loader, Source, TransformFactory, roll_back_to_checkpoint
+from exactstream.checkpoint.encoding import encode_object
+from exactstream.checkpoint.log import read_last_record
+from exactstream.checkpoint.past_runs import find_status
+from exactstream.checkpoint.status import get_status_name
+from exactstream.errors import ConfigurationError, TransformError
+from exactstream.storage import open_store
 from tests.support.skip_jobs import run_steps, skip_steps
 
 
@@ -39,3 +45,22 @@ def test_skip_needs_the_filter_of_its_steps_until_a_new_version(arguments, evide
     steps = read_steps(arguments, 2, transform_version="2", accepted_transform_versions=[None])
     row_ids = {row_id for step in steps.values() for row_id in step}
     assert len(row_ids) > 200 and row_ids.isdisjoint(skipped_ids)
+
+
+@pytest.mark.parametrize("later_divisor", [4, 2])
+def test_killed_run_with_another_filter_makes_a_skip_ambiguous(arguments, later_divisor):
+    _, checkpoint = run_steps(arguments, 2)
+    read_steps(arguments, 4, 8)
+    read_steps(arguments, later_divisor, 1, is_saved=True)
+    store = open_store(location := arguments["checkpoint_location"])
+    status = replace(find_status(store, 4), stop_step=None)  # As a killed run leaves it.
+    store.write_object(get_status_name(4), encode_object(status))
+    if later_divisor == 4:
+        skip_steps(arguments, checkpoint, range(5, 8))
+        return
+    with pytest.raises(ConfigurationError, match="ambiguous"):
+        skip_steps(arguments, checkpoint, range(5, 8))
+    for run_number in (4, 3):
+        skip = {"skip_steps": range(5, 8), "run_number": run_number}
+        roll_back_to_checkpoint(location, checkpoint.checkpoint_id, **skip)
+    assert len(read_last_record(store).latest.skips) == 2  # They have other rows.

@@ -73,7 +73,10 @@ class Branch:
                     compared_stop = max(compared_stop, run.previous_stop_step or stop_step)
             if not all(self._have_same_rows(own, r, range(start, compared_stop)) for r in runs):
                 return False
-        return True
+        other_runs = _select_runs(other.runs, stop_step)
+        return not self._has_other_functions(
+            other_runs, other._iterate_samples(other_runs), stop_step
+        )
 
     def list_skips(self) -> list[Skip]:
         """Return the skips with which any run of the branch started."""
@@ -81,14 +84,20 @@ class Branch:
 
     def has_rows_of_skip(self, skip: Skip, stop_step: int) -> bool:
         """Return whether `skip` names the rows that its steps before `stop_step` had here."""
-        stop, skip_runs = min(skip.stop, stop_step), self._skip_store.read_definition(skip).runs
+        stop, definition = min(skip.stop, stop_step), self._skip_store.read_definition(skip)
+        skip_runs = definition.runs
         if entries := [resumed for resumed in self._resumed_entries if resumed.step < stop]:
             skips = entries[-1].skips
             was_applied = any(s.key == skip.key and s.start < stop <= s.stop for s in skips)
         else:
             is_inherited = skip_runs[0].step < self._entry.step
             was_applied = is_inherited or skip.is_omitted(self._manifest.state)
-        return was_applied or _select_runs(self.runs, stop) == _select_runs(skip_runs, stop)
+        return was_applied or (
+            _select_runs(self.runs, stop) == _select_runs(skip_runs, stop)
+            and not self._has_other_functions(
+                _select_runs(skip_runs, stop), definition.samples, stop
+            )
+        )
 
     def define_skip(self, start: int, stop: int) -> SkipDefinition:
         """Describe steps of this branch. Their replay starts at the last change before them."""
@@ -104,6 +113,15 @@ class Branch:
             start, stop, checkpoint_id, runs, first_run_index, state, origin.settings, added_names
         )
         return replace(definition, samples=tuple(self._iterate_samples(runs)))
+
+    def _has_other_functions(
+        self, other_runs: list[RunOrder], other_samples: Iterable[Samples], stop_step: int
+    ) -> bool:
+        """Return whether a sample row shows that equal settings stand for other functions."""
+        runs = _select_runs(self.runs, stop_step)
+        own = _map_outcomes(runs, self._iterate_samples(runs))
+        other = _map_outcomes(other_runs, other_samples)
+        return any(own[key] != other[key] for key in own.keys() & other.keys())
 
     def _iterate_samples(self, runs: list[RunOrder]) -> Iterator[Samples]:
         saved_keys, saved_names = (
@@ -138,6 +156,16 @@ class Branch:
         if run.step == state.step or (run.settings.drop_last and state.is_at_epoch_start):
             last_step = get_next_step(state.omitted_steps, state.step)
         return find_weight_step(run.settings, state.phase, last_step) + 1
+
+
+def _map_outcomes(runs: list[RunOrder], samples: Iterable[Samples]) -> dict[object, object]:
+    """Return what decides each sample row's items, by the step from which its run applies."""
+    return {
+        (run.step, name, o.row_id): (o.error_type is None, o.is_filtered, o.digest)
+        for run, run_samples in zip(runs, samples, strict=False)
+        for name, outcomes in run_samples.items()
+        for o in outcomes
+    }
 
 
 def _get_order(run: RunOrder) -> tuple[object, ...]:
