@@ -78,3 +78,25 @@ def test_row_ids_of_a_launch_that_ended_before_load_state_dict(arguments, index,
         with pytest.raises(ConfigurationError, match="ambiguous"):
             list_omitted_ids([50])
         assert list_omitted_ids(compiled_list) == {48, 50}
+
+
+@pytest.mark.parametrize("is_simultaneous", [False, True])
+@pytest.mark.parametrize("row_ids", [[3, 17], [3, 17, 5], [5]], ids=["same", "extended", "new"])
+def test_earlier_row_ids_inside_an_excluded_file(arguments, index, row_ids, is_simultaneous):
+    def open_loader(**source_arguments):
+        return Loader(**arguments | {"index_location": Source(index, **source_arguments)})
+
+    paths = ["shard-000.jsonl"]  # It has the IDs below 30.
+    for excluded_paths in (paths if is_simultaneous else [], paths):
+        with open_loader(excluded_row_ids=[3, 17], excluded_paths=excluded_paths) as loader:
+            loader.save_checkpoint(after_batch=next(loader))
+    (index.parent / "data" / paths[0]).unlink()
+    build_index(index.parent / "data", index)
+    with closing(open_loader(excluded_row_ids=row_ids, excluded_paths=paths)) as loader:
+        if len(row_ids) == 3:
+            with pytest.raises(ConfigurationError, match="repeats IDs"):
+                loader.load_state_dict(None)
+            return
+        loader.load_state_dict(None)
+        ids = {row["id"] for batch in loader for row in batch.rows}
+    assert set(range(30, 90)) - ids == ({35} if row_ids == [5] else set())

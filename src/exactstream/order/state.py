@@ -297,6 +297,7 @@ class Exclusions(Struct, frozen=True):
     row_ranges: bytes = b""  # Of `paths` and of the row IDs that were passed as a sequence.
     range_row_count: int = 0
     compiled_lists: tuple[CompiledRowIds, ...] = ()
+    covered_row_ranges: bytes = b""  # The IDs of such a sequence that lie in one of `paths`.
 
     @property
     def max_row_count(self) -> int:

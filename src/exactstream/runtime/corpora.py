@@ -5,6 +5,8 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import cache, partial
 
+from msgspec.structs import replace
+
 from exactstream.checkpoint.corpora import CorpusFiles, FindTable, JobExclusions, RowIdOrigin
 from exactstream.checkpoint.exclusions import get_inactive_key
 from exactstream.checkpoint.names import get_file_table_name
@@ -103,7 +105,8 @@ class _Corpus:
         if new_paths := set(request.paths).difference(recorded.paths if recorded else ()):
             ignored_paths = select_erased_aliases(latest, self._read_files(index).files, new_paths)
             request = request._replace(paths=tuple(sorted(set(request.paths) - ignored_paths)))
-        return request.extend_exclusions(index, recorded, exclusions.values(), latest)
+        result = request.extend_exclusions(index, recorded, exclusions.values(), latest)
+        return self._mark_covered_rows(index, recorded, result, request.row_ranges)
 
     def find_row_id_origin(
         self, source: SourceSettings, exclusions: JobExclusions, find_table: FindTable
@@ -137,7 +140,9 @@ class _Corpus:
                 transfer.subtract_transfer(
                     self._transfer_exclusions(source, own, saved, find_table)
                 )
-            if (result := transfer.extend_target()) != own:
+            result = transfer.extend_target()
+            result = self._mark_covered_rows(self._get_build(source), own, result, RowRanges())
+            if result != own:
                 logger.warning(
                     "source %r now also excludes the rows that the job has excluded in another "
                     "source or index build",
@@ -150,6 +155,22 @@ class _Corpus:
                 "mixture, or give it weight=0. Exclusions apply to all sources of a job"
             )
         return result
+
+    def _mark_covered_rows(
+        self, index: Index, previous: Exclusions | None, entry: Exclusions, requested: RowRanges
+    ) -> Exclusions:
+        """Record the plain row IDs that `entry.row_ranges` hides among those of whole files."""
+        previous = previous or Exclusions(entry.fingerprint)
+        if not entry.paths or entry.row_ranges == previous.row_ranges:
+            return replace(entry, covered_row_ranges=previous.covered_row_ranges)
+        select_rows = self._read_files(index).select_file_rows
+        earlier = RowRanges.decode(previous.row_ranges).subtract_rows(
+            select_rows({*previous.paths})
+        )
+        parts = [requested, earlier, RowRanges.decode(previous.covered_row_ranges)]
+        row_ids = RowRanges.from_union(parts)
+        covered = row_ids.subtract_rows(row_ids.subtract_rows(select_rows({*entry.paths})))
+        return replace(entry, covered_row_ranges=covered.encode() if covered.row_count else b"")
 
     def _get_build(self, source: SourceSettings) -> Index:
         latest_index = self._latest_indexes[source.name]
@@ -217,10 +238,13 @@ class _Corpus:
             if old := self._find_files(source, name, entry.fingerprint, find_table):
                 whole_files = old.select_file_rows(set(entry.paths))
             recorded = RowRanges.decode(entry.row_ranges)
-            row_ids = recorded.subtract_rows(whole_files)
+            covered = RowRanges.decode(entry.covered_row_ranges)
+            repeated = covered.subtract_rows(covered.subtract_rows(requested))
+            row_ids = RowRanges.from_union([recorded.subtract_rows(whole_files), repeated])
             if requested.is_disjoint(row_ids):
                 continue
-            is_part, is_extension = requested.is_subset(recorded), row_ids.is_subset(requested)
+            is_part = requested.is_subset(row_ids if repeated.row_count else recorded)
+            is_extension = row_ids.is_subset(requested)
             if is_part and is_extension:
                 return True
             if is_part or is_extension:
