@@ -5,7 +5,7 @@
   changed, and on GCS a failed deletion could go unnoticed.
 - **Cause:** a static page has all headers of an object, and can serve ranges. Its `Content-Type` is no proof, since data can
   be uploaded with any.
-- **Fix:** a small response that is markup, or has a text, JSON or XML type, is confirmed by a request for the byte after its
+- **Fix:** a small response that is markup, or has a text, JSON or XML type, is confirmed by a request for a byte after its
   end, with its ETag in `If-Match`. Only the store answers with the code `InvalidRange`, and only if it has that ETag.
   Reading twice was rejected, because an outage answers both reads. An MD5 comparison was rejected, because a page can
   itself be stored in a bucket.

@@ -42,7 +42,7 @@ def confirm_object(
     size, etag = metadata["size"], metadata["e_tag"]
     if not 0 < size <= MAX_PAGE_BYTES:
         return
-    options: GetOptions = {"range": (size, size + 1)}
+    options: GetOptions = {"range": (size + 1, size + 2)}  # Azurite accepts a start at `size`.
     if etag:
         options["if_match"] = etag.removeprefix("W/")  # A compressing proxy weakens an ETag.
     count_request()
