@@ -9,8 +9,7 @@ obstore exposes no setting for that.
 
 **Fix.** An HTTP location with a query is read with urllib. Resolving the redirect first was rejected, because a
 server may redirect only the second request. The cost is one connection per request, with its TLS handshake, and
-obstore's settings for pools, timeouts and HTTP/2 do not apply. Azure's SAS token is also a query, and still leaks if
-that endpoint redirects: a fix needs a setting in obstore, or a second Azure client.
+obstore's settings for pools, timeouts and HTTP/2 do not apply. Azure's SAS token is also a query, and has
+[its own fix](sas-token-in-referer.md).
 
-**Test.** `tests/storage/test_redirects.py::test_other_origin_gets_no_credential`;
-`test_other_origin_gets_no_azure_sas_token` is expected to fail.
+**Test.** `tests/storage/test_redirects.py::test_other_origin_gets_no_credential`.

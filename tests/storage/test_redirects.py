@@ -138,7 +138,6 @@ def test_other_origin_gets_no_credential(tmp_path, status):
     assert not [text for text in received if "hidden" in text or "Basic" in text]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="obstore always sends Referer")
 def test_other_origin_gets_no_azure_sas_token():
     received = []
 

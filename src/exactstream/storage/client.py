@@ -15,7 +15,7 @@ from obstore.store import AzureStore, GCSStore, HTTPStore, MemoryStore, S3Store
 from exactstream.errors import ConfigurationError, StorageError
 from exactstream.storage import client_errors
 from exactstream.storage.aws_profile import ProfileCredentialProvider
-from exactstream.storage.azure_config import resolve_azure_config
+from exactstream.storage.azure_config import find_gateway_sas, resolve_azure_config
 from exactstream.storage.base import StorageOptions
 from exactstream.storage.hedging import HedgePolicy
 from exactstream.storage.retry import MAX_BACKOFF_SECONDS
@@ -25,7 +25,7 @@ from exactstream.storage.write_limiter import WriteLimiter
 from exactstream.threads import DaemonThreadPool
 
 if TYPE_CHECKING:
-    from obstore.store import ClientConfig, RetryConfig
+    from obstore.store import AzureConfig, ClientConfig, RetryConfig
 
 Backend: TypeAlias = S3Store | GCSStore | AzureStore | HTTPStore
 
@@ -173,7 +173,15 @@ class Client:
         if url.service == "gcs":
             return partial(GCSStore, url.bucket), config
         container, _, host = url.bucket.partition("@")
-        return partial(AzureStore, container), resolve_azure_config(host, config)
+        config = resolve_azure_config(host, config)
+        if gateway := find_gateway_sas(container, config):
+            from exactstream.storage.sas_backend import SasBackend
+
+            with _hide_empty_variables():
+                AzureStore(container, config=cast("AzureConfig", config))  # Validates it.
+            sas_backend = SasBackend(*gateway, self._options.request_timeout_seconds)
+            return lambda **_settings: cast(AzureStore, sas_backend), {}
+        return partial(AzureStore, container), config
 
 
 def get_client(url: StoreUrl, options: StorageOptions) -> Client:

@@ -8,15 +8,16 @@ prevents that. urllib sends no such header. Results and exceptions here have obs
 import re
 import ssl
 import string
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from datetime import UTC, datetime
 from email.utils import parsedate_to_datetime
-from http.client import HTTPException, HTTPResponse
+from http.client import HTTPException, HTTPResponse, responses
 from ipaddress import ip_address, ip_network
-from typing import Any
+from typing import Any, cast
 from urllib import request
 from urllib.error import HTTPError, URLError
-from urllib.parse import quote, unquote, urlsplit
+from urllib.parse import quote, unquote, urlencode, urlsplit
 from xml.etree import ElementTree
 
 from obstore import Bytes
@@ -29,11 +30,11 @@ from exactstream.storage.urls import StoreUrl
 
 class _RedirectHandler(request.HTTPRedirectHandler):
     def redirect_request(self, previous: request.Request, *response: Any) -> request.Request:
-        """Keep the method, and send `Authorization` only to the same origin."""
+        """Keep the method and the body, and send `Authorization` only to the same origin."""
         url, headers = response[-1], dict(previous.headers)
         if urlsplit(url)[:2] != urlsplit(previous.full_url)[:2]:
             headers = {k: v for k, v in headers.items() if not k.lower().endswith("authorization")}
-        return request.Request(url, headers=headers, method=previous.get_method())
+        return request.Request(url, previous.data, headers, method=previous.get_method())
 
 
 class _ProxyHandler(request.ProxyHandler):
@@ -70,15 +71,25 @@ class _Response:
                 raise NotSupportedError("Range request not supported by the server (NotPartial)")
             size = match[2]
         elif not (size := headers.get("Content-Length", "")).isdecimal():
-            raise NotSupportedError("the response has no Content-Length")
-        self.range = byte_range or (0, int(size))
-        self.meta = {"size": int(size), "e_tag": headers["ETag"]}
+            raise NotSupportedError("the response has no Content-Length (MissingContentLength)")
+        self.range = (
+            (byte_range[0], min(byte_range[1], int(size))) if byte_range else (0, int(size))
+        )
+        modification_time = datetime.fromtimestamp(0, UTC)
+        with suppress(ValueError):
+            modification_time = parsedate_to_datetime(headers.get("Last-Modified", ""))
+        self.meta = {
+            "size": int(size),
+            "e_tag": headers["ETag"],
+            "last_modified": modification_time,
+        }
+        self.attributes = {"Content-Type": headers.get("Content-Type", "")}
 
     def __del__(self) -> None:
         self._response.close()
 
     def bytes(self) -> Bytes:
-        with _convert_errors():
+        with convert_errors():
             return Bytes(self._response.read())
 
 
@@ -102,10 +113,14 @@ class QueryBackend:
             _RedirectHandler,
         )
 
-    def get(self, key: str, *, options: Mapping[str, tuple[int, int]] | None = None) -> _Response:
-        byte_range = options["range"] if options else None
+    def get(self, key: str, *, options: Mapping[str, Any] | None = None) -> _Response:
+        options = options or {}
+        byte_range = options.get("range")
         headers = {"Range": f"bytes={byte_range[0]}-{byte_range[1] - 1}"} if byte_range else {}
-        return _Response(self._send_request("GET", key, headers), byte_range)
+        if etag := options.get("if_match"):
+            headers["If-Match"] = etag
+        method = "HEAD" if options.get("head") else "GET"
+        return _Response(self._send_request(method, key, headers), byte_range)
 
     def head(self, key: str) -> Mapping[str, Any]:
         return _Response(self._send_request("HEAD", key, {}), None).meta
@@ -116,14 +131,25 @@ class QueryBackend:
             response = self._send_request("PROPFIND", prefix or "", {"Depth": "infinity"})
         except FileNotFoundError:
             return
-        with _convert_errors(), response:
+        with convert_errors(), response:
             body = response.read()
         yield _parse_listing(body)
 
-    def _send_request(self, method: str, key: str, headers: dict[str, str]) -> HTTPResponse:
-        url = f"{self._url.root}/{quote(key)}?{quote(self._url.query, string.punctuation)}"
-        message = request.Request(url, headers=self._headers | headers, method=method)
-        with _convert_errors(method):
+    def _send_request(
+        self,
+        method: str,
+        key: str | None,
+        headers: dict[str, str],
+        parameters: Mapping[str, str] | None = None,
+        body: Iterable[memoryview] | None = None,
+    ) -> HTTPResponse:
+        path = "" if key is None else f"/{quote(key)}"
+        query = quote(self._url.query, string.punctuation)
+        if parameters:
+            query = f"{urlencode(parameters, quote_via=quote)}&{query}"
+        url, headers = f"{self._url.root}{path}?{query}", self._headers | headers
+        message = request.Request(url, cast(Any, body), headers, method=method)
+        with convert_errors(method):
             response: HTTPResponse = self._opener.open(message, timeout=self._timeout_seconds)
         return response
 
@@ -147,13 +173,17 @@ def _parse_listing(body: bytes) -> Iterator[dict[str, Any]]:
 
 
 @contextmanager
-def _convert_errors(method: str = "GET") -> Iterator[None]:
+def convert_errors(method: str = "GET") -> Iterator[None]:
     try:
         yield
     except HTTPError as error:
-        error.close()
+        code = None
+        with suppress(OSError, HTTPException), error:
+            code = re.search(r"<Code>[\w.]+</Code>", error.read(1024).decode("latin-1"))
         error_type = FileNotFoundError if error.code == 404 else GenericError
-        raise error_type(f"{method} got non-2xx status code: {error.code} {error.reason}") from None
+        status = f"{error.code} {responses.get(error.code, '')}"
+        message = f"{method} got non-2xx status code: {status}: {code[0] if code else ''}"
+        raise error_type(message) from None
     except (OSError, HTTPException) as error:
         cause = error.args[0] if isinstance(error, URLError) else error
         if isinstance(cause, ssl.SSLCertVerificationError):

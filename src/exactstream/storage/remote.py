@@ -120,7 +120,7 @@ class RemoteStore(RetryingStore):
         self._upload_object(name, Path(source_path), os.path.getsize(source_path))
 
     def list_object_versions(self, prefix: str = "") -> list[ObjectVersion]:
-        return self._list_directory(prefix, confirms_end=self.url.service != "http")
+        return self._list_directory(prefix, confirms_end=self.url.service in ("s3", "gcs"))
 
     def poll_objects(self, prefix: str) -> list[ObjectVersion]:
         return self._list_directory(prefix, confirms_end=False)

@@ -69,8 +69,6 @@ class ListingCheck(NamedTuple):
 
     def _detect_objects(self) -> bool | None:
         """Return whether the directory has objects, or None if no response proves either."""
-        if self.url.service == "azure":  # Its parser accepts only a listing.
-            return False
         if (is_in_parent := self._find_in_parents()) is False:
             return False
         if settings := self.client.s3_settings:
