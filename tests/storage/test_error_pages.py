@@ -2,6 +2,7 @@
 
 from contextlib import closing, suppress
 from functools import partial
+from itertools import count
 from urllib.parse import parse_qs, unquote, urlsplit
 
 import pytest
@@ -243,3 +244,22 @@ def test_gcs_object_that_is_written_again_is_deleted_once():
         options = create_options("gs", endpoint, retry_timeout_seconds=5)
         open_store("gs://bucket", options).delete_objects(["a"])
     assert len(deleted_paths) == 1
+
+
+def test_gcs_deletion_retries_each_object_alone():
+    names, request_numbers = {str(number) for number in range(100)}, count(1)
+
+    def respond(request, body):
+        if next(request_numbers) % 20 == 0:
+            return 503, {}, b""
+        if (name := request.path.rpartition("/")[2]) not in names:
+            return 404, {}, b"<Error><Code>NoSuchKey</Code></Error>"
+        if request.command != "DELETE":
+            return 200, OBJECT_HEADERS, DATA
+        names.discard(name)
+        return 204, {}, b""
+
+    with run_http_server(respond) as endpoint:
+        options = create_options("gs", endpoint, retry_timeout_seconds=10)
+        open_store("gs://bucket", options).delete_objects(list(names))
+    assert not names

@@ -136,10 +136,13 @@ class RemoteStore(RetryingStore):
 
     def delete_objects(self, names: Iterable[str]) -> None:
         names = list(names)
+        if self.url.service == "gcs":
+            map_requests(self._delete_confirmed, names, is_concurrent=True)
+            return
         for start in range(0, len(names), _DELETE_BATCH_SIZE):
             self._check_writable(names[start])
             keys = [self._get_key(name) for name in names[start : start + _DELETE_BATCH_SIZE]]
-            self._run_request("delete", names[start], partial(self._delete_keys, keys))
+            self._run_request("delete", names[start], partial(self._request_delete, keys))
 
     def _list_directory(self, prefix: str, *, confirms_end: bool) -> list[ObjectVersion]:
         prefix = prefix.removesuffix("/")
@@ -310,19 +313,22 @@ class RemoteStore(RetryingStore):
             self._multipart_timeout_multiplier = multiplier
         return result
 
-    def _delete_keys(self, keys: list[str]) -> None:
-        # obstore parses a deletion's response only on S3 and Azure.
-        checked_keys = keys if self.url.service == "gcs" else []
-        find_all = partial(map_requests, self._find_metadata, checked_keys, is_concurrent=True)
-        previous_metadata = find_all()
-        self._request_delete(keys)
-        for previous, current in zip(previous_metadata, find_all(), strict=True):
-            if current and current == previous:  # Another generation is a later write.
-                raise TransientError(f"{current['path']} still exists after its deletion")
+    def _delete_confirmed(self, name: str) -> None:
+        """Delete one object on GCS, where obstore does not parse a deletion's response."""
+        key = self._get_key(name)
+        previous = self._run_request("delete", name, partial(self._find_metadata, key))
+
+        def request_delete() -> None:
+            self._request_delete([key])
+            self._count_request()
+            if self._find_metadata(key) == previous:  # Another generation is a later write.
+                raise TransientError(f"{key} still exists after its deletion")
+
+        if previous:
+            self._run_request("delete", name, request_delete)
 
     def _find_metadata(self, key: str) -> "ObjectMeta | None":
         """Return None only if the store's own error code reports that `key` is absent."""
-        self._count_request()
         try:
             return self._request_metadata(key)
         except FileNotFoundError as error:
@@ -336,7 +342,7 @@ class RemoteStore(RetryingStore):
         except FileNotFoundError as error:
             if client_errors.is_missing_bucket_error(error):
                 raise
-            if len(keys) > 1:  # On GCS and Azure, an absent object ends the batch.
+            if len(keys) > 1:  # On Azure, an absent object ends the batch.
                 for key in keys:
                     self._request_delete([key])
 
