@@ -2,7 +2,7 @@
 
 import pytest
 
-from exactstream import Loader, build_index
+from exactstream import Loader, Source, build_index
 from tests.storage.test_redirects import serve_files
 from tests.support.credential_server import run_http_server
 
@@ -21,4 +21,27 @@ def test_data_is_read_with_the_accepted_credentials(tmp_path, status, is_data_pu
         data_url = f"{url}/data" if is_data_public else f"{url}/data?key=hidden"
         build_index(data_url, tmp_path / "index", paths=["a.jsonl"], process_count=1)
         with Loader(f"{url}/index?key=hidden", global_batch_size=8) as loader:
+            assert sorted(row["id"] for batch in loader for row in batch.rows) == list(range(8))
+
+
+@pytest.mark.parametrize(
+    ("is_data_public", "status"), [(True, 403), (True, 404), (False, 404), (False, 302)]
+)
+def test_credentials_are_selected_without_the_first_file(tmp_path, is_data_public, status):
+    def respond(request, body):
+        if request.path == "/login":
+            return 200, {}, b"<html>Sign in</html>"
+        if request.path.startswith("/data") and ("key=hidden" in request.path) == is_data_public:
+            return status, {"Location": "/login"}, b""
+        return serve_files(tmp_path, request)
+
+    (tmp_path / "data").mkdir()
+    for name, row_ids in {"a.jsonl": range(8, 16), "b.jsonl": range(8)}.items():
+        (tmp_path / "data" / name).write_text("".join(f'{{"id": {i}}}\n' for i in row_ids))
+    with run_http_server(respond) as url:
+        data_url = f"{url}/data" if is_data_public else f"{url}/data?key=hidden"
+        build_index(data_url, tmp_path / "index", paths=["a.jsonl", "b.jsonl"], process_count=1)
+        (tmp_path / "data/a.jsonl").unlink()
+        source = Source(f"{url}/index?key=hidden", excluded_paths=["a.jsonl"])
+        with Loader(source, global_batch_size=8) as loader:
             assert sorted(row["id"] for batch in loader for row in batch.rows) == list(range(8))

@@ -5,7 +5,7 @@ from dataclasses import replace
 from functools import partial
 
 from exactstream.errors import StorageError
-from exactstream.index.file_table import read_file_table
+from exactstream.index.file_table import IndexedFile, read_file_table
 from exactstream.index.layout import Root
 from exactstream.storage import MissingLocationError, StorageOptions, Store, open_store
 from exactstream.storage.urls import copy_credentials
@@ -51,20 +51,37 @@ def _add_credentials(root: Root, index_store: Store, options: StorageOptions, lo
 
     A token can be limited to the index's directory, and is then rejected even for public data.
     """
-    locations_without_file = []
-    if (
-        credential_location := copy_credentials(location, index_store.unredacted_location)
-    ) != location:
-        # A job that reads copies must not wait for the end of an outage.
-        timeout_seconds = min(options.retry_timeout_seconds, options.request_timeout_seconds)
-        options = replace(options, retry_timeout_seconds=timeout_seconds)
-        for candidate in credential_location, location:
-            with suppress(StorageError), closing(open_store(candidate, options)) as store:
-                if find_file_size(store, root.first_path) is not None:
-                    return candidate
-                # Status 404 means a deleted file, or on some servers a rejected token.
-                locations_without_file.append(candidate)
-    return next(iter(locations_without_file), credential_location)
+    credential_location = copy_credentials(location, index_store.unredacted_location)
+    if credential_location == location:
+        return location
+    # A job that reads copies must not wait for the end of an outage.
+    timeout_seconds = min(options.retry_timeout_seconds, options.request_timeout_seconds)
+    options = replace(options, retry_timeout_seconds=timeout_seconds)
+    candidates = [location]
+    with suppress(StorageError), closing(open_store(credential_location, options)) as store:
+        if find_file_size(store, root.first_path) is not None:
+            return credential_location
+        # Status 404 means a deleted file, or on some servers a rejected token.
+        candidates.insert(0, credential_location)
+    files = _sample_files(root, index_store)
+    for candidate in candidates:
+        with suppress(StorageError), closing(open_store(candidate, options)) as store:
+            if any(map_requests(partial(_is_readable, store), files, is_concurrent=True)):
+                return candidate
+    return credential_location
+
+
+def _is_readable(store: Store, file: IndexedFile) -> bool:
+    """Compare the size, because a login page also has status 200."""
+    with suppress(StorageError):  # Some servers answer 403 for a deleted file.
+        return find_file_size(store, file.path) == file.size
+    return False
+
+
+def _sample_files(root: Root, index_store: Store) -> list[IndexedFile]:
+    """Return the first file, and others at equal distances from the last."""
+    files = read_file_table(index_store, root.fingerprint).files
+    return [*files[:1], *files[: 0 : -(1 + len(files) // _MAX_SAMPLED_PATH_COUNT)]]
 
 
 def _compute_moved_location(root: Root, index_location: str) -> str | None:
@@ -87,8 +104,7 @@ def _has_data_files(store: Store, root: Root, index_store: Store) -> bool:
     with suppress(StorageError):  # This only saves each worker the requests below.
         if store.is_empty():
             return False
-    files = read_file_table(index_store, root.fingerprint).files
-    files = files[: 0 : -(1 + len(files) // _MAX_SAMPLED_PATH_COUNT)]
+    files = _sample_files(root, index_store)[1:]
     paths = [file.path for file in files]
     sizes = map_requests(partial(find_file_size, store), paths, is_concurrent=store.is_remote)
     return any(size == file.size for size, file in zip(sizes, files, strict=True))
