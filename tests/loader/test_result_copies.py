@@ -11,6 +11,7 @@ from types import MappingProxyType, SimpleNamespace
 from xml.etree import ElementTree
 
 import numpy as np
+import pyarrow
 import pytest
 
 from exactstream import Loader, TransformFactory
@@ -453,3 +454,25 @@ def test_a_large_tree_may_change_and_keeps_the_identity_of_its_nodes(index_locat
         node = row["tree"].children[7]
         assert (node.values[3], node.parent) == (row_id % 5 == 0, row["tree"])
         assert row["node"] is (node if row_id % 3 == 0 else None)
+
+
+class FinalizedNode(Node):
+    def __del__(self):
+        pass
+
+
+@pytest.mark.parametrize("process_count", [None, 0])
+def test_other_new_wrappers_may_hold_a_reused_array(arguments, process_count):
+    buffer = np.zeros(1, np.int64)
+
+    def transform_row(row):
+        buffer[0] = row["id"]
+        records = np.array([(buffer, 0)], [("values", object), ("count", int)])
+        views = pyarrow.Tensor.from_numpy(buffer), np.ctypeslib.as_ctypes(buffer)
+        return FinalizedNode(values=buffer), records, ValueError(buffer), *views
+
+    rows = read_rows(arguments, transform_row, process_count=process_count)
+    assert sorted(rows) == GOOD_IDS
+    for row_id, (node, records, error, tensor, array) in rows.items():
+        buffers = [node.values, records["values"][0], error.args[0], tensor.to_numpy(), array]
+        assert [values[0] for values in buffers] == [row_id] * 5

@@ -24,6 +24,7 @@ from exactstream.transform.result_references import (
     IMMUTABLE_TYPES,
     ResultReferences,
     get_attributes,
+    has_only_finalizer,
     is_flat,
     is_resource,
 )
@@ -208,9 +209,11 @@ class _ResultCopier:
             list.__setitem__(result, slice(None), list(map(self.copy_value, result)))
         elif issubclass(result_type, deque) and not is_flat(result):
             result.extend([self.copy_value(result.popleft()) for _ in range(len(result))])
-        elif issubclass(result_type, np.ndarray) and result.dtype == object:
-            for index, item in np.ndenumerate(value):
-                result[index] = self.copy_value(item)
+        elif issubclass(result_type, np.ndarray) and result.dtype.hasobject:
+            self._fill_array(result, value)
+        elif issubclass(result_type, BaseException):
+            descriptor = vars(BaseException)["args"]  # A subclass can forbid the assignment.
+            descriptor.__set__(result, self.copy_value(descriptor.__get__(result)))
         elif issubclass(result_type, getattr(sys.modules.get("_elementtree"), "Element", ())):
             result[:] = list(map(self.copy_value, result))
             result.attrib = self.copy_value(result.attrib)
@@ -225,6 +228,20 @@ class _ResultCopier:
         for slot in _list_slots(result):
             with suppress(AttributeError):  # The slot is unassigned.
                 slot.__set__(result, self.copy_value(slot.__get__(result)))
+
+    def _fill_array(self, result: Any, value: Any) -> None:
+        for name in result.dtype.names or ():
+            self._fill_array(result[name], value[name])
+        if result.dtype == object:
+            for index, item in np.ndenumerate(value):
+                result[index] = self.copy_value(item)
+
+    def _replace_arrays(self, value: object) -> None:
+        """Copy the arrays of a new object with a finalizer, which a copy of it would run twice."""
+        attributes = get_attributes(value) or {}
+        for name, item in attributes.items():
+            if type(item) in (np.ndarray, bytearray) or _is_tensor(item):
+                attributes[name] = self.copy_value(item)
 
     def _find_large_copy(self, value: Any) -> tuple[Any, Any] | None:
         if not self._references.is_shared(value):
@@ -280,9 +297,13 @@ class _ResultCopier:
                 return VIEW_METHODS[value_type](self.copy_value(*gc.get_referents(value)))
             if value_type is _FROZEN_DICT_TYPE:
                 return value | {key: self.copy_value(item) for key, item in value.items()}
+            if has_only_finalizer(value) and not self._references.is_shared(value):
+                self._replace_arrays(value)
+            if issubclass(value_type, getattr(sys.modules.get("pyarrow"), "Tensor", ())):
+                return value_type.from_numpy(value.to_numpy().copy(), value.dim_names or None)
             if is_resource(value) or id(value) in self._references.key_ids:
                 return value
-            if value_type.__module__.startswith("polars.") and hasattr(value, "__array__"):
+            if str(value_type.__module__).startswith("polars.") and hasattr(value, "__array__"):
                 return pickle.loads(pickle.dumps(value))  # Its own copies share a wrapped array.
             has_attributes = get_attributes(value) or _list_slots(value)
             if has_attributes or isinstance(value, dict | list | deque | np.ndarray):

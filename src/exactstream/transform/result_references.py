@@ -50,9 +50,20 @@ def get_attributes(value: object) -> dict[str, Any] | None:
 
 def is_resource(value: Any) -> bool:
     """Return whether a copy would not work, as for an open file or a future, or is no data."""
-    has_finalizer = hasattr(type(value), "__del__") and type(value) not in (io.BytesIO, io.StringIO)
-    if callable(value) or has_finalizer or issubclass(type(value), ModuleType):
-        return True
+    is_code = callable(value) or issubclass(type(value), ModuleType)
+    return is_code or _has_finalizer(value) or _has_lock(value)
+
+
+def has_only_finalizer(value: Any) -> bool:
+    """Return whether `value` is a resource only because of its `__del__`."""
+    return _has_finalizer(value) and not callable(value) and not _has_lock(value)
+
+
+def _has_finalizer(value: Any) -> bool:
+    return hasattr(type(value), "__del__") and type(value) not in (io.BytesIO, io.StringIO)
+
+
+def _has_lock(value: Any) -> bool:
     return not _LOCK_TYPES.isdisjoint(map(type, (get_attributes(value) or {}).values()))
 
 
