@@ -16,3 +16,7 @@
 - **Cost:** For a custom plugin, one more stored model, and a server-side copy for each save, replacement and deletion.
 - **Test:** `test_restart_finds_a_sharded_checkpoint`, `test_late_deletion_does_not_lose_the_model_of_a_plugin` and
   `test_models_in_separate_directories_have_one_backup` in `tests/integrations/test_lightning.py`.
+
+The first version sent all processes but the first down the custom plugins' path, which has one more barrier. Every DDP job
+with its models on S3 hung at its first save, as a model that tested the clients showed. No test had several processes on an
+object store. `test_several_processes_save_to_an_object_store` does.

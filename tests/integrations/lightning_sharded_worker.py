@@ -1,13 +1,18 @@
-"""Resumes a sharded Lightning model. Arguments: INDEX DIRECTORY STOP_STEP PROCESS_COUNT."""
+"""Resumes a sharded Lightning model. Arguments: INDEX DIRECTORY STOP_STEP PROCESS_COUNT.
+
+With the further arguments MODEL_URL and PLUGIN_NAME, it uses DDP and an object store instead.
+"""
 
 import json
 import sys
+from datetime import timedelta
 from pathlib import Path
 
 import lightning
 import torch
 from lightning.pytorch.callbacks import ModelCheckpoint
-from lightning.pytorch.strategies import ModelParallelStrategy
+from lightning.pytorch.plugins import TorchCheckpointIO
+from lightning.pytorch.strategies import DDPStrategy, ModelParallelStrategy
 from torch.distributed.fsdp import fully_shard
 
 from exactstream import Loader
@@ -20,7 +25,8 @@ class CountingModule(lightning.LightningModule):
         self.counts = torch.nn.Embedding.from_pretrained(torch.zeros(50, 1), freeze=False)
 
     def configure_model(self):
-        fully_shard(self.counts, mesh=self.device_mesh["data_parallel"])
+        if not model_url:
+            fully_shard(self.counts, mesh=self.device_mesh["data_parallel"])
 
     def configure_optimizers(self):
         return torch.optim.SGD(self.parameters(), lr=1)
@@ -30,23 +36,36 @@ class CountingModule(lightning.LightningModule):
         return -self.counts(row_ids).sum() * self.trainer.world_size
 
 
+class SubclassedPlugin(TorchCheckpointIO):
+    def save_checkpoint(self, *arguments, **keywords):
+        super().save_checkpoint(*arguments, **keywords)
+
+
+def create_strategy():
+    if not model_url:
+        return ModelParallelStrategy(int(process_count), 1)
+    return DDPStrategy(checkpoint_io=globals()[plugin_name](), timeout=timedelta(seconds=60))
+
+
 def create_loader():
     return Loader(index_location, global_batch_size=8, checkpoint_location=f"{directory}/data")
 
 
 if __name__ == "__main__":
-    index_location, directory, stop_step, process_count = sys.argv[1:]
+    index_location, directory, stop_step, process_count = sys.argv[1:5]
+    model_url, plugin_name = sys.argv[5:] or (None, None)
     trainer = lightning.Trainer(
         accelerator="cpu",
-        strategy=ModelParallelStrategy(int(process_count), 1),
+        strategy=create_strategy(),
         devices=int(process_count),
         max_steps=int(stop_step),
-        callbacks=ModelCheckpoint(f"{directory}/model", every_n_train_steps=2),
+        callbacks=ModelCheckpoint(model_url or f"{directory}/model", every_n_train_steps=2),
         logger=False,
         enable_progress_bar=False,
         enable_model_summary=False,
     )
     trainer.fit(module := CountingModule(), LoaderDataModule(create_loader), ckpt_path="last")
-    counts = module.counts.weight.full_tensor().flatten().tolist()
+    weight = module.counts.weight
+    counts = (weight if model_url else weight.full_tensor()).flatten().tolist()
     if trainer.is_global_zero:
         Path(directory, "counts.json").write_text(json.dumps(counts))

@@ -676,12 +676,24 @@ def test_models_in_separate_directories_have_one_backup(
     assert sum(".exactstream-backups" in name for name in names) == 1
 
 
-def test_restart_finds_a_sharded_checkpoint(small_corpus, tmp_path):
+def check_resized_job(small_corpus, tmp_path, *options):
     script = Path(__file__).with_name("lightning_sharded_worker.py")
     for process_count, stop_step in ((2, 4), (3, 99)):
         arguments = small_corpus.index_location, tmp_path, stop_step, process_count
-        run_workers(process_count, script, *arguments)
+        run_workers(process_count, script, *arguments, *options)
     counts = json.loads((tmp_path / "counts.json").read_text())
     assert counts == pytest.approx(
         [int(row_id in small_corpus.good_row_ids) for row_id in range(50)]
     )
+
+
+def test_restart_finds_a_sharded_checkpoint(small_corpus, tmp_path):
+    check_resized_job(small_corpus, tmp_path)
+
+
+@pytest.mark.parametrize("plugin_name", ["TorchCheckpointIO", "SubclassedPlugin"])
+def test_several_processes_save_to_an_object_store(
+    small_corpus, tmp_path, bucket, model_url, monkeypatch, plugin_name
+):
+    monkeypatch.setenv("FSSPEC_S3_ENDPOINT_URL", bucket.endpoint)
+    check_resized_job(small_corpus, tmp_path, model_url, plugin_name)

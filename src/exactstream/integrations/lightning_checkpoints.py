@@ -191,7 +191,9 @@ class CheckpointWriter:
                 self._trainer.strategy.barrier()
                 if not is_first_process and self._trainer.local_rank == 0:
                     directory.publish_node_entry(staging_directory, local_path.name)
-        elif self._is_standard and is_first_process and self._is_single_object(path):
+        elif self._is_standard and self._is_single_object(path):
+            if not is_first_process:  # Every process must reach the same number of barriers.
+                return write_checkpoint(path)
             self._check_fence()
             model = self._open_object(path)
             if str(path) in self._resumable_paths:
