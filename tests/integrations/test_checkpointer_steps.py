@@ -6,7 +6,7 @@ from itertools import islice, pairwise
 import pytest
 import torch
 
-from exactstream import Loader, roll_back_to_checkpoint
+from exactstream import Loader, LoaderOptions, roll_back_to_checkpoint
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.distributed_checkpoint import DistributedCheckpointer
 from tests.integrations.state_jobs import describe_value
@@ -218,3 +218,19 @@ def test_optimizer_and_scheduler_of_accelerate(create_loader, tmp_path):
                 checkpointer.save_checkpoint(batch)
                 scheduler.step()
         expected_states = describe_value([value.state_dict() for value in objects])
+
+
+def test_link_to_an_expired_model_does_not_stop_the_retention(create_loader, tmp_path):
+    model, directory = torch.nn.Linear(1, 1), tmp_path / "model"
+    optimizer = torch.optim.SGD(model.parameters())
+    with create_loader(options=LoaderOptions(retained_checkpoint_count=1)) as loader:
+        checkpointer = DistributedCheckpointer(
+            loader, model, optimizer, directory, delete_expired_models=True
+        )
+        for batch in islice(loader, 8):
+            optimizer.step()
+            checkpointer.save_checkpoint(batch).result()
+            if batch.step == 0:
+                (directory / "best").symlink_to(next(directory.iterdir()))
+    assert len(list(directory.glob("0*"))) <= 3
+    assert (directory / "best").is_symlink()

@@ -17,6 +17,7 @@ from lightning.pytorch.callbacks import (
     LearningRateFinder,
     ModelCheckpoint,
     OnExceptionCheckpoint,
+    StochasticWeightAveraging,
 )
 from lightning.pytorch.plugins import AsyncCheckpointIO, TorchCheckpointIO
 from lightning.pytorch.plugins.environments import SLURMEnvironment
@@ -697,3 +698,39 @@ def test_several_processes_save_to_an_object_store(
 ):
     monkeypatch.setenv("FSSPEC_S3_ENDPOINT_URL", bucket.endpoint)
     check_resized_job(small_corpus, tmp_path, model_url, plugin_name)
+
+
+def test_restart_finds_a_model_whose_path_resembles_a_credential(
+    create_loader, create_trainer, expected_counts, tmp_path
+):
+    class SavingRowCounter(RowCounter):
+        def on_train_batch_end(self, *_):
+            self.trainer.save_checkpoint(tmp_path / "has_secret=false/model.ckpt")
+
+    fit_until_failure(create_trainer(), SavingRowCounter(2), create_loader)
+    create_trainer().fit(model := RowCounter(1), LoaderDataModule(create_loader), ckpt_path="last")
+    assert model.counts.tolist() == expected_counts
+
+
+@pytest.mark.parametrize(("epoch_count", "limit"), [(2, None), (3, None), (2, 4), (3, 4)])
+def test_averaged_weights_get_their_batch_norm_epoch(
+    create_loader, create_trainer, epoch_count, limit
+):
+    class NormalizingRowCounter(RowCounter):
+        def training_step(self, batch):
+            self.norm(torch.rand(2, 1))
+            return super().training_step(batch)
+
+    def fit_model(epoch_count, limit, **arguments):
+        model = NormalizingRowCounter()
+        model.norm = torch.nn.BatchNorm1d(1)
+        averaging = StochasticWeightAveraging(1.0, swa_epoch_start=1)
+        trainer = create_trainer(max_epochs=2, limit_train_batches=limit, callbacks=averaging)
+        data_module = LoaderDataModule(partial(create_loader, epoch_count=epoch_count))
+        trainer.fit(model, data_module, **arguments)
+        return model
+
+    if (epoch_count, limit) != (3, 4):
+        with pytest.raises(ConfigurationError, match="epoch_count to at least 3"):
+            fit_model(epoch_count, limit)
+    assert fit_model(3, 4, ckpt_path="last").norm.num_batches_tracked == 4

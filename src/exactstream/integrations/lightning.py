@@ -11,7 +11,7 @@ from typing import Any, cast
 
 import torch
 from lightning.pytorch import LightningDataModule, Trainer
-from lightning.pytorch.callbacks import GradientAccumulationScheduler
+from lightning.pytorch.callbacks import GradientAccumulationScheduler, StochasticWeightAveraging
 from lightning.pytorch.plugins.environments import SLURMEnvironment  # type: ignore[attr-defined]
 from lightning.pytorch.trainer.connectors.signal_connector import _HandlersCompose
 from lightning.pytorch.trainer.states import TrainerFn
@@ -101,7 +101,9 @@ class _TrainingProgress:
         if self._requeue_job and self._started and self._loader.should_stop(self._started):
             requeue_job, self._requeue_job = self._requeue_job, None
             requeue_job()
-        if self._started is None:  # A resume within an epoch omits `on_train_epoch_start`.
+        if (
+            is_first := self._started is None
+        ):  # A resume within an epoch omits `on_train_epoch_start`.
             for callback in cast(Any, self._trainer).callbacks:
                 if isinstance(callback, GradientAccumulationScheduler):
                     callback.on_train_epoch_start(self._trainer)
@@ -111,7 +113,10 @@ class _TrainingProgress:
             self._batch_progress.is_last_batch = True
         epoch, batch_index = get_next_position(self._trainer)  # Lightning has yet to count `batch`.
         self._position_after_started = epoch, batch_index + (not self._batch_progress.is_last_batch)
-        if batch.is_last_in_epoch and not self._fetch_batch():
+        is_final = batch.is_last_in_epoch and not self._fetch_batch()
+        if is_final or is_first:
+            _check_batch_norm_epoch(self._trainer, is_final)
+        if is_final:
             self._stop_training()
 
     def save_state(self) -> SavedState:
@@ -385,6 +390,21 @@ def _iterate_untracked_epoch(loader: Loader) -> Iterator[Batch]:
         yield batch
         if batch.is_last_in_epoch:
             return
+
+
+def _check_batch_norm_epoch(trainer: Trainer, is_final_batch: bool) -> None:
+    """Raise if averaged weights would keep the BatchNorm statistics of the unaveraged ones."""
+    for callback in cast(Any, trainer).callbacks:
+        if not isinstance(callback, StochasticWeightAveraging) or trainer.max_epochs == -1:
+            continue
+        is_unsized = trainer.max_steps == -1 and not isinstance(trainer.num_training_batches, int)
+        ends_early = is_final_batch and trainer.current_epoch == callback.swa_end
+        if callback._model_contains_batch_norm and (is_unsized or ends_early):
+            raise ConfigurationError(
+                "StochasticWeightAveraging updates the BatchNorm statistics in a further epoch of "
+                "known length. Set limit_train_batches to the steps of an epoch, and the loader's "
+                f"epoch_count to at least {trainer.max_epochs}"
+            )
 
 
 def _defer_requeue_signal(loader: Loader, trainer: Trainer) -> Callable[[], object] | None:

@@ -4,6 +4,7 @@ import re
 import secrets
 import time
 from functools import partial
+from pathlib import Path
 
 from torch.distributed.checkpoint import filesystem
 from torch.distributed.checkpoint.storage import StorageReader, StorageWriter
@@ -12,7 +13,7 @@ from exactstream.checkpoint.history import read_retained
 from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.records import Checkpoint
 from exactstream.errors import CheckpointError, ConfigurationError
-from exactstream.integrations.model_files import check_mounted, get_job_tag
+from exactstream.integrations.model_files import check_mounted, get_job_tag, list_directory
 from exactstream.integrations.store_file_system import DurableFileSystem, StoreFileSystem
 from exactstream.storage import Store
 
@@ -125,5 +126,10 @@ class ModelLocation:
         return {info.name.rpartition("/")[2] for info in objects}
 
     def _list_models(self) -> list[re.Match[str]]:
-        names = sorted({info.name.partition("/")[0] for info in self._model_store.list_objects()})
+        store = self._model_store
+        if store.is_remote:
+            names = sorted({info.name.partition("/")[0] for info in store.list_objects()})
+        else:  # `list_objects` refuses a dangling link, such as a user's to an expired model.
+            check_mounted(store)
+            names = [path.name for path in list_directory(Path(store.location))]
         return [match for name in names if (match := _NAME_PATTERN.fullmatch(name))]

@@ -34,8 +34,9 @@ class StepBroadcast:
                 f"pipeline and context rank 0, got {sender_count}"
             )
         self._sender_index = members.index((data_parallel_rank, True))
+        timeout = _get_default_timeout() if is_sender else _GROUP_TIMEOUT
         self._group, _ = distributed.new_subgroups_by_enumeration(  # type: ignore[no-untyped-call]
-            list(groups.values()), _GROUP_TIMEOUT, "gloo"
+            list(groups.values()), timeout, "gloo"
         )
         self._steps: dict[int, Microbatches] = {}  # The last ones received, numbered from 1.
         self._received_count = 0
@@ -62,8 +63,7 @@ class StepBroadcast:
             CoordinationError: The sender has failed, is too many steps ahead, or has sent nothing
                 within the default process group's timeout.
         """
-        world: Any = distributed.group.WORLD
-        seconds = world._get_backend(world._device_types[0]).options._timeout.total_seconds()
+        seconds = _get_default_timeout().total_seconds()
         with self._condition:
             if not self._condition.wait_for(
                 lambda: self._has_ended or self._received_count >= number,
@@ -109,3 +109,9 @@ class StepBroadcast:
         with self._condition:
             self._has_ended = True
             self._condition.notify_all()
+
+
+def _get_default_timeout() -> timedelta:
+    world: Any = distributed.group.WORLD
+    timeout: timedelta = world._get_backend(world._device_types[0]).options._timeout
+    return timeout

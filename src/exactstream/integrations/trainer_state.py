@@ -21,7 +21,7 @@ from exactstream.errors import (
     ConfigurationError,
     DamagedCheckpointError,
     RolledBackError,
-    redact_secrets,
+    redact_locations,
 )
 from exactstream.integrations.saved_models import SavedModel, find_saved_model, record_saved_model
 from exactstream.loader import Loader
@@ -154,7 +154,7 @@ def mark_model_saved(loader: Loader, state: Mapping[str, Any], path: object) -> 
     """Declare that a restart would select the durable model at `path`. Process 0 calls this."""
     if loader._resources.saves_checkpoints and (checkpoint_id := get_checkpoint_id(state)):
         store = get_checkpoint_store(loader)
-        record_saved_model(store, loader.run_number, checkpoint_id, redact_secrets(str(path)))
+        record_saved_model(store, loader.run_number, checkpoint_id, redact_locations(str(path)))
         loader.mark_state_saved(state)
 
 
