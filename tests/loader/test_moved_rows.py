@@ -297,3 +297,13 @@ def test_split_file_of_a_stored_index_is_refused(version, name):
         Path("data", new_name).write_bytes(b"\n".join(lines[start::2]) + b"\n")
     rebuild_index()
     assert list_edited_paths() == list_refused_paths("index", "job") == ["x.jsonl", "y.jsonl"]
+
+
+@pytest.mark.parametrize("has_first_file", [False, True])
+def test_merged_file_stays_edited_in_the_format_of_its_first_part(has_first_file):
+    rebuild_index()
+    write_files({"a.jsonl": A if has_first_file else [], "b.jsonl": [], "x.parquet": A + B})
+    rebuild_index()
+    write_files({"x.parquet": [], "y.jsonl": A + B})
+    rebuild_index()
+    assert list_refused_paths(Source("index", subset=(0, 0.5))) == ["y.jsonl"]

@@ -86,8 +86,16 @@ class PreviousFiles:
         }
 
         def is_known(file: IndexedFile, history: PreviousFiles) -> bool:
-            return file.digest in history.files_by_digest or bool(
-                history.find_conversion_origin(file)
+            duplicate = history.files_by_digest.get(file.digest)
+            if duplicate and self.files_by_id.get(file.file_id, file).row_count == file.row_count:
+                return True
+            # A shorter file with the same first rows may have passed on its values instead.
+            equal = duplicate or history.find_conversion_origin(file)
+            return bool(
+                equal
+                and have_equal_subset_values(equal, file)
+                and file.is_edited >= equal.is_edited
+                and (file.is_edited or file.may_be_edited >= equal.may_be_edited)
             )
 
         return [
