@@ -273,8 +273,8 @@ class Loader:
 
         Raises:
             ConfigurationError: The loader saves no checkpoints, `metadata` is not JSON of at most
-                1 MiB, `after_batch` is another loader's or precedes the previous checkpoint, or a
-                required `load_state_dict` is missing.
+                1 MiB and 200 levels, `after_batch` is another loader's or precedes the previous
+                checkpoint, or a required `load_state_dict` is missing.
         """
         boundary = self._get_boundary(after_batch)
         self._state.check_implicit_resume(self._run)

@@ -12,6 +12,7 @@ from exactstream.errors import ConfigurationError
 from exactstream.order.state import DeferredSkip, JobSettings, JobState
 
 MAX_METADATA_BYTES = 1 << 20
+MAX_METADATA_DEPTH = 200  # A resume must decode it, perhaps deeper in its call stack.
 # The metadata of a checkpoint that `Loader.state_dict` committed.
 STATE_DICT_METADATA = {"saved_by": "Loader.state_dict"}
 # A further key of that metadata: the step of the last state passed to `Loader.mark_state_saved`.
@@ -217,4 +218,16 @@ def encode_metadata(metadata: Any) -> str:
         raise ConfigurationError(
             f"metadata must be at most {MAX_METADATA_BYTES} bytes as JSON, got {len(encoded)}"
         )
+    if _compute_depth(metadata) > MAX_METADATA_DEPTH:
+        raise ConfigurationError(
+            f"metadata must be nested at most {MAX_METADATA_DEPTH} levels deep"
+        )
     return encoded
+
+
+def _compute_depth(value: Any) -> int:
+    depth, values = 0, [value]
+    while containers := [v for v in values if isinstance(v, dict | list | tuple)]:
+        values = [v for c in containers for v in (c.values() if isinstance(c, dict) else c)]
+        depth += 1
+    return depth

@@ -3,6 +3,7 @@
 import logging
 import os
 import threading
+from contextlib import ExitStack
 from functools import partial
 
 from msgspec.structs import replace
@@ -142,9 +143,10 @@ class Run:
             return
         active_error = error or active_error
         release_seconds = _EXIT_SECONDS if is_exiting or is_failure(active_error) else None
-        with self._close_lock:
+        with self._close_lock, ExitStack() as stack:
             if not self.lifecycle.enter_state(RunState.CLOSED):
                 return
+            stack.callback(self._exit_hook.cancel)  # Until then, the exit waits for this call.
             self._network.announce_closing(is_failing=isinstance(active_error, Exception))
             if self.delivery.original_check:
                 self.delivery.original_check.is_cancelled = True
@@ -182,7 +184,6 @@ class Run:
             if self.split_count:
                 self.delivery.step_queue.close()
             self.saver.close()
-            self._exit_hook.cancel()
 
     def _close_at_exit(self, uncaught_error: BaseException | None) -> None:
         # The thread that closes a garbage-collected loader may hold the lock, without a timeout.
