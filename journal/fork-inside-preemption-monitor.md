@@ -8,17 +8,18 @@ so the trainer never exited.
 **Fix.** A fork gets the handlers that preceded the block, also under nested monitors. The signals are blocked during the fork,
 because Python discards one that arrives before the handlers are restored.
 
-A model that tested this fix showed its cost: a signal to the whole process group ended a forked pool that wrote the model, and the
-preemption's checkpoint was refused. A Python handler cannot see who sent a signal, and `sigwaitinfo` needs a blocked signal, which the
-fork's own subprocesses would inherit.
+**Cost.** A signal to the whole process group now ends such a fork, as it ends one that was started before the block.
+A model that tested this fix showed the effect: a forked pool that writes the model dies, and the preemption checkpoint is refused. That
+remains open (`test_forked_model_writer_survives_a_signal_to_the_process_group`). A Python handler cannot see who sent a signal, and
+`sigwaitinfo` needs a blocked signal, which the fork's own subprocesses would inherit. Such a pool needs an initializer that ignores SIGTERM.
 
-**An attempt,** not kept. An audit hook recorded each `os.kill` in shared memory, and a fork ignored any other signal. But the hook runs
-on every audit event of the trainer, and cannot be removed.
+**Test.** `tests/coordination/test_forks.py::test_fork_inside_preemption_monitors_has_the_earlier_handlers`.
 
-**Second fix.** During the block, the monitor wraps `Process.terminate`, which then sets a flag in shared memory. A fork of `multiprocessing`
-ignores a monitored signal unless its flag is set, the block has ended, or the trainer has died.
+**A later attempt,** not kept. An audit hook recorded each `os.kill` and `os.killpg` in shared memory, and a fork ignored a signal
+that the program had not sent to it. Both tests passed. But the hook runs on every audit event of the trainer and cannot be removed,
+and a fork inside a native call handles `terminate()` only when that call returns.
 
-**Cost.** During the block, such a fork also ignores `os.kill`, as in 4c9f779. Inside a native call, it handles `terminate()` only when that
-call returns or is interrupted. A child of `os.fork`, like a spawned process, ends at the signal.
-
-**Tests.** The first three in `tests/coordination/test_forks.py`.
+**A second attempt** was committed and reverted. During the block, a wrapper of `Process.terminate` set a flag in shared memory, and a fork
+of `multiprocessing` ignored a signal without its flag. The writer survived. But a model that tested it found three hangs of the trainer:
+`terminate()` of a child that is stuck in native code, the exit's own termination of a daemon child, and `os.kill` followed by `join`.
+The last has no remedy, because that signal equals the scheduler's in all that a Python handler sees. A refused checkpoint is the smaller harm.

@@ -1,21 +1,16 @@
 """Turns a termination signal on any rank into a stop of all ranks after the same step."""
 
-import mmap
 import os
 import signal
 import threading
 from collections.abc import Iterable
 from contextlib import ExitStack
-from multiprocessing.process import BaseProcess
-from multiprocessing.util import register_after_fork
 from types import FrameType, TracebackType
 from typing import Self
 
 from exactstream.batch import Batch
 from exactstream.errors import ConfigurationError
 from exactstream.loader import Loader
-
-_MAX_PROCESS_ID = 1 << 22  # Linux's limit.
 
 
 class PreemptionMonitor:
@@ -27,8 +22,7 @@ class PreemptionMonitor:
     Args:
         loader: A signal to any one of its workers stops all of them after the same step.
         signals: The signal numbers. Their previous handlers are restored after the block, and in
-            a process that is forked inside it. If `multiprocessing` forks it and a signal has no
-            such handler, it survives that signal during the block, unless `terminate()` sends it.
+            a process that is forked inside it.
 
     Example:
         with loader, PreemptionMonitor(loader) as monitor:
@@ -51,7 +45,6 @@ class PreemptionMonitor:
                 handler = _StopHandler(self._loader, number)
                 signal.signal(number, handler)
                 cleanup.callback(signal.signal, number, handler.previous_handler)
-            cleanup.enter_context(_ForkProtection(self._signals))
             self._cleanup = cleanup.pop_all()
         return self
 
@@ -88,47 +81,6 @@ class _StopHandler:
 
     def __call__(self, signal_number: int, frame: FrameType | None) -> None:
         self._loader.request_stop()
-
-
-class _ForkProtection:
-    """Lets the forks of `multiprocessing`, such as a model's writer, survive a preemption signal.
-
-    A Python handler cannot see who sent a signal, so `terminate()` announces it in shared memory.
-    """
-
-    def __init__(self, signal_numbers: Iterable[int]) -> None:
-        self._signal_numbers = signal_numbers
-        self._end_flags = mmap.mmap(-1, _MAX_PROCESS_ID + 1)  # By process ID. Index 0 is for all.
-        self._owner_id = os.getpid()
-        self._terminate = BaseProcess.terminate
-
-    def __enter__(self) -> None:
-        def terminate(process: BaseProcess) -> None:
-            if process.pid and process.pid <= _MAX_PROCESS_ID:
-                self._end_flags[process.pid] = 1
-            self._terminate(process)
-
-        BaseProcess.terminate = terminate  # type: ignore[assignment, method-assign]
-        register_after_fork(self, _ForkProtection._install_handlers)
-
-    def __exit__(self, *exception_info: object) -> None:
-        BaseProcess.terminate = self._terminate  # type: ignore[method-assign]
-        if os.getpid() == self._owner_id:
-            self._end_flags[0] = 1
-
-    def _install_handlers(self) -> None:
-        for number in self._signal_numbers:
-            if self._is_protected() and signal.getsignal(number) is signal.SIG_DFL:
-                signal.signal(number, self._handle_signal)
-
-    def _is_protected(self) -> bool:
-        is_ending = self._end_flags[0] or self._end_flags[os.getpid()]
-        return os.getppid() == self._owner_id and not is_ending
-
-    def _handle_signal(self, signal_number: int, frame: FrameType | None) -> None:
-        if not self._is_protected():
-            signal.signal(signal_number, signal.SIG_DFL)
-            signal.raise_signal(signal_number)
 
 
 _fork_state = threading.local()
