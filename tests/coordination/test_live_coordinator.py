@@ -149,11 +149,6 @@ def test_worker_of_release_0_1_fails_the_launch(arguments, monkeypatch):
                 next(loader)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a worker cannot tell an older rank 0 of its launch from that of the previous launch",
-)
 def test_worker_raises_when_an_older_rank_0_rejects_it(store, monkeypatch):
     def reject_as_older_release(_, join):
         if join.worker:

@@ -4,6 +4,7 @@ import shutil
 import signal
 import socket
 import threading
+import time
 from contextlib import ExitStack, closing
 from itertools import islice
 
@@ -16,6 +17,7 @@ from exactstream import (
     TimeoutOptions,
     roll_back_to_checkpoint,
 )
+from exactstream.checkpoint.status import read_run_status
 from exactstream.coordination.transport import address as address_module
 from exactstream.coordination.transport import network
 from exactstream.coordination.transport.address import Address
@@ -111,11 +113,6 @@ def test_live_run_belongs_to_a_link_to_its_location_but_not_to_a_copy(
         assert old.save_checkpoint().result().step == 1
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="status writes nothing, so it can tell a copy from the original only by its path",
-)
 def test_status_of_a_copy_at_the_path_of_the_original_has_no_live_run(
     arguments, start_worker, tmp_path
 ):
@@ -129,7 +126,10 @@ def test_status_of_a_copy_at_the_path_of_the_original_has_no_live_run(
     command = create_unshare_command("--mount")
     with Loader(**arguments):
         shutil.copytree(location, copy_location, ignore=shutil.ignore_patterns(".*"))
+        copy_time = time.time()  # Until its next snapshot, the original equals the copy.
+        wait_until(lambda: (status := read_run_status(location)) and status.time > copy_time)
         assert int(start_worker(program, command).stdout.readline())
+        assert request_run_status(open_store(location))
 
 
 @pytest.mark.parametrize("means", ["supersede", "rollback"])

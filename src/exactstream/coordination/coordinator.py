@@ -280,8 +280,9 @@ class Coordinator:
             check = self._location_check
             lacks_address = bool(check and check.lacks_object(request.address_name))
             reply = LivenessReply(self._get_liveness(now), lacks_address)
-        elif self._run_log and not self.error and (status := self._create_status(now)):
-            reply = StatusReply(status, os.fsencode(self._run_log.store.location))
+        elif self._writer and not self.error and (status := self._create_status(now)):
+            location = os.fsencode(self._writer.run_log.store.location)
+            reply = StatusReply(status, location, self._writer.stored_status_time)
         else:
             reply = StatusReply(None)
         connection.send_frame(encode_frame(Envelope(0, 0, reply)))

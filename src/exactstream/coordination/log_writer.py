@@ -36,6 +36,7 @@ class LogWriter:
         self.run_log = run_log
         self.unfinished_commit_count = 0
         self.unfinished_status_count = 0  # Status writes and fence checks.
+        self.stored_status_time = 0.0
         self._submit_task = submit_task
         self._submit_maintenance = submit_maintenance
         self._abort_run = abort_run
@@ -56,7 +57,7 @@ class LogWriter:
     def write_status(self, status: RunStatus) -> None:
         self.unfinished_status_count += 1
         task = partial(write_run_status, self.run_log.store, status)
-        self._submit_maintenance(task, self._finish_status)
+        self._submit_maintenance(task, partial(self._finish_status_write, status.time))
 
     def check_fence(self, handle_result: Callable[[bool], None] = lambda _: None) -> None:
         """Pass whether the run can still commit to `handle_result`.
@@ -93,6 +94,11 @@ class LogWriter:
             self._abort_run(error)
         elif error:
             logger.warning("Maintenance of the checkpoint location failed: %s", error)
+
+    def _finish_status_write(self, status_time: float, future: Future[None]) -> None:
+        if future.exception() is None:
+            self.stored_status_time = status_time
+        self._finish_status(future)
 
     def _finish_status(self, future: Future[None]) -> None:
         self.unfinished_status_count -= 1

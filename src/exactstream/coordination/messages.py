@@ -263,6 +263,7 @@ class StatusRequest(Message, frozen=True):
 class StatusReply(Message, frozen=True):
     status: RunStatus | None  # None unless the run has started and has not failed.
     location: bytes | None = None  # As rank 0 spells it. A path need not be UTF-8.
+    stored_time: float = 0.0  # The `time` of the last status that rank 0 has stored there.
 
 
 WorkerMessage = (

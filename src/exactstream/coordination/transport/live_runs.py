@@ -15,6 +15,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from exactstream.checkpoint.past_runs import find_status
 from exactstream.checkpoint.status import RunStatus
 from exactstream.coordination.channel import Envelope, decode_frame, encode_frame
 from exactstream.coordination.messages import (
@@ -57,22 +58,34 @@ def probe_coordinator(address: Address) -> Liveness | None:
 
 
 def request_run_status(store: Store) -> RunStatus | None:
-    """Ask the newest run that commits to `store` for its status. This needs only one listing.
+    """Ask the newest run that commits to `store` for its status.
 
-    A run that spells its location differently is ignored, because `store` may be a copy of it.
+    A run is ignored if `store` may be a copy of its location: if it spells that differently, or if
+    `store` lacks its last snapshot.
     """
     location = os.fsencode(store.location)
 
     def request_status(address: Address) -> RunStatus | None:
         for _, reply in _iterate_replies(address, StatusRequest(address.token)):
             if isinstance(reply, StatusReply):
-                return reply.status if reply.location in (None, location) else None
+                is_own = reply.location in (None, location) and _has_snapshot(store, reply)
+                return reply.status if is_own else None
         return None
 
     entries = StoreRendezvous(store, WRITER_KEY_PREFIX).list_entries()
     addresses = [entry.address for entry in entries if entry.key.startswith(WRITER_KEY_PREFIX)]
     statuses = filter(None, map_requests(request_status, addresses, is_concurrent=True))
     return max(statuses, key=lambda status: status.run_number, default=None)
+
+
+def _has_snapshot(store: Store, reply: StatusReply) -> bool:
+    if not (reply.status and reply.stored_time):
+        return True
+    try:
+        stored = find_status(store, reply.status.run_number)
+    except OSError:  # The store may be the cause of the stall that the reply names.
+        return True
+    return stored is not None and stored.time >= reply.stored_time
 
 
 def _request_liveness(address: Address, address_name: str) -> tuple[Address, LivenessReply | None]:
