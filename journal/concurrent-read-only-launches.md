@@ -8,6 +8,8 @@
 
 **What cannot be fixed.** In the start order A0, B1, B0, A1, the first coordinator is complete before the second exists. Every process sees
 exactly what it sees when two valid jobs start one after the other, and the first pair may even have exited. Only a run ID or a process group tells them apart.
+A parent process or a host does not: the ranks of one valid job can have different ones, and those of two jobs the same. Refusing every such
+launch without a run ID would refuse the valid jobs too, which released documents allow.
 
 **Cost.** Two more listings by rank 0 of a launch without checkpoints. Simultaneous read-only launches without run IDs are refused even at equal checkpoints.
 

@@ -11,6 +11,8 @@ divide `split_count`, a rank can have an extra split in both parts.
 **Fix.** None; this is open, and no fix was built. Splits belong to ranks in round-robin, so the only way is to leave
 slots empty until steps are aligned again. That needs a new phase at each change of the size, and a pending phase makes
 every round wait for the coordinator's confirmation.
+That would slow every step before the change, to save one row per round after it.
+It would also be a new order, so existing jobs would keep the fault. To avoid it, change the size after a row count that the new size divides.
 
 **Cost.** One more row on one rank, once per round, until the epoch ends.
 

@@ -1,4 +1,4 @@
-"""Checkpoints with extreme metadata, and the callbacks of a loader that is never closed."""
+"""Extreme metadata, the callbacks of an unclosed loader, and ranks that load different states."""
 
 import json
 import subprocess
@@ -6,8 +6,9 @@ import sys
 
 import pytest
 
-from exactstream import Loader
+from exactstream import Loader, LoaderOptions, TimeoutOptions, list_checkpoints
 from exactstream.errors import ConfigurationError
+from tests.support.loader_jobs import start_ranks
 
 PROGRAM = """
 import gc, sys, threading, time
@@ -44,3 +45,30 @@ def test_metadata_that_a_resume_may_fail_to_decode_is_refused(arguments):
             loader.save_checkpoint([metadata])
     with Loader(**arguments) as loader:
         assert loader.resumed_checkpoint.metadata == metadata
+
+
+def load_different_states(arguments, restarting_rank):
+    """Return the error of the rank that loads an earlier state, beside one with the latest."""
+    with Loader(**arguments) as loader:
+        states = [next(loader) and loader.state_dict() for _ in range(2)]
+
+    def save_step(loader):
+        loader.load_state_dict(states[loader.rank != restarting_rank])
+        next(loader)
+        loader.state_dict()
+
+    options = LoaderOptions(timeouts=TimeoutOptions(join_seconds=5, launch_error_seconds=1))
+    futures = start_ranks(2, save_step, **arguments, options=options)
+    assert all(future.exception() for future in futures)
+    assert len(list_checkpoints(arguments["checkpoint_location"])) == 2
+    return futures[restarting_rank].exception()
+
+
+@pytest.mark.parametrize("restarting_rank", [0, 1])
+def test_ranks_with_different_states_commit_nothing(arguments, restarting_rank):
+    assert "with the same state" in str(load_different_states(arguments, restarting_rank))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/leads-core.md")
+def test_ranks_with_different_states_fail_before_join_seconds(arguments):
+    assert "join_seconds" not in str(load_different_states(arguments, 1))

@@ -41,6 +41,8 @@ class LateArrivalCheck:
         """
         record = self._rendezvous and read_failure(self._rendezvous)
         if not record or record.worker not in absent_workers:
+            if self._settings.requested_checkpoint_id is not None:
+                return "All workers must call load_state_dict, with the same state"
             return "All workers need the same checkpoint location, run ID, worker count and release"
         name = self._settings.describe_workers([record.worker])
         worker = self._resources.topology.worker
