@@ -14,7 +14,7 @@ import numpy as np
 import pyarrow
 import pytest
 
-from exactstream import Loader, TransformFactory
+from exactstream import Loader, MicrobatchCollator, TransformFactory
 from exactstream.errors import TransformError
 from tests.loader.test_pipeline_process import GOOD_IDS, read_rows
 
@@ -476,3 +476,29 @@ def test_other_new_wrappers_may_hold_a_reused_array(arguments, process_count):
     for row_id, (node, records, error, tensor, array) in rows.items():
         buffers = [node.values, records["values"][0], error.args[0], tensor.to_numpy(), array]
         assert [values[0] for values in buffers] == [row_id] * 5
+
+
+@pytest.mark.parametrize("has_microbatches", [False, True])
+def test_collate_may_reuse_its_buffers(index_location, has_microbatches):
+    torch = pytest.importorskip("torch")
+    array, tensor, addresses = np.zeros(8, int), torch.zeros(8, dtype=int), set()
+
+    def collate_rows(rows):
+        array[: len(rows)] = [row["id"] for row in rows]
+        tensor.copy_(torch.from_numpy(array))
+        addresses.add((new_tensor := tensor.clone()).data_ptr())
+        buffers = [array, array[:], tensor, tensor[:], torch.from_numpy(array), new_tensor]
+        return {"buffers": buffers, "first_row": rows[0]}
+
+    collate = collate_rows
+    if has_microbatches:
+        collate = MicrobatchCollator(collate_rows, microbatch_size=4, padding_row={"id": 0})
+    with Loader(index_location, global_batch_size=8, collate=collate) as loader:
+        batches = list(loader)
+    if has_microbatches:
+        batches = [part for batch in batches for part in batch.iterate_microbatches()]
+    for batch in filter(lambda batch: batch.rows, batches):
+        buffers = batch.collated["buffers"]
+        assert [b[: len(batch.rows)].tolist() for b in buffers] == [batch.row_ids] * 6
+        assert batch.collated["first_row"] is batch.rows[0]
+        assert buffers[-1].data_ptr() in addresses
