@@ -161,7 +161,11 @@ class Branch:
 def _map_outcomes(runs: list[RunOrder], samples: Iterable[Samples]) -> dict[object, object]:
     """Return what decides each sample row's items, by the step from which its run applies."""
     return {
-        (run.step, name, o.row_id): (o.error_type is None, o.is_filtered, o.digest)
+        (run.step, name, o.row_id): (
+            o.error_type is None,
+            o.is_filtered,
+            o.token_digest or o.digest,
+        )
         for run, run_samples in zip(runs, samples, strict=False)
         for name, outcomes in run_samples.items()
         for o in outcomes

@@ -32,6 +32,7 @@ from exactstream.transform.failure_rate import RateTest
 
 _MAX_RATE_WORKER_COUNT = 32
 _SURGING_WORKER_FRACTION = 0.25
+_TOKEN_RESULT_NAME = "token IDs"
 _WORKER_REMEDY = "Give all workers the same transform, environment, files and lists_as_numpy"
 
 
@@ -184,7 +185,10 @@ class TransformAuditor:
             return
         stored = {o.row_id: o for o in self.samples[request.source]} if request.row_ids else {}
         has_tokens = self._settings.packing is not None
-        outcomes = {o.row_id: o if has_tokens else replace(o, digest=0) for o in report.outcomes}
+        outcomes = {
+            o.row_id: o if has_tokens else replace(o, digest=0, token_digest=0)
+            for o in report.outcomes
+        }
         if has_tokens:
             self._check_earlier_tokens(request.source, report)
         is_stored = bool(outcomes.keys() & stored.keys())
@@ -212,13 +216,13 @@ class TransformAuditor:
                 ("on rank 0", report.outcomes),
             )
         )
-        if difference := _describe_difference(source, expected, actual, "token IDs"):
+        if difference := _describe_difference(source, expected, actual, _TOKEN_RESULT_NAME):
             raise TransformError(f"{difference}. {CHANGED_TRANSFORM_REMEDY}.")
 
     def _check_sample(self, source: str, origin: str, worker: int, report: ProbeReport) -> None:
         actual = _SampleResult(f"on {self._describe_worker(worker)}", report.outcomes)
         expected = _SampleResult(origin, self.samples[source])
-        result_name = "token IDs" if self._settings.packing else None
+        result_name = _TOKEN_RESULT_NAME if self._settings.packing else None
         if difference := _describe_difference(source, expected, actual, result_name):
             remedy = _WORKER_REMEDY if worker else CHANGED_TRANSFORM_REMEDY
             raise TransformError(f"{difference}. {remedy}.\n{report.example}".rstrip())
@@ -305,7 +309,7 @@ def _describe_difference(
                 f"the filter differs: it rejects sample row ID {outcome.row_id} of source "
                 f"{source!r} {rejecting.origin}, but keeps it {keeping.origin}"
             )
-        elif result_name and outcome.digest != other.digest:
+        elif result_name and not _have_same_result(outcome, other, result_name):
             difference = f"gives other {result_name} {actual.origin} than"
         else:
             continue
@@ -314,3 +318,9 @@ def _describe_difference(
             f"{difference} {expected.origin}"
         )
     return None
+
+
+def _have_same_result(first: RowOutcome, second: RowOutcome, result_name: str) -> bool:
+    if result_name == _TOKEN_RESULT_NAME:
+        return first.has_same_tokens(second)
+    return first.digest == second.digest

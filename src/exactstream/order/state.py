@@ -272,6 +272,12 @@ class RowOutcome(Struct, frozen=True, array_like=True, gc=False):
     error_type: str | None  # None for a good row.
     digest: int  # Of a good row's result, or 0 if results are not compared.
     is_filtered: bool = False
+    token_digest: int = 0  # Set for a packed row with other fields, which may be random.
+
+    def has_same_tokens(self, other: "RowOutcome") -> bool:
+        if self.token_digest and other.token_digest:
+            return self.token_digest == other.token_digest
+        return self.digest == other.digest
 
 
 Samples = dict[str, list[RowOutcome]]  # By source name.

@@ -172,7 +172,7 @@ class DecodingJob(SingleRankJob):
                 if (
                     bool(found.error_type) != bool(saved.error_type)
                     or found.is_filtered != saved.is_filtered
-                    or (has_tokens and found.digest != saved.digest)
+                    or (has_tokens and not found.has_same_tokens(saved))
                 ):
                     return False
         return True

@@ -8,7 +8,9 @@ import numpy as np
 from exactstream.index import Index
 from exactstream.order.events import ProbeReport, ProbeRequest, RowContent
 from exactstream.order.state import RowOutcome
+from exactstream.order.token_fields import TOKEN_FIELD
 from exactstream.reading.source_rows import SourceRow, decode_content, encode_content, read_rows
+from exactstream.transform.digests import compute_value_digest
 from exactstream.transform.failure_classifier import FailureClassifier, RowResult
 from exactstream.transform.failures import FILTERED, FailureKind, describe_decode_error
 
@@ -60,7 +62,9 @@ def answer_probe(
             outcomes.append(RowOutcome(row.row_id, None, 0, is_filtered=True))
             continue
         digest = compute_digest(value) if request.needs_digests and not failure else 0
-        outcomes.append(RowOutcome(row.row_id, failure.error_type if failure else None, digest))
+        error_type = failure.error_type if failure else None
+        token_digest = _compute_token_digest(value) if digest else 0
+        outcomes.append(RowOutcome(row.row_id, error_type, digest, token_digest=token_digest))
         if failure and not example:
             example = failure.traceback or f"{failure.error_type}: {failure.message}"
     content = RowContent(encode_content(rows) if request.needs_content else b"", lists_as_numpy)
@@ -89,6 +93,11 @@ def choose_sample(index: Index) -> list[SourceRow]:
     if len(sample) < _MIN_SAMPLE_COUNT:
         return sorted(candidates, key=lambda row: row.byte_count)[:_MIN_SAMPLE_COUNT]
     return sample[:_MAX_SAMPLE_COUNT]
+
+
+def _compute_token_digest(value: Any) -> int:
+    has_fields = type(value) is np.ndarray and TOKEN_FIELD in (value.dtype.names or ())
+    return compute_value_digest(value[TOKEN_FIELD]) if has_fields else 0
 
 
 def _classify_rows(
