@@ -11,9 +11,7 @@ request_timeout_seconds`. A listing's timeout restarts with each file. This repl
 of 1,000 cached bytes took 56 to 74 µs in three runs on a loaded machine, and 13 to 20 µs in 4c9f779. A pipeline's
 range reads avoid that cost: a waiting `next()` asks for the oldest blocking read instead. An open file used to count
 as a running read during the transform, which would have raised falsely, so only the system calls count now. Writes
-still have no timeout, because an abandoned replacement could take effect after a later one, and a large upload has no
-natural limit. Calls of `stat` outside the store's reads, as in a build's selection and in the lookup of a mount, have
-none either.
+have [their own timeout](hung-write.md). Calls of `stat` outside the store's reads, as in a build's selection and in the lookup of a mount, have
+no timeout.
 
-**Test.** `tests/storage/test_timeouts.py::test_blocked_read_fails_the_job` and `test_blocked_read_fails_the_build`;
-`test_blocked_write_raises_storage_error` is expected to fail.
+**Test.** `tests/storage/test_timeouts.py::test_blocked_read_fails_the_job` and `test_blocked_read_fails_the_build`.

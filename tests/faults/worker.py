@@ -17,6 +17,7 @@ import time
 import weakref
 from concurrent.futures import Future
 from contextlib import suppress
+from contextvars import ContextVar
 from dataclasses import asdict
 from typing import NamedTuple
 
@@ -69,7 +70,7 @@ class FaultInjector:
         self.breakpoints = breakpoints
         self.pass_count = 0
         self.lock = threading.Lock()
-        self.thread_state = threading.local()
+        self.write_stage = ContextVar("write_stage", default=None)
         self.loader = None
         self.silent_sockets = weakref.WeakSet()
         self.is_disk_full = False
@@ -135,11 +136,11 @@ class FaultInjector:
         directory = name.partition("/")[0]
         stage = OBJECT_STAGES.get(directory) or find_stage(RECORD_STAGES, data)
         self.pass_stage(f"before-{stage}")
-        self.thread_state.stage = stage
+        self.write_stage.set(stage)
         try:
             is_created = original(store, name, data)
         finally:
-            self.thread_state.stage = None
+            self.write_stage.set(None)
         self.pass_stage(f"after-{stage}")
         return is_created
 
@@ -165,7 +166,7 @@ class FaultInjector:
 
     def link_file(self, original, *arguments, **options):
         original(*arguments, **options)
-        self.pass_stage(f"unsynced-{getattr(self.thread_state, 'stage', None)}")
+        self.pass_stage(f"unsynced-{self.write_stage.get()}")
 
     def sync_file(self, original, descriptor):
         if self.is_disk_full:

@@ -9,6 +9,7 @@ import threading
 import time
 from contextlib import ExitStack, suppress
 from functools import partial
+from itertools import count
 
 import pytest
 
@@ -146,7 +147,6 @@ def test_listing_that_makes_progress_does_not_time_out(tmp_path, monkeypatch):
     assert len(store.list_objects()) == 40
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only reads and listings time out")
 def test_blocked_write_raises_storage_error(tmp_path, monkeypatch):
     options = StorageOptions(retry_timeout_seconds=0, request_timeout_seconds=0.1)
     write, is_released = open_store(tmp_path, options).write_object, threading.Event()
@@ -156,6 +156,32 @@ def test_blocked_write_raises_storage_error(tmp_path, monkeypatch):
             DaemonThreadPool(None, "write").submit_task(partial(write, "a", b"x")).result(2)
     finally:
         is_released.set()
+
+
+@pytest.mark.parametrize("function_name", ["fsync", "replace", "unlink"])
+def test_abandoned_change_does_not_undo_a_later_one(tmp_path, monkeypatch, function_name):
+    def block_first_call(*arguments, **options):
+        if next(call_numbers) == 0:
+            is_released.wait()
+        return function(*arguments, **options)
+
+    (tmp_path / "a").write_bytes(b"old")
+    store = open_store(tmp_path, StorageOptions(retry_timeout_seconds=0, request_timeout_seconds=2))
+    function, call_numbers, is_released = getattr(os, function_name), count(), threading.Event()
+    monkeypatch.setattr(os, function_name, block_first_call)
+    change = partial(store.write_object, "a", b"abandoned")
+    if function_name == "unlink":
+        change = partial(store.delete_objects, ["a"])
+    try:
+        with pytest.raises(StorageError, match="did not answer"):
+            DaemonThreadPool(None, "write").submit_task(change).result(20)
+        with pytest.raises(StorageError, match="did not answer"):
+            store.write_object("b", b"withheld")
+    finally:
+        is_released.set()
+    store.write_object("c", b"")
+    expected = {"fsync": {"a": b"old"}, "replace": {"a": b"abandoned"}, "unlink": {}}[function_name]
+    assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == expected | {"c": b""}
 
 
 PAUSED_SCRIPT = """

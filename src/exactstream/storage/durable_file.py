@@ -9,11 +9,18 @@ TEMPORARY_PREFIX = ".exactstream-temporary-"
 _DESCRIPTOR_DIRECTORY = "/proc/self/fd"
 
 
-def publish_file(path: str, write_content: Callable[[BinaryIO], object], *, replace: bool) -> bool:
+def publish_file(
+    path: str,
+    write_content: Callable[[BinaryIO], object],
+    *,
+    replace: bool,
+    check_cancelled: Callable[[], None],
+) -> bool:
     """Write and sync a file, give it the name `path`, and sync its directory.
 
     Returns False if `path` exists and `replace` is false. The directory is synced in that case
     too, because the caller will act on a file whose writer may have died before syncing it.
+    `check_cancelled` is called before the file gets its name, and can raise to prevent that.
     """
     directory_path, name = os.path.split(path)
     temporary_name = TEMPORARY_PREFIX + os.urandom(12).hex()
@@ -24,6 +31,7 @@ def publish_file(path: str, write_content: Callable[[BinaryIO], object], *, repl
                 write_content(file)
                 file.flush()
                 os.fsync(descriptor)
+                check_cancelled()
                 if replace:
                     _replace_file(directory, source, name, temporary_name)
                 is_published = replace or _link_if_absent(directory, source, name)

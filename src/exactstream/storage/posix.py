@@ -95,7 +95,7 @@ class PosixStore(RetryingStore):
             with open(path, "rb", buffering=0, opener=_open_file) as file:
                 return file.readall()
 
-        data = self._run_on_path("read", name, read_file)
+        data = self._read_path(name, read_file)
         self._count_bytes_read(len(data))
         return data
 
@@ -105,16 +105,16 @@ class PosixStore(RetryingStore):
             with open(path, "rb", buffering=0, opener=_open_file) as file:
                 return os.fstat(file.fileno()).st_size
 
-        return self._run_on_path("read", name, get_file_size)
+        return self._read_path(name, get_file_size)
 
     def get_object_version(self, name: str) -> ObjectVersion:
         return ObjectVersion(name, self.get_object_size(name), "")
 
     def write_object(self, name: str, data: bytes) -> None:
-        self._publish_object(name, lambda file: file.write(data), replace=True)
+        self._publish_object(name, lambda file: file.write(data), len(data), replace=True)
 
     def create_if_absent(self, name: str, data: bytes) -> bool:
-        return self._publish_object(name, lambda file: file.write(data), replace=False)
+        return self._publish_object(name, lambda file: file.write(data), len(data), replace=False)
 
     def upload_file(self, name: str, source_path: str | os.PathLike[str]) -> None:
         import shutil
@@ -125,7 +125,8 @@ class PosixStore(RetryingStore):
                 source.seek(0)
                 shutil.copyfileobj(source, file, 1 << 20)
 
-            self._publish_object(name, copy_content, replace=True)
+            size = os.fstat(source.fileno()).st_size
+            self._publish_object(name, copy_content, size, replace=True)
 
     def list_object_versions(self, prefix: str = "") -> list[ObjectVersion]:
         # One walk misses a file that moves into a directory that it has already read.
@@ -163,20 +164,27 @@ class PosixStore(RetryingStore):
     def delete_objects(self, names: Iterable[str]) -> None:
         names_by_directory = {}
         for name in names:
-            self._run_on_path("delete", name, self._delete_file)
+            self._change_path("delete", name, self._delete_file)
             names_by_directory[os.path.dirname(name)] = name
         for name in names_by_directory.values():
-            self._run_on_path("delete", name, self._sync_deletion)
+            self._change_path("delete", name, lambda path, _: self._sync_deletion(path))
 
     def delete_directory(self, name: str) -> None:
         import shutil
 
-        def delete_tree(path: str) -> None:
+        def delete_tree(path: str, report_progress: Callable[[], None]) -> None:
             with suppress(FileNotFoundError):
-                (os.unlink if os.path.islink(path) else shutil.rmtree)(path)
+                if not (is_link := os.path.islink(path)):
+                    for _, _, file_names, directory in os.fwalk(path):
+                        for file_name in file_names:
+                            report_progress()
+                            with suppress(FileNotFoundError):
+                                os.unlink(file_name, dir_fd=directory)
+                report_progress()
+                (os.unlink if is_link else shutil.rmtree)(path)
             self._sync_deletion(path)
 
-        self._run_on_path("delete", name, delete_tree)
+        self._change_path("delete", name, delete_tree)
 
     def _read_range(
         self, name: str, start: int, stop: int, object_size: int | None, object_version: str
@@ -188,11 +196,12 @@ class PosixStore(RetryingStore):
             return data
 
         # `next()` watches the `running_reads` of a pipeline, so they need no other thread.
-        data = self._run_on_path("read", name, read_file, is_watched=bool(timeout_handler.get()))
+        data = self._read_path(name, read_file, is_watched=bool(timeout_handler.get()))
         self._count_bytes_read(len(data))
         return data
 
-    def _delete_file(self, path: str) -> None:
+    def _delete_file(self, path: str, report_progress: Callable[[], None]) -> None:
+        report_progress()
         with suppress(FileNotFoundError):
             os.unlink(path)
         with suppress(OSError):  # rmdir fails at the first directory that is not empty.
@@ -207,14 +216,16 @@ class PosixStore(RetryingStore):
                 return sync_directory(path := os.path.dirname(path))
 
     def _publish_object(
-        self, name: str, write_content: Callable[[BinaryIO], object], *, replace: bool
+        self, name: str, write_content: Callable[[BinaryIO], object], size: int, *, replace: bool
     ) -> bool:
-        def write_file(path: str) -> bool:
+        def write_file(path: str, report_progress: Callable[[], None]) -> bool:
             directory = os.path.dirname(path)
             _check_mounted(self._find_mount())
             try:
                 os.makedirs(directory, exist_ok=True)
-                is_published = publish_file(path, write_content, replace=replace)
+                is_published = publish_file(
+                    path, write_content, replace=replace, check_cancelled=report_progress
+                )
                 # Another process may have created these directories without syncing them yet.
                 sync_ancestors(directory, self.location if self._is_location_durable else "/")
             except (FileNotFoundError, FileExistsError) as error:
@@ -225,31 +236,50 @@ class PosixStore(RetryingStore):
             self._is_location_durable = True
             return is_published
 
-        return self._run_on_path("write", name, write_file)
+        return self._change_path("write", name, write_file, size)
 
     def _get_path(self, name: str) -> str:
         check_object_name(name)
         return f"{self.location.removesuffix('/')}/{name}"
 
-    def _run_on_path(
-        self, verb: str, name: str, operation: Callable[[str], Result], *, is_watched: bool = False
+    def _read_path(
+        self, name: str, read: Callable[[str], Result], *, is_watched: bool = False
     ) -> Result:
         path = self._get_path(name)
 
         def run_attempt() -> Result:
-            self._count_request()
-            mount = self._find_mount()  # Before the operation, so that a later unmount is noticed.
-            try:
-                return operation(path)
-            except FileNotFoundError:
-                _check_mounted(mount)
-                if verb != "read":
-                    raise
-            return operation(path)  # The file system may have been mounted just before the check.
+            with suppress(FileNotFoundError):
+                return self._run_on_mount(partial(read, path))
+            return read(path)  # The file system may have been mounted just before the check.
 
-        if verb == "read" and not is_watched:
-            return self._run_with_retries(verb, name, partial(self.watchdog.run_read, run_attempt))
-        return self._run_with_retries(verb, name, run_attempt)
+        if is_watched:
+            return self._run_with_retries("read", name, run_attempt)
+        return self._run_with_retries("read", name, partial(self.watchdog.run_read, run_attempt))
+
+    def _change_path(
+        self,
+        verb: str,
+        name: str,
+        change: Callable[[str, Callable[[], None]], Result],
+        byte_count: int = 0,
+    ) -> Result:
+        """`change` receives the path and the argument of `Watchdog.run_write`."""
+        path = self._get_path(name)
+
+        def run_attempt(report_progress: Callable[[], None]) -> Result:
+            return self._run_on_mount(partial(change, path, report_progress))
+
+        run_write = partial(self.watchdog.run_write, run_attempt, byte_count)
+        return self._run_with_retries(verb, name, run_write)
+
+    def _run_on_mount(self, operation: Callable[[], Result]) -> Result:
+        self._count_request()
+        mount = self._find_mount()  # Before the operation, so that a later unmount is noticed.
+        try:
+            return operation()
+        except FileNotFoundError:
+            _check_mounted(mount)
+            raise
 
     def _is_absent(self, name: str, error: Exception) -> bool:
         return isinstance(error, FileNotFoundError) and not _has_broken_link(self._get_path(name))
