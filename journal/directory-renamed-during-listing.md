@@ -8,7 +8,7 @@
 
 **Fix.** A listing walks the tree twice. It has the files of the second walk, and those of the first whose name and
 inode the second lacks. One move can hide a file from only one walk. If that is the second, the file is listed under
-its old name, and a build raises. A file that moves during both walks can still be missed. A listing takes twice the
+its old name, and a build raises. A build uses [a stricter listing](file-moved-during-listing.md). A listing takes twice the
 system calls, except when a worker polls for rank 0's address.
 
 Treating every vanished directory as a fault was rejected, since deleting an object removes its empty directories.

@@ -3,7 +3,7 @@
 | Lead | What was run | Outcome |
 |---|---|---|
 | `_add_credentials` takes status 404 for acceptance. | `tests/index/test_data_credentials.py` | Reproduced and [fixed](token-rejected-with-404.md). |
-| A listing may have both names of a file that is moved by copy and delete. | `list_objects` on a file system, with the move injected between its two walks. | Reproduced, and open: the copy has another inode, so the first walk's name is kept. Its effect on a build was not tested. |
+| A listing may have both names of a file that is moved by copy and delete. | `list_objects` on a file system, with the move injected between its two walks. | Reproduced and [fixed](file-moved-during-listing.md). |
 | A gap in the log behind a stale `latest` may fail every build. | Three builds after a record was deleted. | Reproduced and [fixed](gap-in-the-index-log.md). |
 | 925260f and 503a2e6 can overwrite a root of version 4. | Builds of all three releases in such a location. | Reproduced, with erased and leaked rows, and [fixed](root-past-the-log.md). |
 | A stalled repair may delete a published object. | A whole build during the deletion in `repair_block_table`. | Reproduced, and [open](stalled-deletion.md). |

@@ -35,7 +35,7 @@ def test_object_that_is_overwritten_with_equal_size_fails_the_build(bucket):
 @pytest.mark.parametrize("name", ["b.jsonl", "b.json"])
 @pytest.mark.parametrize("phase", ["selection", "scan"])
 def test_deleted_file_raises_data_error(tmp_path, monkeypatch, name, phase):
-    list_versions = PosixStore.list_object_versions
+    list_versions = PosixStore.list_snapshot
 
     def delete_file(*_):
         (tmp_path / "data" / name).unlink(missing_ok=True)
@@ -46,7 +46,7 @@ def test_deleted_file_raises_data_error(tmp_path, monkeypatch, name, phase):
         return entries
 
     if phase == "selection":
-        monkeypatch.setattr(PosixStore, "list_object_versions", list_and_delete)
+        monkeypatch.setattr(PosixStore, "list_snapshot", list_and_delete)
     contents = dict.fromkeys(["a.jsonl", name], encode_rows(ROWS))
     with pytest.raises(DataError, match=f"deleted or renamed.*{name}"):
         index_files(tmp_path, contents, report_progress=delete_file)

@@ -2,16 +2,18 @@
 
 import os
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
 
-from exactstream import Loader
+from exactstream import Loader, build_index
 from exactstream.checkpoint.redaction import delete_row_caches
 from exactstream.errors import StorageError
+from exactstream.index.selection.selector import SelectionRequest, select_files
 from exactstream.storage import StorageOptions, open_store, posix
 from exactstream.storage.temporary_file import open_temporary_file
+from tests.storage.test_redirects import run_gateway
 from tests.support.loader_jobs import create_corpus
 
 
@@ -79,21 +81,56 @@ def test_move_between_two_directories_omits_no_file(tmp_path, monkeypatch, moved
     assert sorted(info.size for info in store.list_objects()) == [0, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no walk of a tree is atomic")
-def test_file_that_moves_during_every_walk_is_listed(tmp_path, monkeypatch):
-    store = open_store(tmp_path, StorageOptions(retry_timeout_seconds=0))
-    store.write_object("a/1", b"x")
-    (tmp_path / "b").mkdir()
-    walk_directory = posix._walk_directory
+@pytest.mark.parametrize("move_count", [1, 2, 3, 5, 1000])
+def test_file_that_moves_during_every_walk_is_listed(tmp_path, monkeypatch, move_count):
+    """The file leaves each directory just before that is read."""
 
-    def move_and_walk(directory, *arguments):
-        if (path := Path(directory, "1")).exists():
-            path.rename(tmp_path / ("b/1" if path.parent.name == "a" else "a/1"))
-        return walk_directory(directory, *arguments)
+    def move_and_scan(directory):
+        if (path := Path(directory, "1.jsonl")).exists() and next(moves, None) is not None:
+            path.rename(data / ("b/1.jsonl" if path.parent.name == "a" else "a/1.jsonl"))
+        return scan_directory(directory)
 
-    monkeypatch.setattr(posix, "_walk_directory", move_and_walk)
-    with suppress(StorageError):
-        assert store.list_objects()
+    data, scan_directory, moves = tmp_path / "data", os.scandir, iter(range(move_count))
+    for name in ("a/0.jsonl", "a/1.jsonl", "b/2.jsonl"):
+        open_store(data).write_object(name, f'{{"name": "{name}"}}'.encode())
+    monkeypatch.setattr(os, "scandir", move_and_scan)
+    options = StorageOptions(retry_timeout_seconds=0 if move_count == 1000 else 60)
+    build = partial(build_index, data, tmp_path / "index", storage_options=options, process_count=1)
+    if move_count == 1000:
+        with pytest.raises(StorageError, match=r"files keep moving.*--paths-from"):
+            build()
+    else:
+        assert build().row_count == 3
+
+
+def test_index_inside_the_corpus_may_change_during_the_listing(tmp_path, monkeypatch):
+    def write_and_scan(directory):
+        (tmp_path / "index/scans" / os.urandom(16).hex()).touch()
+        return scan_directory(directory)
+
+    (tmp_path / "a.jsonl").write_text('{"id": 0}')
+    (tmp_path / "index/scans").mkdir(parents=True)
+    store, scan_directory = (
+        open_store(tmp_path, StorageOptions(retry_timeout_seconds=0)),
+        os.scandir,
+    )
+    monkeypatch.setattr(os, "scandir", write_and_scan)
+    request = SelectionRequest(index_location=str(tmp_path / "index"))
+    assert [file.name for file in select_files(store, request).files] == ["a.jsonl"]
+
+
+def test_object_that_moves_to_an_earlier_page_is_listed(bucket):
+    def move_object(request):
+        if "continuation-token" in request.path and next(moves, False):
+            store.write_object("a.jsonl", b"x")
+            store.delete_objects(["z.jsonl"])
+
+    store, names, moves = open_store(bucket.url), [f"m{i}.jsonl" for i in range(1001)], iter([True])
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(lambda name: store.write_object(name, b"x"), [*names, "z.jsonl"]))
+    with run_gateway(bucket, move_object) as options:
+        files = select_files(open_store(bucket.url, options), SelectionRequest(["*"])).files
+    assert {file.name for file in files} == {"a.jsonl", *names}
 
 
 def test_deletion_syncs_each_remaining_directory(tmp_path, monkeypatch):
@@ -163,16 +200,17 @@ def test_full_temporary_directory_raises_storage_error():
             file.write(bytes(1 << 20))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy has another inode")
 def test_file_that_moves_by_copy_and_delete_is_listed_once(tmp_path, monkeypatch):
-    (store := open_store(tmp_path)).write_object("a", b"x")
-    walk_directory = posix._walk_directory
+    def move_and_scan(directory):
+        if Path(directory) == tmp_path / "directory" and (tmp_path / "a.jsonl").exists():
+            (tmp_path / "b.jsonl").write_bytes(b"x")
+            (tmp_path / "a.jsonl").unlink()
+        entries = list(scan_directory(directory))
+        return sorted(entries, key=lambda entry: entry.name)
 
-    def walk_and_move(*arguments):
-        yield from walk_directory(*arguments)
-        if (tmp_path / "a").exists():
-            (tmp_path / "b").write_bytes(b"x")
-            (tmp_path / "a").unlink()
-
-    monkeypatch.setattr(posix, "_walk_directory", walk_and_move)
-    assert len(store.list_objects()) == 1
+    (tmp_path / "directory").mkdir()
+    (store := open_store(tmp_path)).write_object("a.jsonl", b"x")
+    scan_directory = os.scandir
+    monkeypatch.setattr(os, "scandir", move_and_scan)
+    files = select_files(store, SelectionRequest(["*"])).files
+    assert [file.name for file in files] == ["b.jsonl"]

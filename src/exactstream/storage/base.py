@@ -185,6 +185,12 @@ class Store(Protocol):
     def list_object_versions(self, prefix: str = "") -> list[ObjectVersion]:
         """Like `list_objects`, with each ETag or modification time. A copy may have another."""
 
+    def list_snapshot(self, ignored_name: str = "") -> list[ObjectVersion]:
+        """Like `list_object_versions` of the whole location, but wait until no object is moving.
+
+        Objects under the directory `ignored_name` are listed, but may keep changing.
+        """
+
     def poll_objects(self, prefix: str) -> list[ObjectVersion]:
         """Like `list_object_versions` with fewer requests, but a fault may omit objects."""
 

@@ -19,14 +19,21 @@ from exactstream.storage.base import (
     check_object_size,
 )
 from exactstream.storage.durable_file import (
-    TEMPORARY_PREFIX,
     publish_file,
     sync_ancestors,
     sync_directory,
 )
 from exactstream.storage.mounts import IGNORE_FSTAB_VARIABLE, Mount, ReadLatencyMonitor
 from exactstream.storage.priority import current_priority
-from exactstream.storage.retry import Result, RetryingStore, TransientError, timeout_handler
+from exactstream.storage.retry import (
+    SNAPSHOT_PASS_COUNT,
+    Result,
+    RetryingStore,
+    TransientError,
+    create_snapshot_error,
+    timeout_handler,
+)
+from exactstream.storage.snapshot import TreeSnapshot, has_broken_link, read_entry_status
 from exactstream.storage.watchdog import Watchdog
 
 _TRANSIENT_ERROR_NUMBERS = frozenset(
@@ -132,6 +139,35 @@ class PosixStore(RetryingStore):
         # One walk misses a file that moves into a directory that it has already read.
         return self._list_directory(prefix, walk_count=2)
 
+    def list_snapshot(self, ignored_name: str = "") -> list[ObjectVersion]:
+        snapshot = TreeSnapshot(self.location, ignored_name)
+
+        def walk_tree(progress: list[None]) -> list[ObjectVersion]:
+            mount = self._find_mount()
+            files = snapshot.walk_tree(progress)
+            _check_mounted(mount)
+            return files
+
+        def list_files() -> list[ObjectVersion] | None:
+            nonlocal snapshot
+            if not self.watchdog.run_read(self._find_mount).has_stable_inodes:
+                return None  # Its directories may have no change times either.
+            self._count_request()
+            for _ in range(SNAPSHOT_PASS_COUNT):
+                snapshot.wait_for_tick()
+                progress: list[None] = []
+                try:
+                    files = self.watchdog.run_read(partial(walk_tree, progress), progress)
+                except TransientError:  # An abandoned thread may still change the snapshot.
+                    snapshot = TreeSnapshot(self.location, ignored_name)
+                    raise
+                if not snapshot.changed_path:
+                    return files
+            raise create_snapshot_error(snapshot.changed_path)
+
+        files = self._run_with_retries("list", "", list_files)
+        return super().list_snapshot(ignored_name) if files is None else files
+
     def poll_objects(self, prefix: str) -> list[ObjectVersion]:
         return self._list_directory(prefix, walk_count=1)
 
@@ -229,7 +265,7 @@ class PosixStore(RetryingStore):
                 # Another process may have created these directories without syncing them yet.
                 sync_ancestors(directory, self.location if self._is_location_durable else "/")
             except (FileNotFoundError, FileExistsError) as error:
-                is_obstructed = os.path.isfile(directory) or _has_broken_link(directory)
+                is_obstructed = os.path.isfile(directory) or has_broken_link(directory)
                 if os.path.isdir(self.location) and not is_obstructed:
                     raise TransientError(f"a concurrent delete interfered: {error}") from error
                 raise
@@ -282,7 +318,7 @@ class PosixStore(RetryingStore):
             raise
 
     def _is_absent(self, name: str, error: Exception) -> bool:
-        return isinstance(error, FileNotFoundError) and not _has_broken_link(self._get_path(name))
+        return isinstance(error, FileNotFoundError) and not has_broken_link(self._get_path(name))
 
     def _is_location_missing(self, error: Exception) -> bool:
         return isinstance(error, FileNotFoundError | NotADirectoryError)
@@ -292,7 +328,7 @@ class PosixStore(RetryingStore):
 
     def _describe_error(self, error: Exception) -> str:
         path = getattr(error, "filename", None)
-        if isinstance(path, str) and _has_broken_link(path):
+        if isinstance(path, str) and has_broken_link(path):
             return f"{path} leads through a broken symbolic link"
         return str(error)
 
@@ -397,13 +433,6 @@ def _read_file_range(path: str, start: int, stop: int, expected_size: int | None
     return b"".join(parts)  # Does not copy a single part.
 
 
-def _has_broken_link(path: str) -> bool:
-    """Return whether `path` or an ancestor is a symbolic link whose target is missing."""
-    while path and not os.path.lexists(path):
-        path = os.path.dirname(path)
-    return os.path.islink(path) and not os.path.exists(path)
-
-
 def _walk_directory(
     directory: str, name_prefix: str, ancestors: tuple[tuple[int, int], ...]
 ) -> Iterator[_ListedFile]:
@@ -412,22 +441,16 @@ def _walk_directory(
         status = os.stat(directory)
         entries = list(os.scandir(directory))
     except FileNotFoundError:
-        if _has_broken_link(directory):
+        if has_broken_link(directory):
             raise
         return
     identity = (status.st_dev, status.st_ino)
     if identity in ancestors:
         return
     for entry in entries:
-        if entry.name.startswith(TEMPORARY_PREFIX) or entry.name == "lost+found":
+        if not (entry_status := read_entry_status(entry)):
             continue
-        try:
-            status = entry.stat()
-        except FileNotFoundError:
-            # A broken link may stand for missing shards. Hidden ones are editors' lock files.
-            if entry.is_symlink() and not entry.name.startswith("."):
-                raise
-            continue
+        status = entry_status
         name = name_prefix + entry.name
         if stat.S_ISREG(status.st_mode):
             version = ObjectVersion(name, status.st_size, str(status.st_mtime_ns))

@@ -25,6 +25,8 @@ Result = TypeVar("Result")
 INITIAL_BACKOFF_SECONDS = 0.05
 MAX_BACKOFF_SECONDS = 2.0
 WARNING_INTERVAL_SECONDS = 10.0
+SNAPSHOT_PASS_COUNT = 6  # In one attempt, so that a single change needs no retry.
+_PAGE_SIZE = 1000  # A shorter listing of a bucket is one response.
 
 timeout_handler = ContextVar[Callable[[StorageError, float], None] | None]("handler", default=None)
 """If set, operations retry until the store is closed. After `retry_timeout_seconds`, it receives
@@ -38,6 +40,7 @@ class TransientError(Exception):
 class RetryingStore(ABC):
     """The part of a store that does not depend on how it reaches the objects."""
 
+    is_remote: bool
     _max_tick_seconds = MAX_TICK_SECONDS  # How long an attempt can block without a poll.
 
     def __init__(self, location: str, options: StorageOptions) -> None:
@@ -96,6 +99,23 @@ class RetryingStore(ABC):
 
     def list_objects(self, prefix: str = "") -> list[ObjectInfo]:
         return [ObjectInfo(name, size) for name, size, _ in self.list_object_versions(prefix)]
+
+    def list_snapshot(self, ignored_name: str = "") -> list[ObjectVersion]:
+        """Repeat the listing until no name has vanished. One move hides an object from only one."""
+        entries = self.list_object_versions()
+        if self.is_remote and len(entries) < _PAGE_SIZE:
+            return entries
+
+        def list_until_stable() -> list[ObjectVersion]:
+            nonlocal entries
+            for _ in range(SNAPSHOT_PASS_COUNT):
+                names = {e.name for e in entries if not e.name.startswith(f"{ignored_name}/")}
+                entries = self.list_object_versions()
+                if not (vanished_names := names.difference(entry.name for entry in entries)):
+                    return entries
+            raise create_snapshot_error(min(vanished_names))
+
+        return self._run_with_retries("list", "", list_until_stable)
 
     def poll_objects(self, prefix: str) -> list[ObjectVersion]:
         return self.list_object_versions(prefix)
@@ -202,6 +222,13 @@ class RetryingStore(ABC):
     def _count_bytes_read(self, byte_count: int) -> None:
         with self._lock:
             self._bytes_read += byte_count
+
+
+def create_snapshot_error(path: str) -> TransientError:
+    return TransientError(
+        f"files keep moving or appearing, such as at {path}; wait for their writer, or name the "
+        "files with paths (--paths-from)"
+    )
 
 
 def find_blocking_read(stores: Iterable[Store]) -> tuple[float, str] | None:

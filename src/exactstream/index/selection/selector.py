@@ -87,7 +87,8 @@ def select_files(store: Store, request: SelectionRequest) -> FileSelection:
         DataError: A table's manifest is damaged, or lists a file that does not exist.
     """
     try:  # The listing comes first, because `is_file` has no timeout.
-        entries, is_file = store.list_object_versions(), False
+        index_name = request.index_location.removeprefix(f"{store.location}/")
+        entries, is_file = store.list_snapshot(index_name), False
     except MissingLocationError:
         if store.is_remote or not Path(store.location).is_file():
             raise

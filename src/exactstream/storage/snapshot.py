@@ -1,0 +1,125 @@
+"""Lists a directory tree as it was at one moment. See journal/file-moved-during-listing.md."""
+
+import os
+import stat
+import time
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from exactstream.storage.base import ObjectVersion
+from exactstream.storage.durable_file import TEMPORARY_PREFIX
+
+_TICK_SECONDS = 0.02  # Two changes within a tick of the kernel's clock can get one timestamp.
+
+
+class _Directory(NamedTuple):
+    version: tuple[int, int, int]  # The device, the inode number and the change time.
+    entries: dict[tuple[str, int], os.stat_result]  # By name and inode number.
+    is_settled: bool  # Whether it was read at least one tick after `version` was first seen.
+
+
+class TreeSnapshot:
+    """The directories under `root`. Changes under the directory `ignored_name` do not count."""
+
+    def __init__(self, root: str, ignored_name: str) -> None:
+        self._root = root
+        self._ignored_prefix = f"{ignored_name}/"
+        self._directories: dict[str, _Directory] = {}
+        self._tick_seconds = _TICK_SECONDS
+        self.changed_path = ""
+
+    def wait_for_tick(self) -> None:
+        if not all(directory.is_settled for directory in self._directories.values()):
+            time.sleep(self._tick_seconds)
+
+    def walk_tree(self, progress: list[None]) -> list[ObjectVersion]:
+        """Return all files, and set `changed_path` unless they are those of this call's start.
+
+        Call `wait_for_tick` between two calls. `progress` grows with each entry.
+        """
+        self.changed_path, self._tick_seconds = "", _TICK_SECONDS
+        previous_directories, self._directories = self._directories, {}
+        return sorted(self._walk_directory("", (), previous_directories, progress))
+
+    def _walk_directory(
+        self,
+        prefix: str,
+        ancestors: tuple[tuple[int, ...], ...],
+        previous_directories: dict[str, _Directory],
+        progress: list[None],
+    ) -> Iterator[ObjectVersion]:
+        path, previous = os.path.join(self._root, prefix), previous_directories.get(prefix)
+        try:
+            if (version := _read_version(path))[:2] in ancestors:
+                return
+            is_unchanged = previous is not None and previous.version == version
+            if previous and previous.is_settled and is_unchanged:
+                entries = previous.entries
+            else:
+                entries = _read_entries(path, previous.entries if previous else {}, progress)
+                is_unchanged &= _read_version(path) == version
+        except FileNotFoundError as error:
+            if has_broken_link(str(error.filename).rstrip("/")):
+                raise
+            if prefix and not prefix.startswith(self._ignored_prefix):
+                self.changed_path = path
+            return
+        self._directories[prefix] = _Directory(version, entries, is_unchanged)
+        if not is_unchanged and not prefix.startswith(self._ignored_prefix):
+            self.changed_path = path
+            if version[2] % 10**9 == 0:  # The file system stores whole seconds.
+                self._tick_seconds = 1 + _TICK_SECONDS
+        progress.append(None)
+        for (name, _), status in entries.items():
+            if stat.S_ISREG(status.st_mode):
+                yield ObjectVersion(prefix + name, status.st_size, str(status.st_mtime_ns))
+            elif stat.S_ISDIR(status.st_mode):
+                yield from self._walk_directory(
+                    f"{prefix}{name}/", (*ancestors, version[:2]), previous_directories, progress
+                )
+
+
+def _read_version(path: str) -> tuple[int, int, int]:
+    # Unlike stat(), open() makes an NFS client revalidate its cached attributes.
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        status = os.fstat(descriptor)
+    finally:
+        os.close(descriptor)
+    return status.st_dev, status.st_ino, status.st_ctime_ns
+
+
+def _read_entries(
+    path: str, known_entries: dict[tuple[str, int], os.stat_result], progress: list[None]
+) -> dict[tuple[str, int], os.stat_result]:
+    entries = {}
+    for entry in list(os.scandir(path)):
+        key = entry.name, entry.inode()
+        known_status = known_entries.get(key)
+        # A deleted file's inode number can be reused for a directory.
+        if known_status and stat.S_ISREG(known_status.st_mode) and entry.is_file():
+            entries[key] = known_status
+        elif status := read_entry_status(entry):
+            entries[key] = status
+            progress.append(None)
+    return entries
+
+
+def read_entry_status(entry: os.DirEntry[str]) -> os.stat_result | None:
+    """Return None for an entry that has been deleted, or that no listing includes."""
+    if entry.name.startswith(TEMPORARY_PREFIX) or entry.name == "lost+found":
+        return None
+    try:
+        return entry.stat()
+    except FileNotFoundError:
+        # A broken link may stand for missing shards. Hidden ones are editors' lock files.
+        if entry.is_symlink() and not entry.name.startswith("."):
+            raise
+        return None
+
+
+def has_broken_link(path: str) -> bool:
+    """Return whether `path` or an ancestor is a symbolic link whose target is missing."""
+    while path and not os.path.lexists(path):
+        path = os.path.dirname(path)
+    return os.path.islink(path) and not os.path.exists(path)
