@@ -3,6 +3,8 @@
 import pytest
 
 from exactstream import Loader, Source, build_index
+from exactstream.index.reader import open_index
+from exactstream.storage import open_store
 from tests.storage.test_redirects import serve_files
 from tests.support.credential_server import run_http_server
 
@@ -45,3 +47,14 @@ def test_credentials_are_selected_without_the_first_file(tmp_path, is_data_publi
         source = Source(f"{url}/index?key=hidden", excluded_paths=["a.jsonl"])
         with Loader(source, global_batch_size=8) as loader:
             assert sorted(row["id"] for batch in loader for row in batch.rows) == list(range(8))
+
+
+def test_damaged_file_table_does_not_fail_the_selection_of_credentials(tmp_path):
+    open_store(tmp_path).write_object("data/a.jsonl", b'{"id": 0}')
+    with run_http_server(lambda request, body: serve_files(tmp_path, request)) as url:
+        build_index(f"{url}/data", tmp_path / "index", paths=["a.jsonl"], process_count=1)
+        (tmp_path / "data/a.jsonl").unlink()
+        for path in tmp_path.glob("index/tables/*/*"):
+            path.write_bytes(b"damaged")
+        with open_index(f"{url}/index?key=hidden") as index:
+            assert index.data_store.unredacted_location.endswith("key=hidden")

@@ -4,7 +4,7 @@ from contextlib import closing, suppress
 from dataclasses import replace
 from functools import partial
 
-from exactstream.errors import StorageError
+from exactstream.errors import DataError, StorageError
 from exactstream.index.file_table import IndexedFile, read_file_table
 from exactstream.index.layout import Root
 from exactstream.storage import MissingLocationError, StorageOptions, Store, open_store
@@ -63,7 +63,10 @@ def _add_credentials(root: Root, index_store: Store, options: StorageOptions, lo
             return credential_location
         # Status 404 means a deleted file, or on some servers a rejected token.
         candidates.insert(0, credential_location)
-    files = _sample_files(root, index_store)
+    try:
+        files = _sample_files(root, index_store)
+    except DataError:  # A build or a takedown opens the index in order to repair it.
+        return credential_location
     for candidate in candidates:
         with suppress(StorageError), closing(open_store(candidate, options)) as store:
             if any(map_requests(partial(_is_readable, store), files, is_concurrent=True)):
