@@ -7,8 +7,6 @@
   ASCII text.
 - **Fix:** Text in any 8-bit encoding is a failed download, and more than 2²⁴ tokens are no part of one document. A
   smaller file of another tokenizer cannot be distinguished from such a part.
-- **Open:** With such small files, a wrong `eos_token_id` is accepted if the first of the series is not selected.
-  A scan does not know the selection (`test_wrong_end_token_is_refused_without_the_first_file`).
 - **Cost:** A file inside a document of more than 2²⁴ tokens needs `--allow-damaged`, which keeps it.
 - **Test:** `tests/token_formats/test_writers.py`: `test_failed_download_in_a_token_series_has_no_row`,
   `test_shard_of_another_tokenizer_does_not_continue_a_document`.

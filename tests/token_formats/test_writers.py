@@ -318,13 +318,17 @@ def test_compressed_mds_shard_of_an_earlier_run_is_ignored(tmp_path):
     assert read_rows(tmp_path) == [{"text": "new"}]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="only the first file of a series validates eos_token_id",
-)
 def test_wrong_end_token_is_refused_without_the_first_file(tmp_path):
     for number in range(3):
         np.arange(1000, 1900, dtype="<u2").tofile(tmp_path / f"a_{number}.bin")
     with pytest.raises(DataError, match="does not occur"):
         read_rows(tmp_path, token_files=UINT16_OPTIONS, exclude=["a_0.bin"])
+
+
+def test_document_may_span_files_whose_first_is_not_selected(tmp_path):
+    np.append(np.arange(1000, 41000), UINT16_OPTIONS.eos_token_id).astype("<u2").tofile(
+        tmp_path / "a_0.bin"
+    )
+    for number in (1, 2):
+        np.arange(1000, 1900, dtype="<u2").tofile(tmp_path / f"a_{number}.bin")
+    assert len(read_rows(tmp_path, token_files=UINT16_OPTIONS, exclude=["a_0.bin"])) == 2

@@ -162,8 +162,8 @@ class FileScan:
         path: The file's path, relative to the data location.
         sidecar_level: The zstd level for the sidecar of JSON Lines.
         hash_lines: Receives all rows of JSON Lines, so that no block is read again to hash it.
-        read_other_head: Takes a path and a size. Returns that many first bytes of the file, or
-            nothing if it is shorter or absent.
+        read_other_head: Takes a path and a size. Returns up to that many first bytes of the file,
+            or nothing if it is absent.
     """
 
     stream: BinaryIO

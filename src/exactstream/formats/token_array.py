@@ -13,7 +13,11 @@ from numpy.typing import NDArray
 from exactstream.errors import DataError
 from exactstream.formats.base import BlockRecord, DamagedFileError, FileScan, create_extent
 from exactstream.formats.json_scan import MAX_ROW_BYTES
-from exactstream.formats.registry import describe_missing_token_options, has_adjacent_file
+from exactstream.formats.registry import (
+    describe_missing_token_options,
+    has_adjacent_file,
+    list_adjacent_paths,
+)
 from exactstream.formats.sized_rows import group_rows
 from exactstream.formats.token_blocks import TokenDecoder, set_token_layout
 from exactstream.formats.token_headers import (
@@ -31,6 +35,7 @@ _CHUNK_BYTES = 1 << 20
 _MIN_SAMPLE_TOKEN_COUNT = 64
 _MIN_PADDING_TOKEN_COUNT = 256  # A shorter run of a token other than `eos_token_id` may be text.
 _MAX_DOCUMENT_TOKEN_COUNT = 1 << 24  # More without `eos_token_id` are of another tokenizer.
+_MAX_DOCUMENT_FILE_COUNT = 64
 _MAX_VOCABULARY_SIZE = 1 << 21  # Published tokenizers have at most about half as many tokens.
 
 
@@ -80,12 +85,27 @@ def _count_padding_tokens(scan: FileScan, dtype: np.dtype[Any], eos_token_id: in
     return run_length - 1 if is_padding else 0
 
 
-def _may_continue_document(scan: FileScan, token_count: int) -> bool:
-    """Return whether the file may lie inside a document that its predecessor began.
+def _may_continue_document(
+    scan: FileScan, dtype: np.dtype[Any], eos_token_id: int | None, header_size: int
+) -> bool:
+    """Return whether the file may lie inside a document that a predecessor began.
 
-    The first file of the series then validates the options.
+    That predecessor must have `eos_token_id`, whether or not it is selected.
     """
-    return token_count <= _MAX_DOCUMENT_TOKEN_COUNT and has_adjacent_file(scan, -1)
+    path, unread_size = scan.path, _MAX_DOCUMENT_TOKEN_COUNT * dtype.itemsize
+    if scan.size - header_size > unread_size:
+        return False
+    for _ in range(_MAX_DOCUMENT_FILE_COUNT):
+        paths = list_adjacent_paths(path, -1)
+        if not (path := next((path for path in paths if scan.read_other_head(path, 1)), "")):
+            return False
+        for size in (HEAD_BYTES, unread_size):
+            data = scan.read_other_head(path, header_size + size)[header_size:]
+            if (np.frombuffer(data, dtype, len(data) // dtype.itemsize) == eos_token_id).any():
+                return True
+        if (unread_size := unread_size - len(data)) <= 0:
+            return False
+    return False
 
 
 def _read_header(scan: FileScan, head: bytes, options: TokenFileOptions) -> ArrayHeader:
@@ -139,6 +159,7 @@ def _cut_blocks(
 ) -> Iterator[BlockRecord]:
     """Yield the complete rows. The decoder finds their boundaries again, so none is stored."""
     item_size, data, data_offset = dtype.itemsize, b"", scan.stream.tell()
+    header_size = data_offset
     stop_offset, has_row_end = min(scan.size, expected_size), bool(row_length)
     while unread_size := stop_offset - data_offset - len(data):
         data += scan.stream.read(min(unread_size, max(_CHUNK_BYTES, len(data))))
@@ -170,7 +191,7 @@ def _cut_blocks(
                 yield BlockRecord(len(block_offsets) - 1, len(view), (extent,))
                 size += len(view)
         data, data_offset = data[size:], data_offset + size
-        if lacks_row_end and not _may_continue_document(scan, len(tokens)):
+        if lacks_row_end and not _may_continue_document(scan, dtype, eos_token_id, header_size):
             raise DamagedFileError(
                 f"eos_token_id={eos_token_id} does not occur in it with dtype {dtype}; check both"
             )

@@ -3,6 +3,7 @@
 import io
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import cast
 
@@ -45,7 +46,9 @@ class DataReader:
     def read_head(self, path: str, size: int) -> bytes:
         """Implements `FileScan.read_other_head`."""
         try:
-            return self._store.read_range(path, 0, size, object_size=None)
+            with suppress(ObjectChangedError):
+                return self._store.read_range(path, 0, size, object_size=None)
+            return self._store.read_range(path, 0, min(size, self._store.get_object_size(path)))
         except (FileNotFoundError, ObjectChangedError):
             return b""
 
