@@ -61,8 +61,8 @@ def test_resume_refuses_a_transform_that_rejects_one_more_row(tmp_path):
 @mark_known_issue("any bytes are valid tokens")
 def test_unknown_header_is_not_delivered_as_tokens(tmp_path):
     (tmp_path / "data").mkdir()
-    tokens = np.arange(64, dtype=np.uint16)
-    (tmp_path / "data/tokens.bin").write_bytes(b"MY-TOKENS-V1\0\0\0\0" + tokens.tobytes())
+    header, tokens = np.array([3, 50257], np.uint16), np.arange(64, dtype=np.uint16)
+    (tmp_path / "data/tokens.bin").write_bytes(header.tobytes() + tokens.tobytes())
     with suppress(DataError):
         options = TokenFileOptions(dtype="uint16", row_length=8)
         summary = build_index(tmp_path / "data", tmp_path / "index", token_files=options)

@@ -332,3 +332,26 @@ def test_document_may_span_files_whose_first_is_not_selected(tmp_path):
     for number in (1, 2):
         np.arange(1000, 1900, dtype="<u2").tofile(tmp_path / f"a_{number}.bin")
     assert len(read_rows(tmp_path, token_files=UINT16_OPTIONS, exclude=["a_0.bin"])) == 2
+
+
+@pytest.mark.parametrize("dtype", ["uint16", "uint32"])
+@pytest.mark.parametrize(
+    "header",
+    [
+        b"MY-TOKENS-V1\0\0\0\0",
+        b"TOKBIN\x01\0\0\0\0\0",
+        (1 << 17).to_bytes(8, "little"),
+        np.array([0xC0DE, 1, 1 << 17, *[0] * 61], "<u4").tobytes(),
+    ],
+    ids=["name", "version", "count", "padded"],
+)
+def test_unknown_header_with_a_name_or_a_token_count_is_refused(tmp_path, header, dtype):
+    tokens = np.random.default_rng(0).integers(50_000, size=1 << 17).astype(dtype)
+    (path := tmp_path / "a.bin").write_bytes(header + tokens.tobytes())
+    options = TokenFileOptions(dtype, row_length=1024)
+    with pytest.raises(DataError, match=r"unknown header.*numpy\.save"):
+        read_rows(tmp_path, token_files=options)
+    np.save(tmp_path / "a.npy", np.fromfile(path, dtype, offset=len(header)))
+    path.unlink()
+    rows = read_rows(tmp_path, token_files=options)
+    assert np.array_equal(np.concatenate([row["token_ids"] for row in rows]), tokens)

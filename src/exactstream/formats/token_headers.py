@@ -39,6 +39,10 @@ _UNSUPPORTED_CONTAINERS = {
     "a safetensors file": rb'.{4}\0{4}\{".*"data_offsets"',
     "an HDF5 file": rb"\x89HDF\r\n\x1a\n",
 }
+# A name such as `MY-TOKENS`, and soon after it the zeros of padding or of a small integer.
+_TEXT_MAGIC = re.compile(rb"([A-Z][A-Z\d_-]{5,7}|[A-Za-z][\w.-]{7,31})[^\0]{0,2}\0\0")
+_MAX_HEADER_BYTES = 1024
+_MIN_STATED_COUNT = 1 << 16  # A smaller one could be a token before padding.
 
 
 def read_array_header(scan: FileScan, head: bytes) -> ArrayHeader | None:
@@ -61,7 +65,18 @@ def read_array_header(scan: FileScan, head: bytes) -> ArrayHeader | None:
         "lit-gpt": _read_lit_gpt_header,
         "llm.c": _read_llm_c_header,
     }
-    return readers[header_type](scan) if (header_type := find_header_type(head)) else None
+    if header_type := find_header_type(head):
+        return readers[header_type](scan)
+    dtype = scan.token_files and scan.token_files.dtype
+    if dtype and (
+        description := describe_unknown_header(head, scan.size, np.dtype(dtype).itemsize)
+    ):
+        raise DataError(
+            f"it {description}, so it seems to have an unknown header. Convert it with "
+            f"numpy.save(NEW_PATH, numpy.fromfile(PATH, {dtype!r}, offset=HEADER_BYTES)), "
+            "with an offset of 0 if these bytes are tokens"
+        )
+    return None
 
 
 def find_header_type(head: bytes) -> str | None:
@@ -72,6 +87,21 @@ def find_header_type(head: bytes) -> str | None:
         return "lit-gpt"
     if int.from_bytes(head[:4], "little") // 10_000 == 2024 and head[64:1024] == bytes(960):
         return "llm.c"
+    return None
+
+
+def describe_unknown_header(head: bytes, size: int, item_size: int) -> str | None:
+    """Describe what makes `head` a header, if tokens are very unlikely to have its form."""
+    if item_size == 1:  # Byte tokens are text.
+        return None
+    if _TEXT_MAGIC.match(head):
+        return f"starts with {head[:16]!r}"
+    min_count = _MIN_STATED_COUNT if item_size < 8 else 1 << 21  # Above any token ID.
+    for offset in range(0, min(64, len(head) - 7), 4):
+        count = int.from_bytes(head[offset : offset + 8], "little")
+        header_size = size - count * item_size
+        if count >= min_count and offset + 8 <= header_size <= _MAX_HEADER_BYTES:
+            return f"states at byte {offset} the number of tokens after byte {header_size}"
     return None
 
 
