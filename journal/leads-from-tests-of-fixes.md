@@ -14,5 +14,4 @@ The models that tested the fixes since 4c9f779 left these leads. The other `lead
   A moved index may select another corpus with equal names and sizes. A distributed build repairs no damage. 925260f and 503a2e6 can
   overwrite a root of version 4.
 - **`verify`:** `foreign_entry_count` counts entries, not rows. `_is_extended` may hide a gap until its epoch ends.
-- **Tests:** the simulation accepts an ambiguous skip whenever any two runs differ. Thirteen tests fail instead of skipping without
-  PyTorch or aiohttp.
+- **Tests:** the simulation accepts an ambiguous skip whenever any two runs differ.

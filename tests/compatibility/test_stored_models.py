@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import sys
 from pathlib import Path
 
 import pytest
@@ -13,11 +12,12 @@ from tests.integrations.jobs import (
     merge_ranks,
     run_workers,
 )
+from tests.support.packages import require_packages
 
 DIRECTORY = Path(__file__).parent
 
 
-@pytest.mark.skipif(sys.version_info >= (3, 15), reason="the pinned torch has no wheel for it")
+@require_packages("torch")
 @pytest.mark.parametrize("trainer_name", ["checkpointer", "lightning", "huggingface"])
 def test_model_checkpoint_resumes_at_another_world_size(trainer_name, tmp_path):
     directory = shutil.copytree(DIRECTORY / "version_1_models" / trainer_name, tmp_path / "copy")

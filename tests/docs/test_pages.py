@@ -50,8 +50,8 @@ def run_command(arguments, directory):
 
 
 def skip_without_pytorch(page):
-    if page.name in PYTORCH_PAGE_NAMES and sys.version_info >= (3, 15):
-        pytest.skip("the pinned torch has no wheel for this Python version")
+    if page.name in PYTORCH_PAGE_NAMES:
+        pytest.importorskip("torch")
 
 
 @select_pages("python")

@@ -1,23 +1,27 @@
 import sys
+from importlib.util import find_spec
 
 import pytest
 
 from tests.integrations.jobs import create_corpus
 
-if sys.version_info >= (3, 15):  # The pinned torch has no wheel for it.
-    collect_ignore = [
-        f"test_{name}.py"
-        for name in (
-            "checkpointer",
-            "examples",
-            "huggingface",
-            "huggingface_inputs",
-            "lightning",
-            "packed_collator",
-            "pytorch",
-            "row_counts",
-        )
-    ]
+
+class ModuleWithoutPyTorch(pytest.Module):
+    """Skips a module that cannot be imported, as on Python 3.15, for which torch has no wheel."""
+
+    def collect(self):
+        try:
+            return super().collect()
+        except self.CollectError as error:
+            if not isinstance(error.__cause__, ModuleNotFoundError):
+                raise
+            pytest.skip(f"needs {error.__cause__.name}", allow_module_level=True)
+
+
+def pytest_pycollect_makemodule(module_path, parent):
+    return (
+        None if find_spec("torch") else ModuleWithoutPyTorch.from_parent(parent, path=module_path)
+    )
 
 
 @pytest.fixture(autouse=True)

@@ -27,11 +27,13 @@ from exactstream.errors import TransformError
 from exactstream.transform.failures import FailureKind, classify_error, reclassify_quotation
 from tests.loader.test_request_errors import (
     StoreHandler,
+    mark_client,
     read_with_aiohttp,
     read_with_httpx,
     read_with_urllib,
     server,  # noqa: F401
 )
+from tests.support.packages import require_packages
 from tests.support.transform_jobs import TransformJob
 
 GOOD_IDS = [row_id for row_id in range(600) if row_id % 50]
@@ -68,6 +70,7 @@ def classify_call(function):
         return classify_error(error).kind
 
 
+@require_packages("tokenizers")
 def test_a_panic_of_a_rust_extension_makes_the_row_bad(job):
     def truncate_with_invalid_stride():
         from tokenizers import Tokenizer, models
@@ -263,7 +266,9 @@ def test_a_gateway_makes_no_row_of_a_plain_http_client_bad(server):  # noqa: F81
     assert classify_call(partial(read_with_httpx, server.endpoint)) is FailureKind.ENVIRONMENT
 
 
-@pytest.mark.parametrize("read_image", [read_with_httpx, read_with_aiohttp])
+@pytest.mark.parametrize(
+    "read_image", [mark_client(read_with_httpx), mark_client(read_with_aiohttp)]
+)
 def test_a_transform_decides_whether_a_plain_404_makes_the_row_bad(job, server, read_image):  # noqa: F811
     def skip_missing_image(endpoint=server.endpoint):
         try:

@@ -23,6 +23,7 @@ from exactstream.errors import TransformError
 from tests.loader.test_pipeline_process import GOOD_IDS, ProcessBound, read_rows
 from tests.support.call_log import CallLog
 from tests.support.loader_jobs import create_corpus
+from tests.support.packages import require_packages
 
 
 @pytest.fixture
@@ -39,6 +40,7 @@ def add_io_thread_count(row):
 
 
 @pytest.mark.parametrize("process_count", [None, 0, 2])
+@require_packages("transformers")
 def test_a_tokenizer_keeps_the_attributes_that_its_pickle_omits(arguments, process_count, caplog):
     from tokenizers import Tokenizer, models
 
@@ -101,6 +103,7 @@ def test_a_copy_with_other_results_is_not_used(arguments, io_thread_count, optio
     assert caplog.text.count("Pass a TransformFactory") == 3
 
 
+@require_packages("torch")
 def test_tensors_have_the_default_dtype_of_the_trainer(arguments):
     import torch
 

@@ -10,6 +10,7 @@ import pytest
 from exactstream import LoaderOptions, TransformFactory, TransformOptions
 from exactstream.errors import TransformError
 from exactstream.transform.failures import FailureKind, classify_error
+from tests.support.packages import require_packages
 from tests.support.transform_jobs import TransformJob
 
 
@@ -111,8 +112,19 @@ def read_with_urllib(endpoint):
         return response.read()
 
 
+def mark_client(read_image):
+    names = {
+        read_with_httpx: ["httpx" if importlib.util.find_spec("httpx") else "httpx2"],
+        read_with_aiohttp: ["aiohttp"],
+        read_with_fsspec: ["aiohttp", "fsspec"],
+    }
+    return pytest.param(read_image, marks=require_packages(*names.get(read_image, [])))
+
+
 @pytest.mark.parametrize("status", [200, 403, 429, 503])
-@pytest.mark.parametrize("read_image", [f for n, f in globals().items() if "read_with_" in n])
+@pytest.mark.parametrize(
+    "read_image", [mark_client(f) for n, f in globals().items() if "read_with_" in n]
+)
 def test_a_failed_request_is_an_environment_error(server, read_image, status):
     server.status = status
     with pytest.raises(

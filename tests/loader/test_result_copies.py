@@ -17,6 +17,7 @@ import pytest
 from exactstream import Loader, MicrobatchCollator, TransformFactory
 from exactstream.errors import TransformError
 from tests.loader.test_pipeline_process import GOOD_IDS, read_rows
+from tests.support.packages import require_packages
 
 
 class Node:
@@ -138,7 +139,7 @@ def create_tree():
 @pytest.mark.parametrize(
     "create_values",
     [
-        create_large_values,
+        pytest.param(create_large_values, marks=require_packages("torch")),
         create_nested_table,
         create_array_table,
         create_instance_table,
@@ -157,6 +158,7 @@ def test_the_rows_of_a_step_share_large_constants(index_location, create_values)
             assert len(set(map(id, values))) == 1
 
 
+@require_packages("torch")
 def test_large_buffers_may_change_in_some_calls(arguments):
     def create_transform():
         values = create_large_values()

@@ -6,6 +6,7 @@ from functools import partial
 import pytest
 
 from exactstream import Loader
+from tests.support.packages import require_packages
 
 shared_tokenizer = None
 
@@ -53,6 +54,7 @@ class CountingLock:
     ids=["closure", "global", "default", "partial", "attribute", "method"],
 )
 @pytest.mark.parametrize("stage", ["transform", "collate"])
+@require_packages("transformers")
 def test_a_thread_of_the_loader_gets_its_own_tokenizer(
     arguments, monkeypatch, create_transform, stage
 ):

@@ -10,6 +10,7 @@ import pytest
 from exactstream import Loader, LoaderOptions, PackingOptions, Source, TransformOptions, build_index
 from exactstream.errors import TransformError
 from tests.support.loader_jobs import create_corpus
+from tests.support.packages import require_packages
 from tests.support.transform_jobs import TransformJob
 
 PACKING = PackingOptions(8, -1)
@@ -128,7 +129,13 @@ def create_tensor(value):
 
 
 @pytest.mark.parametrize(
-    "wrap_value", [str, lambda v: {"pixels": np.full(2000, v)}, Example, create_tensor]
+    "wrap_value",
+    [
+        str,
+        lambda v: {"pixels": np.full(2000, v)},
+        Example,
+        pytest.param(create_tensor, marks=require_packages("torch")),
+    ],
 )
 def test_replicas_need_seeded_random_numbers(job, wrap_value):
     unseeded = {"transform": lambda _: wrap_value(random.random())}
