@@ -8,9 +8,15 @@ again, and no command noticed.
 **Cause.** An object was checked only by the takedown that named its rows.
 
 **Fix.** Every build and takedown applies all tombstones to each object whose ETag or modification time differs from
-when it was last read back. Until that command the text is stored, though no job delivers it. Preventing that needs
-conditional overwrites, which the `Store` interface lacks.
+when it was last read back. Until that command the text would be stored, though no job delivers it. On S3, `upload_file`
+therefore always uses a multipart upload, and a takedown aborts the incomplete ones before it erases, so that a delayed completion
+fails. On a file system it deletes the temporary files likewise. A writer that is still running retries, and reads the tombstones again.
+
+**Open.** On GCS and Azure, obstore can neither list nor abort uploads, and its conditional overwrite needs the whole object in
+memory, which can be gigabytes. The command fails there without `--allow-unchecked-versions`. A build that inherits a takedown from
+`previous_index` aborts no upload either.
 
 **Cost.** After a takedown, each build reads all group manifests, and downloads each new object with tombstones once.
+A small upload takes four requests on S3 instead of one.
 
-**Test.** `test_next_command_undoes_the_late_writes_of_a_takedown`.
+**Test.** `test_next_command_undoes_the_late_writes_of_a_takedown`, and `tests/index/test_late_uploads.py` on MinIO.

@@ -24,16 +24,7 @@ stay refused, and an edited or ambiguous origin marks the file as edited.
 - With `previous_index`, the refusal of a build listed only the rows that one location had erased, so its remedy had to be applied
   twice. One in twenty seeds of `tests.promises.rebuilds` showed that.
 
-**Cost.** These figures are those of the first attempt, which hashed less. CPU seconds and peak memory of one process on a shared machine, before → after. Times are the worst of three alternating
-runs, or of one with 60,000 files. Rows are synthetic JSON Lines with an ID and a text. The index has a shuffled copy unless noted.
-
-| Rows × text bytes, files | First build | Index, MB | 1% rebuild | Takedown of a row |
-|---|---|---|---|---|
-| 40,000 × 200, 100 | 1.1 → 1.4 s, 77 → 77 MB | 6.7 → 7.1 | 0.6 → 0.8 s, 50 → 51 MB | 0.8 → 0.8 s, 60 → 60 MB |
-| 400,000 × 200, 100 | 3.3 → 5.7 s, 161 → 161 MB | 59.0 → 67.4 | 0.7 → 0.9 s, 53 → 54 MB | 0.9 → 0.9 s, 72 → 72 MB |
-| The same, in place | 1.4 → 3.7 s, 51 → 52 MB | 1.4 → 9.7 | 0.7 → 0.8 s, 49 → 52 MB | 0.5 → 0.5 s, 46 → 47 MB |
-| 10,000 × 16,000, 100 | 1.9 → 2.2 s, 155 → 155 MB | 83.8 → 83.9 | 0.5 → 0.7 s, 53 → 55 MB | 0.9 → 0.8 s, 72 → 72 MB |
-| 120,000 × 200, 60,000 | 32 → 90 s, 176 → 197 MB | 36.4 → 39.1 | 10 → 34 s, 355 → 354 MB | 2.3 → 3.4 s, 185 → 251 MB |
-
-Each file costs one more object, and these rows 24 bytes each. By extrapolation, 2.4 billion rows have 58 GB of keys. A rebuild
-reads them once on rank 0, and once or twice for each 2²¹ new rows. That size was not measured.
+**Cost.** Against 4c9f779, a first build takes 3 times as long for 400,000 short rows, 1.5 times for rows of 16 KB, and 9 times for 60,000
+tiny files, which each get a synced object. Those ratios include the other fixes since 4c9f779. The
+[figures](../docs/performance.md#builds-rebuilds-and-takedowns) also cover rebuilds and takedowns. By extrapolation, 2.4 billion rows have
+50 GB of keys, and up to 115 GB with three distinctive values each. That size was not measured.

@@ -1,6 +1,5 @@
 """Open bugs of rebuilds and takedowns. Each test states the promise that is not kept yet."""
 
-import shutil
 from contextlib import closing
 from functools import partial
 from pathlib import Path
@@ -10,7 +9,9 @@ import pytest
 from exactstream import remove_copies
 from exactstream.errors import DataError
 from exactstream.storage import open_store
-from tests.support.marker_search import find_markers
+from exactstream.storage.remnants import clean_remnants
+from tests.storage.test_error_text import create_options
+from tests.support.credential_server import run_http_server
 from tests.support.rebuilds import (
     inject_call,
     list_keys,
@@ -28,17 +29,6 @@ expect_failure = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 def write_corpus(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     write_keys("a.jsonl", A)
-
-
-@expect_failure(reason="objects are overwritten unconditionally, and only the next command checks")
-def test_late_upload_restores_no_erased_text():
-    rebuild_index(always_copy=True)
-    (name,) = remove_copies("index", row_ids=[7]).removed_objects
-    shutil.copy(Path("index", name), "request-body")
-    remove_copies("index", row_ids=[8])
-    with closing(open_store("index")) as store:
-        store.upload_file(name, "request-body")
-    assert "a8" not in find_markers("index")
 
 
 @expect_failure(raises=DataError, reason="a store has no conditional deletion")
@@ -61,3 +51,12 @@ def test_stalled_deletion_removes_no_copy_of_the_next_build(monkeypatch):
     inject_call(monkeypatch, "delete_objects", "copies/", partial(rebuild_index, always_copy=True))
     remove_copies("index", paths=["a.jsonl"])
     assert read_keys(excluded_paths=["a.jsonl"]) == set(B)
+
+
+@expect_failure(reason="obstore can neither list nor abort uploads")
+@pytest.mark.parametrize("scheme", ["gs", "az"])
+def test_takedown_can_abort_a_delayed_upload(scheme):
+    with run_http_server(lambda request, body: (404, {}, b"")) as endpoint:
+        options = create_options(scheme, endpoint, retry_timeout_seconds=0)
+        with closing(open_store(f"{scheme}://bucket", options)) as store:
+            assert not clean_remnants(store, ["copies/"]).failures

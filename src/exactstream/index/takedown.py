@@ -23,6 +23,7 @@ from exactstream.index.tombstone_list import (
     write_mirrors,
 )
 from exactstream.storage import Location, StorageOptions, Store, open_store
+from exactstream.storage.remnants import clean_remnants
 from exactstream.threads import map_requests
 
 _CONCURRENT_OBJECT_COUNT = 4  # Each one is in a temporary file while it is rewritten.
@@ -130,13 +131,15 @@ def erase_content(
     # A concurrent build may have added groups before the tombstones were recorded.
     manifests = load_group_manifests(store, options, known_manifests)
     names = set(_find_objects(manifests, rows))
+    prefixes = {*names, f"{layout.SIDECAR_DIRECTORY}/"}
+    clean_remnants(store, prefixes)  # No earlier upload can then complete after the read-back.
     stored_names = {info.name for info in store.list_objects(layout.COPY_DIRECTORY)}
     names |= erase_copied_rows(store, options, manifests, names)
     # Only a finished build knows which rows a sidecar holds.
     sidecar_names = delete_unused_sidecars(store, options)
     if sidecar_names and (remaining := list_sidecar_names(store).intersection(sidecar_names)):
         raise _create_read_back_error(store, sorted(remaining))
-    return {*(names & stored_names), *sidecar_names}, {*names, f"{layout.SIDECAR_DIRECTORY}/"}
+    return {*(names & stored_names), *sidecar_names}, prefixes
 
 
 def list_absent_ids(table: FileTable | None) -> set[int]:

@@ -117,7 +117,10 @@ class RemoteStore(RetryingStore):
     def upload_file(self, name: str, source_path: str | os.PathLike[str]) -> None:
         from pathlib import Path
 
-        self._upload_object(name, Path(source_path), os.path.getsize(source_path))
+        # A takedown can abort a multipart upload, but no delayed PUT. See journal/late-upload.md.
+        size = os.path.getsize(source_path)
+        is_abortable = self.url.service == "s3" and size > 0
+        self._upload_object(name, Path(source_path), size, is_abortable=is_abortable)
 
     def list_object_versions(self, prefix: str = "") -> list[ObjectVersion]:
         return self._list_directory(prefix, confirms_end=self.url.service in ("s3", "gcs"))
@@ -251,21 +254,28 @@ class RemoteStore(RetryingStore):
             raise TransientError(f"the response has {len(data)} bytes, expected {stop - start}")
         return data
 
-    def _upload_object(self, name: str, source: "bytes | Path", size: int) -> None:
+    def _upload_object(
+        self, name: str, source: "bytes | Path", size: int, *, is_abortable: bool = False
+    ) -> None:
         key = self._get_key(name)
         part_size = max(_MIN_UPLOAD_PART_BYTES, size // _MAX_UPLOAD_PART_COUNT + 1)
+        is_multipart = is_abortable or size > part_size
 
         def request_upload(backend: Backend) -> None:
             data = None
             if size <= part_size:
                 data = source.read_bytes() if isinstance(source, os.PathLike) else source
             result = backend.put(
-                key, data or source, chunk_size=part_size, max_concurrency=_UPLOAD_CONCURRENCY
+                key,
+                data or source,
+                use_multipart=is_multipart,
+                chunk_size=part_size,
+                max_concurrency=_UPLOAD_CONCURRENCY,
             )
             confirm_write(backend, key, data, size, result["e_tag"], self._count_request)
 
         # Never hedged: the slower copy could overwrite a later write to the same name.
-        self._run_upload(name, request_upload, min(size, part_size), is_multipart=size > part_size)
+        self._run_upload(name, request_upload, min(size, part_size), is_multipart=is_multipart)
 
     def _run_upload(
         self,

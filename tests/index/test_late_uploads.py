@@ -1,0 +1,85 @@
+"""A request that a gateway delays beyond a later takedown restores no erased text."""
+
+import http.client
+import re
+import threading
+from contextlib import closing
+from dataclasses import replace
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from exactstream import remove_copies
+from exactstream.errors import StorageError
+from exactstream.index import takedown
+from exactstream.storage import open_store
+from tests.support.marker_search import iterate_decodings
+from tests.support.rebuilds import list_keys, rebuild_index, write_keys
+
+
+class Gateway(ThreadingHTTPServer):
+    """Keeps the request that would complete the first upload of a copy, and answers with 400.
+
+    It drops that upload's abort, as if its client had been killed.
+    """
+
+    def __init__(self, upstream_port):
+        super().__init__(("127.0.0.1", 0), GatewayHandler)
+        self.upstream_port, self.kept_request = upstream_port, None
+
+    def forward_request(self, *request):
+        with closing(http.client.HTTPConnection("127.0.0.1", self.upstream_port)) as connection:
+            connection.request(*request)
+            response = connection.getresponse()
+            return response.status, response.getheaders(), response.read()
+
+
+class GatewayHandler(BaseHTTPRequestHandler):
+    def serve_request(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        request, server = (self.command, self.path, body, dict(self.headers)), self.server
+        is_completion = re.fullmatch(
+            r"PUT .*/copies/\w+/0|POST .*/copies/\w+/0\?uploadId=.*", " ".join(request[:2])
+        )
+        if is_completion and not server.kept_request:
+            server.kept_request = request
+        is_kept = server.kept_request and server.kept_request[1] == self.path
+        if is_kept and (is_completion or self.command == "DELETE"):
+            return self.send_error(400)
+        status, headers, body = server.forward_request(*request)
+        self.send_response_only(status)
+        for name, value in headers:
+            if name.lower() != "transfer-encoding":
+                self.send_header(name, value)
+        self.send_header("Connection", "close")
+        self.end_headers()
+        self.wfile.write(body)
+
+    do_GET = do_PUT = do_POST = do_DELETE = do_HEAD = serve_request
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.mark.parametrize("arrival", ["after the takedown", "after its read-back"])
+def test_late_upload_restores_no_erased_text(bucket, tmp_path, monkeypatch, arrival):
+    def send_kept_request(*_):
+        gateway.forward_request(*gateway.kept_request)
+        return []
+
+    monkeypatch.chdir(tmp_path)
+    write_keys("a.jsonl", list_keys("a"))
+    with Gateway(bucket.port) as gateway:
+        threading.Thread(target=gateway.serve_forever, daemon=True).start()
+        options = replace(bucket, port=gateway.server_port).get_options(retry_timeout_seconds=0)
+        with pytest.raises(StorageError):
+            rebuild_index(bucket.url, always_copy=True, storage_options=options)
+        gateway.shutdown()
+    rebuild_index(bucket.url, always_copy=True)
+    if arrival == "after its read-back":
+        monkeypatch.setattr(takedown, "delete_unused_sidecars", send_kept_request)
+    (name,) = remove_copies(bucket.url, row_ids=[7]).removed_objects
+    send_kept_request()
+    with closing(open_store(bucket.url)) as store:
+        content = b"".join(iterate_decodings(store.read_object(name)))
+    assert b"<<a8>>" in content and b"<<a7>>" not in content
