@@ -1,10 +1,22 @@
 # Outcomes of the trainer leads
 
-**Manual Lightning saves beside `save_last` or a periodic callback: reproduced, not fixed.** One process saved manually after
-every step, with a callback every four steps, and failed at step 2 or 7. It restarted with the manual file, `"last"` or no
-`ckpt_path`. Of 12 cases, nine applied each row once per epoch and three were refused. The named file always resumed.
-After step 7, `"last"` resumed at step 4. With `save_last` and no `last.ckpt` yet, a restart that names no file starts a
-new model at step 0 without an error.
+Megatron-LM was ff7fe98d15. torchtitan 0.5.0 was installed without its pins: `attn-gym` was absent, `torch_remat` was 0.2.2 and
+`torch_checkpointing` 0.1.1, because the pinned versions were unavailable. All runs were on CPUs.
 
-**Not run:** the redacted path of `mark_model_saved`, a link to an expired model, a hook's row IDs, a kill during Megatron's
-tracker write, and `step_broadcast`'s timeout. Nor were the torchtitan leads: its dependency `attn-gym==0.0.21` was unavailable.
+| Lead | Outcome |
+|---|---|
+| Manual Lightning saves beside `save_last` | [Fixed](lightning-manual-saves.md). A save after `fit` has returned is still not recorded. |
+| Lightning's `batch_idx` after an epoch's last batch | [Fixed](lightning-epoch-position.md) |
+| Sharded and custom Lightning checkpoints | [Fixed](lightning-sharded-and-custom-models.md) |
+| Lightning's SWA BatchNorm epoch | [Fixed](lightning-weight-averaging.md) |
+| FSDP 1 without a device mesh | [Fixed](checkpointer-fsdp-1-without-a-mesh.md) |
+| `ZeroRedundancyOptimizer` | [Fixed](checkpointer-zero-redundancy-optimizer.md) |
+| Adafactor | Not reproduced. That of PyTorch and that of transformers resumed exactly under DDP at 2, 2, 3 and 1 processes. Under FSDP 2, their own `step` raises. |
+| The redacted path of `mark_model_saved` | [Fixed](recorded-model-path-redacted.md) |
+| A link to an expired model | [Fixed](checkpointer-link-to-expired-model.md) |
+| `step_broadcast`'s timeout | [Fixed](step-broadcast-sender-timeout.md) for the sender. A receiver's `close` still waits for the sender's. |
+| torchtitan's `exclude_from_loading`, and its exit at the data's end | Already fixed: `test_torchtitan_settings` passed. |
+| A kill during Megatron's tracker write | Not run at that write. The tracker is written in the staging directory and renamed, and Megatron's cases of `test_model_faults.py` passed. |
+| `TorchCheckpointingManager` | Not run: it needs `torch_checkpointing` 0.1.2. By reading, its `state_dict` call marks nothing as saved. But neither do its saves, so a restart that finds no model can begin at step 0. |
+| A hook's loader binds new row IDs to another build | Not run. By reading, it needs one job with checkpoints of two builds, and a restart that names a model of the earlier one. |
+| Megatron's `--async-save` | Not run. |

@@ -8,10 +8,10 @@
   directory, which no later save listed.
 - **Fix:** The search reads the state file of PyTorch's and DeepSpeed's directories. Another plugin writes to the URL
   that it expects, and the object or prefix is copied afterwards. A marker beside the copy identifies an unknown format.
+  It also has the ETags of a prefix's objects, so a restart refuses a model that a late write has changed in part.
   Backups are in the callback's directory, and a save also deletes that of the previous model.
 - **Limits:** Lightning 2.6.6's own sharded strategies take a URL for a local path, so such a save raises. A late write
-  between a plugin's write and its copy is only detected. If a superseded run's plugin replaces some objects of a prefix
-  but not the one with the loader's state, nothing notices. DeepSpeed's file names are from its source: Lightning's
+  between a plugin's write and its copy is detected only if it replaces the loader's state. DeepSpeed's file names are from its source: Lightning's
   strategy needs a GPU.
 - **Cost:** For a custom plugin, one more stored model, and a server-side copy for each save, replacement and deletion.
 - **Test:** `test_restart_finds_a_sharded_checkpoint`, `test_late_deletion_does_not_lose_the_model_of_a_plugin` and

@@ -734,3 +734,26 @@ def test_averaged_weights_get_their_batch_norm_epoch(
         with pytest.raises(ConfigurationError, match="epoch_count to at least 3"):
             fit_model(epoch_count, limit)
     assert fit_model(3, 4, ckpt_path="last").norm.num_batches_tracked == 4
+
+
+def test_late_write_to_one_object_of_a_model_is_detected(
+    create_loader, create_trainer, expected_counts, model_url
+):
+    def fit_model(model, path="last"):
+        callback = ModelCheckpoint(
+            model_url, "last", every_n_train_steps=2, enable_version_counter=False
+        )
+        trainer = create_trainer(callbacks=callback, plugins=ShardingPlugin())
+        trainer.fit(model, LoaderDataModule(create_loader), ckpt_path=path)
+
+    file_system, url = fsspec.filesystem("s3"), f"{model_url}/last.ckpt/state_dict"
+    weights = []
+    for failing_step in (3, 5):
+        with pytest.raises(RuntimeError, match="injected failure"):
+            fit_model(RowCounter(failing_step))
+        weights.append(file_system.cat_file(url))
+    file_system.pipe_file(url, weights[0])
+    with pytest.raises(CheckpointError, match="pass ckpt_path=") as refusal:
+        fit_model(RowCounter())
+    fit_model(model := RowCounter(3), str(refusal.value).split("'")[1])
+    assert model.counts.tolist() == expected_counts

@@ -312,6 +312,7 @@ class LoaderDataModule(LightningDataModule):
             if self._request.is_outside_loop:  # A hook reads samples. The loop opens a new loader.
                 return _iterate_untracked_epoch(loader)
             writer = CheckpointWriter(self.trainer, loader, type(self).__qualname__)
+            run_in_first_process(writer.check_loaded_model)
             self._training_cleanup.enter_context(writer.intercept_calls())
             position = get_next_position(self.trainer)
             if self._state:

@@ -141,6 +141,13 @@ class CheckpointWriter:
         for directory in filter(None, map(_get_local_path, _list_directories(trainer))):
             self._open_directory(directory)
 
+    def check_loaded_model(self) -> None:
+        """Raise if the model may mix the objects of two saves. Process 0 calls this."""
+        url, checkpoint = self._recorded_url, self._loader.resumed_checkpoint
+        is_custom = not (self._is_standard and self._is_single_object(url))
+        if checkpoint and is_custom and self._find_callback_url(url):
+            self._open_object(url).check_unchanged(checkpoint.checkpoint_id)
+
     @contextmanager
     def intercept_calls(self) -> Iterator[None]:
         strategy = self._trainer.strategy
@@ -358,7 +365,13 @@ def _find_remote_last_file(trainer: Trainer) -> str | None:
         for path in _list_files(directory)
         if re.match(callback.CHECKPOINT_NAME_LAST, path.rpartition("/")[2])
     ]
-    return max(paths, key=lambda path: url_to_fs(path)[0].modified(path), default=None)
+    return max(paths, key=_get_modification_time, default=None)
+
+
+def _get_modification_time(url: str) -> Any:
+    """A prefix has none of its own."""
+    file_system, path = url_to_fs(url)
+    return max(map(file_system.modified, file_system.find(path) or [path]))
 
 
 def _list_callbacks(trainer: Trainer) -> list[ModelCheckpoint]:

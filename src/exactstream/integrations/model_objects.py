@@ -12,16 +12,17 @@ from typing import Any
 from zipfile import BadZipFile, ZipFile
 
 from fsspec.core import url_to_fs  # type: ignore[import-untyped]
+from msgspec import Struct, json
 
 from exactstream.checkpoint.log import read_last_record
-from exactstream.errors import RunSupersededError, redact_secrets
+from exactstream.errors import CheckpointError, RunSupersededError, redact_locations, redact_secrets
 from exactstream.integrations.model_files import get_job_tag
 from exactstream.integrations.saved_models import check_fence, find_rollback_target
 from exactstream.integrations.trainer_state import get_checkpoint_store
 from exactstream.loader import Loader
 
 BACKUP_DIRECTORY = ".exactstream-backups"
-# Appended to a backup's URL, it names an object with the ID of a model in an unknown format.
+# Appended to a backup's URL, it names the object with its `_BackupRecord`.
 _ID_SUFFIX = ".id"
 # What holds the trainer's state in the directory of a sharded strategy: PyTorch's and DeepSpeed's.
 _STATE_FILE_NAMES = (
@@ -32,6 +33,14 @@ _STATE_FILE_NAMES = (
 _PROTOCOLS = ("s3", "s3a", "gs", "gcs", "az", "abfs", "abfss")  # They copy on the server.
 
 logger = logging.getLogger(__name__)
+
+
+class _BackupRecord(Struct, frozen=True):
+    """Describes the complete backup of a model in a plugin's format."""
+
+    checkpoint_id: str
+    path: str  # Of the model, without the protocol.
+    versions: dict[str, str]  # The ETag of each object below `path`.
 
 
 class ModelObject:
@@ -62,13 +71,36 @@ class ModelObject:
             self._copy_object(self._url, backup_url)
         except FileNotFoundError:
             return None
-        if not (data := read_pickle(backup_url)):
-            path = url_to_fs(backup_url + _ID_SUFFIX)[1]
-            self._file_system.pipe_file(path, checkpoint_id.encode())
-        elif checkpoint_id.encode() not in data:
+        if (data := read_pickle(backup_url)) and checkpoint_id.encode() not in data:
             self._delete_backup(backup_url)
             return None
+        record = _BackupRecord(checkpoint_id, url_to_fs(self._url)[1], self._list_versions())
+        self._file_system.pipe_file(url_to_fs(backup_url + _ID_SUFFIX)[1], json.encode(record))
         return backup_url
+
+    def check_unchanged(self, checkpoint_id: str) -> None:
+        """Raise if some objects of a prefix were replaced after the save of `checkpoint_id`."""
+        for url in list_files(self._directory, ".ckpt"):
+            record = _read_backup_record(url) if url.startswith(self._prefix) else None
+            if not record or record.checkpoint_id != checkpoint_id:
+                continue
+            if record.path == url_to_fs(self._url)[1] and (
+                record.versions.items() - self._list_versions().items()
+            ):
+                raise CheckpointError(
+                    f"pass ckpt_path={redact_locations(url)!r} to Trainer.fit: objects of "
+                    f"{redact_locations(self._url)} have changed since its save, as after a "
+                    "superseded run's late write. To load an edited model, copy it to another URL"
+                )
+
+    def _list_versions(self) -> dict[str, str]:
+        self._file_system.invalidate_cache()
+        path = url_to_fs(self._url)[1]
+        return {
+            name: str(info.get("ETag") or info.get("etag") or info["size"])
+            for name, info in self._file_system.find(path, detail=True).items()
+            if name != path
+        }
 
     @contextmanager
     def guard_change(self) -> Iterator[None]:
@@ -132,9 +164,14 @@ def list_files(directory: str, extension: str) -> list[str]:
 
 def read_backup_id(url: str) -> str | None:
     """Return the loader checkpoint of a complete backup whose format `read_pickle` cannot read."""
+    record = _read_backup_record(url)
+    return record.checkpoint_id if record else None
+
+
+def _read_backup_record(url: str) -> _BackupRecord | None:
     file_system, path = url_to_fs(url + _ID_SUFFIX)
     with suppress(FileNotFoundError):
-        return str(file_system.cat_file(path).decode())
+        return json.decode(file_system.cat_file(path), type=_BackupRecord)
     return None
 
 
