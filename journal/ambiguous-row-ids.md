@@ -14,6 +14,9 @@
 
 **Fix.** `RowIdCheck` refuses both. Pinning the added source to its earlier build was rejected: a rollback is also how a job replaces
 a source that it added with wrong files.
+A fork lacks the original's start records, so its own record has the builds that they name.
+
+**Limit.** A job without any checkpoint starts anew on the latest build, and new IDs refer to that.
 
 **Cost.** In the second case, the rows that the first launch excluded stay excluded, because that launch may have been a plain resume.
 New IDs for an added source make a start read the start records since its checkpoint.

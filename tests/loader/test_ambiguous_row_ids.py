@@ -9,6 +9,7 @@ from exactstream import (
     Source,
     build_index,
     compile_excluded_row_ids,
+    fork_checkpoint,
     roll_back_to_checkpoint,
 )
 from exactstream.errors import ConfigurationError
@@ -100,3 +101,25 @@ def test_earlier_row_ids_inside_an_excluded_file(arguments, index, row_ids, is_s
         loader.load_state_dict(None)
         ids = {row["id"] for batch in loader for row in batch.rows}
     assert set(range(30, 90)) - ids == ({35} if row_ids == [5] else set())
+
+
+def test_new_row_ids_in_a_fork_from_before_their_source(arguments, index, tmp_path):
+    def open_loader(location, weight=0.0, **source_arguments):
+        added = {"added": Source(index, **source_arguments)} if source_arguments else {}
+        sources = {"first": Source(arguments["index_location"], weight=weight), **added}
+        return Loader(**arguments | {"index_location": sources, "checkpoint_location": location})
+
+    origin, fork = tmp_path / "origin", tmp_path / "fork"
+    with open_loader(origin, 1) as loader:
+        first_id = loader.save_checkpoint(after_batch=next(loader)).result().checkpoint_id
+    with open_loader(origin, excluded_row_ids=[]) as loader:
+        loader.save_checkpoint(after_batch=next(loader))
+    rebuild_index(index)
+    fork_checkpoint(origin, first_id, fork)
+    with pytest.raises(ConfigurationError, match="ambiguous"):
+        open_loader(fork, excluded_row_ids=[50]).__enter__()
+    with open_loader(origin, excluded_row_ids=[50]):
+        pass
+    fork_checkpoint(origin, first_id, fork)
+    with open_loader(fork, excluded_row_ids=[50]) as loader:
+        assert ALL_IDS - {row["id"] for batch in loader for row in batch.rows} == {50}

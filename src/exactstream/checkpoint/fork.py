@@ -27,6 +27,7 @@ from exactstream.checkpoint.log import (
 from exactstream.checkpoint.manifest import add_manifest, read_settings_changes
 from exactstream.checkpoint.past_runs import find_status
 from exactstream.checkpoint.records import Checkpoint, ForkRecord, LogRecord, find_fork_record
+from exactstream.checkpoint.row_id_check import read_later_builds
 from exactstream.checkpoint.skip_definition import upgrade_skips
 from exactstream.checkpoint.skips import SkipStore, list_saved_skips
 from exactstream.errors import CheckpointError, ConfigurationError, StorageError
@@ -136,6 +137,7 @@ def _copy_checkpoint(
     number = previous.number + 1 if previous else 1
     last = read_last_record(source)
     entry, manifest = read_checkpoint(source, last, checkpoint_id)
+    later_builds = read_later_builds(source, last, entry.run_number)
     skip_store = SkipStore(source)
     try:  # The fork lacks the runs that give a pending skip of format 1 or 2 its rows.
         entry = upgrade_skips(skip_store, entry, manifest, last)
@@ -180,4 +182,5 @@ def _copy_checkpoint(
         entry,
         exclusions=exclusion_reference,
         previous_writer_id=previous.writer_id if previous else None,
+        later_builds=later_builds,
     )

@@ -178,6 +178,7 @@ class ForkRecord(_Record, frozen=True, tag="fork"):
     """The location continues another one's checkpoint. No earlier record of it has a commit."""
 
     previous_writer_id: str | None = None
+    later_builds: dict[str, str] = {}  # The original's `read_later_builds` for that checkpoint.
 
 
 # These end the run that appended the record before them.

@@ -6,12 +6,23 @@ from functools import partial
 from exactstream.checkpoint.corpora import CorpusFiles, JobExclusions, RowIdOrigin, find_file_table
 from exactstream.checkpoint.exclusions import read_exclusions
 from exactstream.checkpoint.log import iterate_takeovers
-from exactstream.checkpoint.records import CommitRecord, LogRecord, StartRecord
+from exactstream.checkpoint.records import CommitRecord, ForkRecord, LogRecord, StartRecord
 from exactstream.errors import ConfigurationError
 from exactstream.order.state import SourceSettings
 from exactstream.storage import Store
 
 _COMPILE_REMEDY = "For IDs of the current index, pass the output of compile_excluded_row_ids"
+
+
+def read_later_builds(store: Store, last: LogRecord | None, run_number: int) -> dict[str, str]:
+    """Return the fingerprint that each source last had, from the run or fork `run_number` on."""
+    builds: dict[str, str] = {}
+    for record in iterate_takeovers(store, last, run_number - 1):
+        if isinstance(record, ForkRecord):
+            builds = record.later_builds | builds
+        elif isinstance(record, StartRecord) and record.settings:
+            builds = {s.name: s.fingerprint for s in record.settings.sources if s.is_used} | builds
+    return builds
 
 
 class RowIdCheck:
@@ -30,15 +41,13 @@ class RowIdCheck:
         """Check a source that the resumed checkpoint of `run_number` lacks, and so does not pin."""
         if self._find_origin(source, self._recorded) is not RowIdOrigin.NEW:
             return
-        records = iterate_takeovers(self._store, self._last, run_number)
-        jobs = (r.settings for r in records if isinstance(r, StartRecord) and r.settings)
-        earlier = (s for job in jobs for s in job.sources if s.name == source.name and s.is_used)
-        if (fingerprint := next(earlier, source).fingerprint) != source.fingerprint:
+        builds = read_later_builds(self._store, self._last, run_number)
+        if (fingerprint := builds.get(source.name, source.fingerprint)) != source.fingerprint:
             raise ConfigurationError(
                 f"source {source.name!r}: the new excluded_row_ids are ambiguous. The job last "
                 f"read the index {fingerprint}, but the resumed checkpoint precedes that source, "
                 f"which now reads {source.fingerprint}. For IDs from the job's batches, start once "
-                "with them from a checkpoint that has the source, and then roll back again. "
+                "with them from a checkpoint that has the source, then roll back or fork again. "
                 f"{_COMPILE_REMEDY}"
             )
 
