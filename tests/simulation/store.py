@@ -34,16 +34,22 @@ class SimulatedStore:
         self._process = process
         self._monitor = simulation.monitor
         self.missing_names = set()  # The objects that did not exist at their latest read.
-        self.late_names = set()  # Those that a read found after an earlier one had not.
+        self._absent_names = set()  # Those that a read did not find since the last lost append.
         self.read_results = {}  # By name, the data of the latest successful read.
 
+    @property
+    def late_names(self):
+        """The objects that appeared between two reads for one attempt to append a record."""
+        return self._absent_names - self.missing_names
+
     def read_object(self, name):
-        was_missing = name in self.missing_names
         self.missing_names.add(name)
-        data = self._perform_operation("read", name, lambda _: self._monitor.read_object(name))
+        try:
+            data = self._perform_operation("read", name, lambda _: self._monitor.read_object(name))
+        except FileNotFoundError:
+            self._absent_names.add(name)
+            raise
         self.missing_names.discard(name)
-        if was_missing:
-            self.late_names.add(name)
         self.read_results[name] = data
         return data
 
@@ -72,7 +78,9 @@ class SimulatedStore:
             return self._monitor.objects[name] == data
 
         kind = f"{_RECORD_TYPE.search(data)[1].decode()} record" if name[:4] == "log/" else name
-        return self._perform_operation("write", kind, create_if_absent)
+        if not (is_created := self._perform_operation("write", kind, create_if_absent)):
+            self._absent_names.clear()
+        return is_created
 
     def delete_objects(self, names):
         for name in names:

@@ -40,6 +40,7 @@ class Job:
         self.batch_sizes = {0: self.settings.global_batch_size}  # None after a plain number.
         self.run_number = None  # That of the run with `branch`.
         self.run_orders = []  # The settings and skips of each run.
+        self.saving_run_indices = {}  # By checkpoint ID, an index into `run_orders`.
         self.violations, self.counts = [], Counter()
 
     def create_arguments(self, replica_count, step_seconds):
@@ -104,6 +105,7 @@ class Job:
             self.branch = self.branch._replace(checkpoint_ids=ancestor_ids)
             self.saved_branches[checkpoint_id] = self.branch._replace(steps=steps)
             self.saved_steps[checkpoint_id] = checkpoint.step
+            self.saving_run_indices[checkpoint_id] = len(self.run_orders) - 1
             self.counts["checkpoints"] += 1
 
     def add_launch(self, logs, replica_count):
@@ -220,7 +222,7 @@ class Job:
         try:
             roll_back(skip_steps=skip_steps)
         except ConfigurationError as error:
-            if "is ambiguous" not in str(error) or not self.can_be_ambiguous(skip_steps):
+            if "is ambiguous" not in str(error) or not self.can_be_ambiguous(target_id, skip_steps):
                 raise
             roll_back(skip_steps=skip_steps, run_number=self.run_number)
             self.counts["ambiguous_skips"] += 1
@@ -228,10 +230,11 @@ class Job:
         self.required_id = target_id
         self.counts.update(rollbacks=1, skipped_steps=len(skips))
 
-    def can_be_ambiguous(self, skip_steps):
+    def can_be_ambiguous(self, target_id, skip_steps):
         """No checkpoint proves that the killed run delivered `skip_steps`, and runs differ."""
         is_saved = skip_steps.stop <= self.saved_steps[self.acknowledged_id]
-        return not is_saved and any(order != self.run_orders[-1] for order in self.run_orders)
+        orders = self.run_orders[self.saving_run_indices[target_id] :]
+        return not is_saved and any(order != orders[-1] for order in orders)
 
     def fork_job(self):
         target_id = self.required_id or self.generator.choice(self.branch.checkpoint_ids[-3:])
