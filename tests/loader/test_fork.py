@@ -134,7 +134,7 @@ def test_a_job_that_has_trained_without_saving_is_no_destination(arguments, tmp_
         fork_checkpoint(origin, checkpoint.checkpoint_id, tmp_path / "other")
 
 
-@pytest.mark.parametrize("change", ["skip", "exclusion"])
+@pytest.mark.parametrize("change", ["skip", "exclusion", "exclusion and expiry"])
 def test_repeated_fork_copies_a_later_change_until_its_first_run(arguments, tmp_path, change):
     origin, fork = arguments["checkpoint_location"], tmp_path / "fork"
     omitted_ids = save_every_step(arguments, 3)[2][0]
@@ -146,7 +146,8 @@ def test_repeated_fork_copies_a_later_change_until_its_first_run(arguments, tmp_
         roll_back_to_checkpoint(origin, checkpoint_id, skip_steps=range(2, 3))
     else:
         source = Source(arguments["index_location"], excluded_row_ids=omitted_ids)
-        save_every_step(arguments, 0, index_location=source)
+        options = LoaderOptions(retained_checkpoint_count=1 if "expiry" in change else None)
+        save_every_step(arguments, 1, index_location=source, options=options)
     fork_checkpoint(origin, checkpoint_id, fork)
     files = read_files(tmp_path)
     for location in (fork, started_fork):

@@ -16,7 +16,7 @@ from exactstream.checkpoint.exclusions import (
     read_exclusions,
     write_exclusions,
 )
-from exactstream.checkpoint.history import CheckpointHistory, read_checkpoint, read_entry
+from exactstream.checkpoint.history import CheckpointHistory, read_checkpoint
 from exactstream.checkpoint.log import (
     append_record,
     find_record,
@@ -69,10 +69,13 @@ def fork_checkpoint(
         closing(open_store(new_location, storage_options)) as target,
     ):
         last = _find_last_setup_record(target)
-        if _is_unused(target, last) or _is_outdated_fork(source, checkpoint_id, target, last):
+        record = None
+        if _is_unused(target, last):
             record = _copy_checkpoint(source, checkpoint_id, target, last)
-            if append_record(target, record):
-                write_hint(target, record)
+        elif isinstance(last, ForkRecord):
+            record = _update_fork(source, checkpoint_id, target, last)
+        if record and append_record(target, record):
+            write_hint(target, record)
         fork = find_fork_record(_iterate_records(target))
         forked = fork.latest if fork else None
         if forked is None or forked.checkpoint_id != checkpoint_id:
@@ -114,20 +117,40 @@ def _is_unused(store: Store, last: LogRecord | None) -> bool:
     return not any(status and status.max_step for status in statuses)
 
 
-def _is_outdated_fork(
-    source: Store, checkpoint_id: str, target: Store, last: LogRecord | None
-) -> bool:
-    """Return whether `last` is a fork whose original now has other skips or exclusions."""
-    forked = last.latest if isinstance(last, ForkRecord) else None
-    if forked is None or forked.checkpoint_id != checkpoint_id:
-        return False
+def _update_fork(
+    source: Store, checkpoint_id: str, target: Store, fork: ForkRecord
+) -> ForkRecord | None:
+    """Return the record after `fork`, if its original now has other skips or exclusions."""
+    if (forked := fork.latest) is None or forked.checkpoint_id != checkpoint_id:
+        return None
     try:
-        entry = read_entry(source, source_record := read_last_record(source), checkpoint_id)
-        exclusions = read_exclusions(source, source_record)
+        history = CheckpointHistory(read_records(source))
+        exclusions = read_exclusions(source, history.last_record)
     except (CheckpointError, StorageError):  # A complete fork does not need its original.
-        return False
-    has_skips = entry.skipped_steps == forked.skipped_steps and {*entry.skips} <= {*forked.skips}
-    return not has_skips or exclusions != read_exclusions(target, last)
+        return None
+    if (entry := history.entries.get(checkpoint_id)) is None:
+        return None
+    if entry.skipped_steps != forked.skipped_steps or not {*entry.skips} <= {*forked.skips}:
+        return _copy_checkpoint(source, checkpoint_id, target, fork)
+    if exclusions == read_exclusions(target, fork):
+        return None
+    # These need no manifest, which the original's retention may have deleted.
+    _copy_file_tables(source, {excluded.fingerprint for excluded in exclusions.values()}, target)
+    return ForkRecord(
+        fork.number + 1,
+        secrets.token_hex(16),
+        time.time(),
+        replace(forked, run_number=fork.number + 1),
+        exclusions=write_exclusions(target, fork, exclusions),
+        previous_writer_id=fork.writer_id,
+        later_builds=read_later_builds(source, history.last_record, entry.run_number),
+    )
+
+
+def _copy_file_tables(source: Store, fingerprints: set[str], target: Store) -> None:
+    for name in map(names.get_file_table_name, fingerprints):
+        with suppress(FileNotFoundError):  # A killed run may have stored none. A resume decides.
+            target.write_object(name, source.read_object(name))
 
 
 def _copy_checkpoint(
@@ -161,9 +184,7 @@ def _copy_checkpoint(
     skips = {*entry.skips, *list_saved_skips(entry, manifest.state)}
     for name in {*skip_store.iterate_object_names(skips), *list_format_2_exclusions(source)}:
         target.write_object(name, skip_store.read_object(name))
-    for name in map(names.get_file_table_name, fingerprints):
-        with suppress(FileNotFoundError):  # A killed run may have stored none. A resume decides.
-            target.write_object(name, source.read_object(name))
+    _copy_file_tables(source, fingerprints, target)
     entry = replace(
         entry,
         parent_id=None,
