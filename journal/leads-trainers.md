@@ -5,7 +5,7 @@ Megatron-LM was ff7fe98d15. torchtitan 0.5.0 was installed without its pins: `at
 
 | Lead | Outcome |
 |---|---|
-| Manual Lightning saves beside `save_last` | [Fixed](lightning-manual-saves.md). A save after `fit` has returned is still not recorded. |
+| Manual Lightning saves beside `save_last` | [Fixed](lightning-manual-saves.md). |
 | Lightning's `batch_idx` after an epoch's last batch | [Fixed](lightning-epoch-position.md) |
 | Sharded and custom Lightning checkpoints | [Fixed](lightning-sharded-and-custom-models.md) |
 | Lightning's SWA BatchNorm epoch | [Fixed](lightning-weight-averaging.md) |

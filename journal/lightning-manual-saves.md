@@ -12,3 +12,7 @@
 The same happened beside a callback with `save_last` that had not saved yet, as a model that followed that lead showed. It
 too now excludes other saves only once it has a file. After that, `ckpt_path="last"` resumes from `last.ckpt` although a
 manual save is newer, as in Lightning, and every row is still applied once.
+
+A save after `fit` had returned was not recorded either, because the loader was closed. It now opens the checkpoint location
+again. That save is not staged, and is not recorded with an asynchronous or custom `CheckpointIO`
+(`test_save_after_fit_is_recorded`).

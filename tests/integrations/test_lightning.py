@@ -757,3 +757,13 @@ def test_late_write_to_one_object_of_a_model_is_detected(
         fit_model(RowCounter())
     fit_model(model := RowCounter(3), str(refusal.value).split("'")[1])
     assert model.counts.tolist() == expected_counts
+
+
+def test_save_after_fit_is_recorded(create_loader, create_trainer, expected_counts, tmp_path):
+    create_trainer = partial(create_trainer, enable_checkpointing=False)
+    (trainer := create_trainer(max_steps=2)).fit(RowCounter(), LoaderDataModule(create_loader))
+    trainer.save_checkpoint(tmp_path / "final.ckpt")
+    with pytest.raises(CheckpointError, match=r"final\.ckpt"):
+        create_trainer().fit(RowCounter(), LoaderDataModule(create_loader))
+    create_trainer().fit(model := RowCounter(1), LoaderDataModule(create_loader), ckpt_path="last")
+    assert model.counts.tolist() == expected_counts

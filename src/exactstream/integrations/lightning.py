@@ -20,6 +20,7 @@ from exactstream.batch import Batch
 from exactstream.errors import CheckpointError, ConfigurationError
 from exactstream.integrations.lightning_checkpoints import (
     CheckpointWriter,
+    FinalSaveRecorder,
     ResumeRequest,
     fence_earlier_runs,
     find_checkpoint_file,
@@ -290,9 +291,14 @@ class LoaderDataModule(LightningDataModule):
 
     def teardown(self, stage: str) -> None:
         """Save the loader's state and close it. Lightning calls this at the end of `stage`."""
-        if self._progress:
-            self.state_dict()  # For a `Trainer.save_checkpoint` or another `fit` after this one.
+        if not (progress := self._progress):
+            return self._close_loaders(None)
+        # For a `Trainer.save_checkpoint` or another `fit` after this one.
+        state, loader = self.state_dict()["loader"], progress._loader
         self._close_loaders(None)
+        if state["step"] and loader._resources.saves_checkpoints:
+            recorder = FinalSaveRecorder(self.trainer, loader, type(self).__qualname__, state)
+            self.trainer.strategy.save_checkpoint = recorder  # type: ignore[method-assign]
 
     def on_exception(self, exception: BaseException) -> None:
         """Close the loaders with `exception`, so that the other ranks do not wait for this one."""

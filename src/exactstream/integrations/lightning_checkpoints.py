@@ -3,7 +3,7 @@
 import os
 import re
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -15,7 +15,8 @@ from lightning.pytorch.callbacks import ModelCheckpoint, OnExceptionCheckpoint
 from lightning.pytorch.plugins import AsyncCheckpointIO, TorchCheckpointIO
 from lightning.pytorch.strategies import Strategy
 
-from exactstream.errors import CheckpointError, redact_secrets
+from exactstream.checkpoint.log import read_last_record
+from exactstream.errors import CheckpointError, redact_locations, redact_secrets
 from exactstream.integrations.attributes import override_attribute
 from exactstream.integrations.model_directory import (
     ModelDirectory,
@@ -31,9 +32,10 @@ from exactstream.integrations.model_objects import (
     read_backup_id,
     read_pickle,
 )
-from exactstream.integrations.saved_models import check_fence
+from exactstream.integrations.saved_models import check_fence, record_saved_model
 from exactstream.integrations.trainer_state import get_checkpoint_store, mark_model_saved
 from exactstream.loader import Loader
+from exactstream.storage import open_store
 
 
 class ResumeRequest:
@@ -307,6 +309,39 @@ class CheckpointWriter:
             if self._trainer.local_rank == 0:
                 self._directories[path].fence_earlier_runs()
         return self._directories[path]
+
+
+class FinalSaveRecorder:
+    """Replaces `Strategy.save_checkpoint` once `fit` has ended and closed its loader."""
+
+    def __init__(self, trainer: Trainer, loader: Loader, state_key: str, state: Any) -> None:
+        self._trainer, self._state_key, self._state = trainer, state_key, state
+        self._location = get_checkpoint_store(loader).location
+        self._storage_options = loader._resources.options.storage
+        self._run_number = loader.run_number
+        save: Any = trainer.strategy.save_checkpoint
+        self._save: Any = save._save if isinstance(save, FinalSaveRecorder) else save
+
+    def __call__(self, checkpoint: Any, filepath: Any, *args: Any, **kwargs: Any) -> None:
+        trainer, saved = self._trainer, checkpoint.get(self._state_key) or {}
+        is_resumable = "optimizer_states" in checkpoint and saved.get("loader") == self._state
+        self._save(checkpoint, filepath, *args, **kwargs)
+        if not is_resumable or trainer.training or not trainer.is_global_zero:
+            return
+        checkpoint_id, local_path = self._state["checkpoint_id"], _get_local_path(filepath)
+        plugin = trainer.strategy.checkpoint_io
+        is_standard = type(plugin).save_checkpoint is TorchCheckpointIO.save_checkpoint
+        if not (is_standard and _is_selected_by_restart(trainer, filepath)):
+            return
+        if checkpoint_id.encode() not in read_pickle(filepath):
+            return
+        if local_path:
+            sync_tree(local_path)
+            sync_entry(local_path)
+        with closing(open_store(self._location, self._storage_options)) as store:
+            if read_last_record(store):  # Unless the user has deleted the finished job.
+                path = redact_locations(str(filepath))
+                record_saved_model(store, self._run_number, checkpoint_id, path)
 
 
 def fence_earlier_runs(trainer: Trainer, loader: Loader) -> None:
