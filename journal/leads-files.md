@@ -11,3 +11,10 @@ Models acting as testers had seen each of these once, or only read it in the sou
 | `.parquet.gzip` shards are only logged | Yes | They are read. | `tests/index/test_selection.py` |
 | `.tar.zst` shards are only logged | Yes | They are refused until they are unpacked or excluded. | The same file |
 | A build waits for a hung scan | Yes, with a read that blocks | A scan reads a file system in a second thread, and raises `StorageError` after `retry_timeout_seconds + request_timeout_seconds`. That timeout then moved into the store: see `hung-file-system.md`. A build still waits for a paused process. | `tests/storage/test_timeouts.py` |
+
+## Files of real writers
+
+The same 3,000 rows were written in 54 ways, then indexed and loaded: with pandas, Polars, DuckDB, pyarrow and Hugging Face
+datasets in their codecs and encodings, with GNU tar in four formats, and as zstd with a long window or skippable frames. No row was
+misread. bzip2, xz, zip, UTF-16, UTF-32 and JSON that is not JSON Lines were refused with their cause. A pandas `RangeIndex` gives no
+column, as in pyarrow's `to_pylist`, because the file stores it only as metadata.

@@ -4,6 +4,7 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from urllib.parse import parse_qsl, urlsplit
 
 import pytest
 
@@ -13,7 +14,9 @@ from exactstream.errors import StorageError
 from exactstream.index.selection.selector import SelectionRequest, select_files
 from exactstream.storage import StorageOptions, open_store, posix
 from exactstream.storage.temporary_file import open_temporary_file
+from tests.storage.test_error_text import create_options
 from tests.storage.test_redirects import run_gateway
+from tests.support.credential_server import run_http_server
 from tests.support.loader_jobs import create_corpus
 
 
@@ -131,6 +134,32 @@ def test_object_that_moves_to_an_earlier_page_is_listed(bucket):
     with run_gateway(bucket, move_object) as options:
         files = select_files(open_store(bucket.url, options), SelectionRequest(["*"])).files
     assert {file.name for file in files} == {"a.jsonl", *names}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no response mentions the object")
+def test_object_that_moves_during_two_listings_is_listed():
+    keys = {*(f"m{number:04}.jsonl" for number in range(2100)), "z.jsonl"}
+    # Before the page after the first key is listed, the object moves from the second to the third.
+    moves = [("m1999.jsonl", "z.jsonl", "m1500a.jsonl"), ("m0999.jsonl", "m1500a.jsonl", "a.jsonl")]
+
+    def respond(request, body):
+        query = dict(parse_qsl(urlsplit(request.path).query))
+        offset = query.get("continuation-token") or query.get("start-after", "")
+        if moves and moves[0][0] == offset:
+            keys.symmetric_difference_update(moves.pop(0)[1:])
+        page = sorted(key for key in keys if key > offset)[:1000]
+        text = "".join(
+            f"<Contents><Key>{key}</Key><Size>1</Size>"
+            "<LastModified>2026-01-01T00:00:00Z</LastModified></Contents>"
+            for key in page
+        )
+        if len(page) == 1000:
+            text += f"<NextContinuationToken>{page[-1]}</NextContinuationToken>"
+        return 200, {}, f"<ListBucketResult>{text}</ListBucketResult>".encode()
+
+    with run_http_server(respond) as url:
+        store = open_store("s3://bucket", create_options("s3", url, retry_timeout_seconds=0))
+        assert len(store.list_snapshot()) == len(keys)
 
 
 def test_deletion_syncs_each_remaining_directory(tmp_path, monkeypatch):
