@@ -33,11 +33,13 @@ CORPUS_NAMES = {
     "version_1": ("plain", "compressed", "columnar", "copied"),
     "version_2": READABLE_CORPUS_NAMES,
     "version_3": READABLE_CORPUS_NAMES,
+    "version_4": READABLE_CORPUS_NAMES,
 }
 JOB_NAMES = {
     "version_1": jobs.VERSION_1_JOB_NAMES,
     "version_2": jobs.VERSION_2_JOB_NAMES,
     "version_3": jobs.JOB_NAMES,
+    "version_4": jobs.JOB_NAMES,
 }
 
 
