@@ -8,6 +8,8 @@ an array with a view of it, a broadcast array, and a BeautifulSoup string.
 | Array views lose their aliasing. | Reproduced on aa472ab with `process_count=0`, and [fixed](views-and-native-parts-of-results.md). A child process loses it in every version. |
 | Broadcast arrays are expanded. | The same. aa472ab also delivered them in Fortran order in both modes. Fixed. |
 | BeautifulSoup's strings lose `parent`. | Reproduced on aa472ab in both modes. Fixed. |
-| A change of the filter or of `columns` discards the sample rows. | Not run. |
+| A change of the filter or of `columns` discards the sample rows. | Reproduced for a filter, and [fixed](filter-change-hid-another-tokenizer.md). Other `columns` may change the tokens on purpose, so no comparison can decide. |
+| Faults of database and RPC clients, and `queue.Empty`, make good rows bad. | Reproduced with real servers, and [fixed](service-faults.md). |
+| `None` in `sys.path` raises `TypeError`. | Reproduced, and [fixed](interpreter-flags-of-children.md). |
 | `foreign_entry_count` counts entries, not rows. | Not run. |
 | `_is_extended` may hide a gap until its epoch ends. | Not run. |

@@ -4,7 +4,7 @@ import asyncio
 import os
 import signal
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pyarrow
 import pytest
@@ -98,3 +98,16 @@ def test_a_row_that_needs_the_main_thread_is_not_bad(arguments, module_name):
         worker["options"] = LoaderOptions(transform=TransformOptions(process_count=2))
         job.run_workers([worker])
         assert sorted(job.list_committed_row_ids()) == GOOD_IDS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the third failure is not confirmed")
+def test_a_row_that_fails_on_one_worker_only_is_not_listed(arguments):
+    def create_worker_with(failing_ids):
+        return {
+            "transform": TransformFactory(lambda: lambda row: 1 / (row["id"] not in failing_ids))
+        }
+
+    job = TransformJob(arguments | {"split_count": 2, "shuffle": False, "global_batch_size": 100})
+    with suppress(TransformError):  # Rank 0 has all three rows.
+        job.run_workers([create_worker_with({157, 158, 159}), create_worker_with({157, 158})])
+    assert 159 not in dict(job.list_failures())
