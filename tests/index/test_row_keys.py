@@ -267,3 +267,17 @@ def test_refusal_lists_the_rows_that_either_location_has_erased():
     write_keys("c.jsonl", [*C, "a3", "b7"])
     with pytest.raises(DataError, match=r"indices \[200, 201\]"):
         build_copy("second", previous_index="index")
+
+
+def test_excluded_file_that_receives_rows_of_a_later_file_is_refused():
+    write_keys("b.jsonl", B)
+    build_copy()
+    read_keys({"old": Source("index", excluded_paths=["a.jsonl"])}, "job", 0)
+    write_keys("c.jsonl", C)
+    build_copy()
+    write_keys("a.jsonl", C[100:] + A)
+    write_keys("c.jsonl", C[:100])
+    build_copy()
+    with pytest.raises(ConfigurationError, match=r"\['a.jsonl'\] to excluded_paths"):
+        read_new_source()
+    assert read_new_source(excluded_paths=["a.jsonl"]) == {*B, *C[:100]}

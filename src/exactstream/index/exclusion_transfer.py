@@ -72,7 +72,8 @@ class ExclusionTransfer:
         self.edited_paths.update(f.path for i in indices for f in matcher.list_similar_files(i))
         # A version that has received the rows of other files cannot be excluded without them.
         other_indices = set(range(len(old_files))).difference(indices)
-        mixed_paths = versions & matcher.find_move_targets(other_indices, needs_evidence=False)
+        mixed_paths = matcher.find_move_targets(other_indices, needs_evidence=False)
+        mixed_paths = versions & (mixed_paths | matcher.find_later_file_targets())
         self.edited_paths |= mixed_paths
         self.paths |= versions - mixed_paths
 

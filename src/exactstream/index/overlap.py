@@ -229,6 +229,14 @@ class FileMatcher:
         target_ids = follow_moves((self.old.files[index].file_id for index in old_indices), moves)
         return {file.path for file in self.new.files if file.file_id in target_ids}
 
+    def find_later_file_targets(self) -> set[str]:
+        """Return the new build's paths with rows of files that derive from none of the old one."""
+        moves = [move for move in self.move_steps if not move.is_assumed]
+        old_ids = {file.file_id for file in self.old.files}.union(self.old.absent_files)
+        origin_ids = {file_id for move in moves for file_id in move.origin_ids}
+        target_ids = follow_moves(origin_ids - old_ids - follow_moves(old_ids, moves), moves)
+        return {file.path for file in self.new.files if file.file_id in target_ids}
+
     def find_untracked_targets(self, file_ids: Iterable[int]) -> set[str]:
         """Return the new build's paths that may have rows of `file_ids` at unknown indices."""
         target_ids = follow_moves(file_ids, self.move_steps, lambda move: not move.is_tracked)
