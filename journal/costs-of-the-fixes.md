@@ -16,4 +16,5 @@ python -m benchmarks.reference_job DIRECTORY --gigabytes 10 --store slow --launc
 | `main_job`: resume | 0.87, 0.81, 0.90 s | 0.88, 0.98, 0.96 s |
 | `main_job`: thousand rows/s on one core | 16.7, 16.7, 16.5 | 19.5, 15.0, 13.9 |
 
-The join takes longer, but mostly overlaps the first reads. Its cause, and that of the further requests, was not traced.
+With 4 workers and `--details`, the further requests were about four per worker, mostly for the launch's markers in `coordinators/`.
+The reads of rows did not change. The join takes longer, but mostly overlaps the first reads.
