@@ -21,7 +21,8 @@ skipped rows outside a partial epoch, and a skip of steps that only a killed run
 `show --step` blamed retention for a step before a fork, and now names the original job.
 
 **Open.** A row that one run drops passes if a later run of that epoch excludes it. Nothing counts excluded rows, and `verify`
-deliberately does not compute the order. If no run logged a skipped step and its rows later get other tokens, their
+deliberately does not compute the order. Without it no fix exists: the same logs are right for an order that puts the row after the
+first run's checkpoint. If no run logged a skipped step and its rows later get other tokens, their
 dropped rests count as gaps. `show --step` accepts a wrong transform that changes only the token counts of rows outside
 the sample, if an epoch ends before the next checkpoint: no checkpoint stores those counts.
 

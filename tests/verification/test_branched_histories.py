@@ -96,6 +96,18 @@ def test_first_launch_without_a_checkpoint_fixes_no_setting(job, options):
     assert_only_intact_logs_pass(job)
 
 
+def test_first_launch_of_an_earlier_release_fixes_no_order_version(job, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("exactstream.order.resume.ORDER_VERSION", 1)
+        job.run_threads(1, "--stop-step 4 --no-final-checkpoint")
+    for path, events in job.read_logs().items():
+        for event in events:
+            event.pop("new_job_order_version", None)
+        path.write_text("".join(f"{json.dumps(event)}\n" for event in events))
+    job.run_threads(1)
+    assert_only_intact_logs_pass(job)
+
+
 def test_columns_of_the_index(tmp_path):
     job = ConsumeJob(tmp_path, transform=None).generate_source("whole")
     job.index_source(data := job.data_locations["whole"], columns=["id"]).run_threads(1)

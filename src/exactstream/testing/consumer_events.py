@@ -11,6 +11,7 @@ from pathlib import Path
 
 from exactstream.batch import Batch
 from exactstream.loader import Loader
+from exactstream.order.state import ORDER_VERSION
 from exactstream.testing.digests import compute_row_digest, compute_token_digest
 from exactstream.testing.events import (
     LOG_FORMAT_VERSION,
@@ -51,6 +52,7 @@ def create_join_event(loader: Loader, settings: LoggedSettings, *, read_only: bo
         split_count=loader.split_count,
         resumed_checkpoint=create_checkpoint_reference(resumed) if resumed else None,
         settings=settings,
+        new_job_order_version=ORDER_VERSION,
     )
 
 

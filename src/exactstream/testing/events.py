@@ -104,6 +104,7 @@ class RunJoined(_Event, tag="join"):
     split_count: int
     resumed_checkpoint: CheckpointReference | None
     settings: LoggedSettings
+    new_job_order_version: int = 0  # That of the release. Those before version 4 log none.
 
 
 class BatchReceived(_Event, tag="batch", gc=False):

@@ -71,6 +71,7 @@ class LoggedRun:
         self.start_step = resumed.step if resumed else 0
         self.skipped_steps = [range(*bounds) for bounds in resumed.skipped_steps] if resumed else []
         self.parent = parent
+        self._order_version: int = parent._order_version if parent else join.new_job_order_version
         # The step at which this run's lineage leaves each of its runs.
         self._exit_steps: dict[LoggedRun, int] = {self: sys.maxsize}
         if parent:
@@ -132,7 +133,7 @@ class LoggedRun:
         """The settings that only a run without a checkpoint can change."""
         settings = self.settings
         packing = bool(settings.sequence_length), settings.separator_token_id
-        return settings.seed, settings.shuffle, self.split_count, packing
+        return settings.seed, settings.shuffle, self.split_count, packing, self._order_version
 
     @property
     def fractional_epoch_count(self) -> float:
@@ -212,7 +213,7 @@ class LoggedRun:
         settings = self.settings
         order_settings = (
             (settings.global_batch_size, settings.seed, self.split_count, settings.drop_last),
-            (settings.sequence_length, settings.separator_token_id),
+            (settings.sequence_length, settings.separator_token_id, self._order_version),
             frozenset(settings.sources) if settings.is_mixture else epoch_count,
             (settings.batch_size_changes, self.item_settings),
         )
