@@ -19,6 +19,8 @@ A model ran these against the real loader, unless a row says otherwise.
 | `_advance_to_record` compares two clocks | Read only. They choose which of two simultaneous launches survives, and the log fences either. |
 | IPv6's `EACCES` disables the deadline | Read only: `framing.py` counts it as unreachable. |
 | A failed launch deletes markers | Read only. A launch deletes its own once its late workers have joined or timed out, and another's only after its start record. At worst, a worker of a launch that has already failed or been superseded misses the cause. |
+| A source that a job of 503a2e6 omitted does not inherit what the others excluded meanwhile | Intended, judged from a tester's stored job. That release gave each source its own exclusions, and would deliver those rows too. Inheriting them would [lose a division](format-2-division.md), which the location cannot tell from this case. The changelog now says so. |
+| A launch without faults was refused for a missing filter | Intended, judged from a tester's stored job: it removed the filter directly after a skip of filtered steps. The next launch had it, and started. |
 
 Not run: a fork that suppresses `ConfigurationError` for `skip_settings`, a new skip over a run of 0.1 without a checkpoint, a large message's
 12 s, a hung DNS lookup, a firewall's rejection, an unanswered `SummaryRequest`, process groups under faults, packing on hundreds of workers,
