@@ -122,6 +122,29 @@ def test_index_inside_the_corpus_may_change_during_the_listing(tmp_path, monkeyp
     assert [file.name for file in select_files(store, request).files] == ["a.jsonl"]
 
 
+@pytest.mark.parametrize(
+    ("name", "arguments"),
+    [
+        (".cache/{}.jsonl", {}),
+        ("logs/{}.txt", {}),
+        ("raw/{}.jsonl", {"exclusions": ["raw"]}),
+        ("raw/{}.jsonl", {"patterns": ["*.jsonl"]}),
+    ],
+)
+def test_unselected_files_may_appear_during_the_listing(tmp_path, monkeypatch, name, arguments):
+    def write_and_scan(directory):
+        (tmp_path / name.format(os.urandom(8).hex())).touch()
+        return scan_directory(directory)
+
+    store = open_store(tmp_path, StorageOptions(retry_timeout_seconds=0))
+    for path in ("a.jsonl", name.format(0)):
+        store.write_object(path, b'{"id": 0}')
+    scan_directory = os.scandir
+    monkeypatch.setattr(os, "scandir", write_and_scan)
+    files = select_files(store, SelectionRequest(**arguments)).files
+    assert [file.name for file in files] == ["a.jsonl"]
+
+
 def test_object_that_moves_to_an_earlier_page_is_listed(bucket):
     def move_object(request):
         if "continuation-token" in request.path and next(moves, False):

@@ -2,7 +2,7 @@
 
 import math
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol, TypeAlias
 
@@ -185,10 +185,10 @@ class Store(Protocol):
     def list_object_versions(self, prefix: str = "") -> list[ObjectVersion]:
         """Like `list_objects`, with each ETag or modification time. A copy may have another."""
 
-    def list_snapshot(self, ignored_name: str = "") -> list[ObjectVersion]:
+    def list_snapshot(self, is_relevant: Callable[[str], bool] = bool) -> list[ObjectVersion]:
         """Like `list_object_versions` of the whole location, but wait until no object is moving.
 
-        Objects under the directory `ignored_name` are listed, but may keep changing.
+        Objects whose names `is_relevant` rejects are listed, but may keep changing.
         """
 
     def poll_objects(self, prefix: str) -> list[ObjectVersion]:

@@ -139,8 +139,8 @@ class PosixStore(RetryingStore):
         # One walk misses a file that moves into a directory that it has already read.
         return self._list_directory(prefix, walk_count=2)
 
-    def list_snapshot(self, ignored_name: str = "") -> list[ObjectVersion]:
-        snapshot = TreeSnapshot(self.location, ignored_name)
+    def list_snapshot(self, is_relevant: Callable[[str], bool] = bool) -> list[ObjectVersion]:
+        snapshot = TreeSnapshot(self.location, is_relevant)
 
         def walk_tree(progress: list[None]) -> list[ObjectVersion]:
             mount = self._find_mount()
@@ -159,14 +159,14 @@ class PosixStore(RetryingStore):
                 try:
                     files = self.watchdog.run_read(partial(walk_tree, progress), progress)
                 except TransientError:  # An abandoned thread may still change the snapshot.
-                    snapshot = TreeSnapshot(self.location, ignored_name)
+                    snapshot = TreeSnapshot(self.location, is_relevant)
                     raise
                 if not snapshot.changed_path:
                     return files
             raise create_snapshot_error(snapshot.changed_path)
 
         files = self._run_with_retries("list", "", list_files)
-        return super().list_snapshot(ignored_name) if files is None else files
+        return super().list_snapshot(is_relevant) if files is None else files
 
     def poll_objects(self, prefix: str) -> list[ObjectVersion]:
         return self._list_directory(prefix, walk_count=1)

@@ -25,7 +25,7 @@ Result = TypeVar("Result")
 INITIAL_BACKOFF_SECONDS = 0.05
 MAX_BACKOFF_SECONDS = 2.0
 WARNING_INTERVAL_SECONDS = 10.0
-SNAPSHOT_PASS_COUNT = 6  # In one attempt, so that a single change needs no retry.
+SNAPSHOT_PASS_COUNT = 12  # In one attempt, so that a single change needs no retry.
 _PAGE_SIZE = 1000  # A shorter listing of a bucket is one response.
 
 timeout_handler = ContextVar[Callable[[StorageError, float], None] | None]("handler", default=None)
@@ -100,7 +100,7 @@ class RetryingStore(ABC):
     def list_objects(self, prefix: str = "") -> list[ObjectInfo]:
         return [ObjectInfo(name, size) for name, size, _ in self.list_object_versions(prefix)]
 
-    def list_snapshot(self, ignored_name: str = "") -> list[ObjectVersion]:
+    def list_snapshot(self, is_relevant: Callable[[str], bool] = bool) -> list[ObjectVersion]:
         """Repeat the listing until no name has vanished. One move hides an object from only one."""
         entries = self.list_object_versions()
         if self.is_remote and len(entries) < _PAGE_SIZE:
@@ -109,9 +109,10 @@ class RetryingStore(ABC):
         def list_until_stable() -> list[ObjectVersion]:
             nonlocal entries
             for _ in range(SNAPSHOT_PASS_COUNT):
-                names = {e.name for e in entries if not e.name.startswith(f"{ignored_name}/")}
+                names = {entry.name for entry in entries}
                 entries = self.list_object_versions()
-                if not (vanished_names := names.difference(entry.name for entry in entries)):
+                names.difference_update(entry.name for entry in entries)
+                if not (vanished_names := list(filter(is_relevant, names))):
                     return entries
             raise create_snapshot_error(min(vanished_names))
 

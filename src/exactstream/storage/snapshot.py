@@ -3,13 +3,16 @@
 import os
 import stat
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import cache
 from typing import NamedTuple
 
 from exactstream.storage.base import ObjectVersion
 from exactstream.storage.durable_file import TEMPORARY_PREFIX
 
 _TICK_SECONDS = 0.02  # Two changes within a tick of the kernel's clock can get one timestamp.
+# After so many walks with the same relevant files, a directory without any may keep changing.
+_MIN_EQUAL_WALK_COUNT = 6
 
 
 class _Directory(NamedTuple):
@@ -19,13 +22,16 @@ class _Directory(NamedTuple):
 
 
 class TreeSnapshot:
-    """The directories under `root`. Changes under the directory `ignored_name` do not count."""
+    """The directories under `root`. `is_relevant` receives the name of a file."""
 
-    def __init__(self, root: str, ignored_name: str) -> None:
+    def __init__(self, root: str, is_relevant: Callable[[str], bool]) -> None:
         self._root = root
-        self._ignored_prefix = f"{ignored_name}/"
+        self._is_relevant = cache(is_relevant)
         self._directories: dict[str, _Directory] = {}
         self._tick_seconds = _TICK_SECONDS
+        self._changed_prefixes: set[str] = set()
+        self._relevant_names: set[str] = set()
+        self._walk_count = self._equal_walk_count = 0
         self.changed_path = ""
 
     def wait_for_tick(self) -> None:
@@ -33,13 +39,24 @@ class TreeSnapshot:
             time.sleep(self._tick_seconds)
 
     def walk_tree(self, progress: list[None]) -> list[ObjectVersion]:
-        """Return all files, and set `changed_path` unless they are those of this call's start.
+        """Return all files, and set `changed_path` if a relevant one may be missing or repeated.
 
         Call `wait_for_tick` between two calls. `progress` grows with each entry.
         """
-        self.changed_path, self._tick_seconds = "", _TICK_SECONDS
+        self._changed_prefixes, self._tick_seconds = set(), _TICK_SECONDS
         previous_directories, self._directories = self._directories, {}
-        return sorted(self._walk_directory("", (), previous_directories, progress))
+        files = sorted(self._walk_directory("", (), previous_directories, progress))
+        self._walk_count += 1
+        prefixes = self._changed_prefixes
+        if prefixes and self._walk_count > 2:
+            names = {file.name for file in files if self._is_relevant(file.name)}
+            is_equal = names == self._relevant_names
+            self._equal_walk_count = self._equal_walk_count + 1 if is_equal else 1
+            self._relevant_names = names
+            if self._equal_walk_count >= _MIN_EQUAL_WALK_COUNT:
+                prefixes = prefixes & {name[: name.rfind("/") + 1] for name in names}
+        self.changed_path = os.path.join(self._root, min(prefixes)) if prefixes else ""
+        return files
 
     def _walk_directory(
         self,
@@ -61,12 +78,12 @@ class TreeSnapshot:
         except FileNotFoundError as error:
             if has_broken_link(str(error.filename).rstrip("/")):
                 raise
-            if prefix and not prefix.startswith(self._ignored_prefix):
-                self.changed_path = path
+            if prefix:
+                self._changed_prefixes.add(prefix)
             return
         self._directories[prefix] = _Directory(version, entries, is_unchanged)
-        if not is_unchanged and not prefix.startswith(self._ignored_prefix):
-            self.changed_path = path
+        if not is_unchanged:
+            self._changed_prefixes.add(prefix)
             if version[2] % 10**9 == 0:  # The file system stores whole seconds.
                 self._tick_seconds = 1 + _TICK_SECONDS
         progress.append(None)

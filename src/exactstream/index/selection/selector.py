@@ -53,6 +53,16 @@ class SelectionRequest(NamedTuple):
     storage_options: StorageOptions | None = None
     token_files: TokenFileOptions | None = None
 
+    def may_select_path(self, path: str) -> bool:
+        """Return whether `path` passes the rules that depend only on its name."""
+        if INDEX_OBJECT_PATH.search(path) or any(
+            any(globs.iterate_excluded_paths([path], exclusion)) for exclusion in self.exclusions
+        ):
+            return False
+        if self.patterns:
+            return any(globs.matches_pattern(path, pattern) for pattern in self.patterns)
+        return not globs.is_hidden_path(path) and _has_data_extension(path)
+
     def format_command(self, data_location: str, **options: Iterable[str]) -> str:
         """Return an `index` command with `options` and this request's `token_files`."""
         for name, value in vars(self.token_files or TokenFileOptions()).items():
@@ -87,8 +97,7 @@ def select_files(store: Store, request: SelectionRequest) -> FileSelection:
         DataError: A table's manifest is damaged, or lists a file that does not exist.
     """
     try:  # The listing comes first, because `is_file` has no timeout.
-        index_name = request.index_location.removeprefix(f"{store.location}/")
-        entries, is_file = store.list_snapshot(index_name), False
+        entries, is_file = store.list_snapshot(request.may_select_path), False
     except MissingLocationError:
         if store.is_remote or not Path(store.location).is_file():
             raise
