@@ -7,6 +7,9 @@ The second symptom was a lead, which a real loader reproduced as a `TypeError` i
 
 **Fix.** It repeats the flags that affect results. Entries other than strings are omitted, as `import` ignores them.
 
+The first fix also passed `-W`. A model that tested it lost 40 of 4,000 good rows, because the child lacked the program's own `ignore`
+filters. `-W` is omitted again, so a factory that should raise for a warning must set that filter itself.
+
 **Cost.** A stored job under `-O` whose factory rejects rows with `assert` now delivers them, as with `process_count=0`.
 
 **Test.** `tests/ipc/test_child_process.py`.

@@ -8,13 +8,15 @@ import pytest
 from exactstream import build_index
 
 TRAINER = """
-import sys
+import sys, warnings
 from exactstream import Loader, LoaderOptions, TransformFactory, TransformOptions
 
 def describe_interpreter(_):
+    warnings.warn("harmless", UserWarning)
     flags = sys.flags
-    return flags.optimize, flags.utf8_mode, flags.int_max_str_digits, sys.warnoptions
+    return flags.optimize, flags.utf8_mode, flags.int_max_str_digits
 
+warnings.filterwarnings("ignore", "harmless")
 exec(sys.argv[2])
 options = LoaderOptions(transform=TransformOptions(process_count=2))
 factory = TransformFactory(lambda: describe_interpreter)

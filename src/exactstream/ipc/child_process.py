@@ -126,9 +126,11 @@ class ChildProcess:
 
 
 def _list_interpreter_arguments() -> list[str]:
-    """Repeat the flags of this interpreter that can change what a transform returns or raises."""
-    flags = ["-O"] * sys.flags.optimize + ["-b"] * sys.flags.bytes_warning
-    flags += (f"-W{option}" for option in sys.warnoptions)
+    """Repeat the flags of this interpreter that can change what a transform returns or raises.
+
+    `-W error` is omitted, because the child lacks the filters with which a program overrides it.
+    """
+    flags = ["-O"] * sys.flags.optimize
     for name in sys._xoptions.keys() & {"utf8", "int_max_str_digits"}:
         flags.append(
             f"-X{name}" if sys._xoptions[name] is True else f"-X{name}={sys._xoptions[name]}"
