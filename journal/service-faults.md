@@ -12,6 +12,9 @@ any library's message, unless the row has that text. All 42 faults now raise, an
 
 **Cost.** A job that skipped such rows now raises, until its transform converts the error.
 
+A model that tested the fix found that a bad row stopped the job if it failed in a fallback after `except queue.Empty`, or after a failed
+`get_event_loop`. As a context, these two now count only if the handler itself raises.
+
 **Limit.** A client with a class of its own, no status, no code and no system error in its chain or message still looks like bad data.
 
 **Test.** `tests/loader/test_service_errors.py`. The clients that the test environment lacks are constructed exceptions there.

@@ -106,3 +106,22 @@ def test_the_error_of_the_driver_decides_for_its_wrapper(sql_state, kind):
     error = create_error("sqlalchemy.exc.OperationalError")
     error.__cause__ = create_error("psycopg2.OperationalError", pgcode=sql_state)
     assert classify_error(error).kind is kind
+
+
+@pytest.mark.parametrize("probe", [queue.Queue().get_nowait, asyncio.get_event_loop])
+def test_a_handled_exception_counts_only_if_its_handler_converts_it(probe):
+    def parse_in_fallback():
+        try:
+            probe()
+        except (queue.Empty, RuntimeError):
+            int("x")
+
+    def convert_error():
+        try:
+            probe()
+        except (queue.Empty, RuntimeError):
+            raise LookupError("no response")  # noqa: B904
+
+    with ThreadPoolExecutor(1) as executor:
+        kinds = executor.map(classify_call, [parse_in_fallback, convert_error])
+        assert list(kinds) == [BAD_ROW, ENVIRONMENT]

@@ -27,7 +27,6 @@ from exactstream.transform.executor import TransformPool
 from exactstream.transform.failure_rate import RANGE_LENGTH, RangeTest
 from exactstream.transform.failures import (
     FILTERED,
-    MAIN_THREAD_PHRASE,
     Failure,
     FailureKind,
     reclassify_quotation,
@@ -291,7 +290,7 @@ class FailureClassifier:
         return None
 
     def _check_retryable(self, row: SourceRow, failure: Failure, retry_count: int) -> None:
-        if MAIN_THREAD_PHRASE.search(failure.traceback):
+        if failure.needs_main_thread:
             raise TransformError(
                 f"the transform needs the main thread at {row.describe_location()}. Set "
                 "TransformOptions(process_count=2), whose processes call it there, or replace "

@@ -1,5 +1,6 @@
 """Classifies the exceptions of a transform. This also runs in child processes."""
 
+import dis
 import errno
 import os
 import re
@@ -22,9 +23,10 @@ _ENVIRONMENT_CLASS_NAME = re.compile(
 # Their subclasses of OSError report a system call or a request, even without an errno.
 _IO_PACKAGES = {"builtins", "exactstream", "requests", "socket", "ssl", "urllib"}
 # Of `signal` and `asyncio`. Only the processes of a pool call the transform in their main thread.
-MAIN_THREAD_PHRASE = re.compile(
+_MAIN_THREAD_PHRASE = re.compile(
     r"(signal|set_wakeup_fd) only works in main thread|There is no current event loop in thread"
 )
+_QUEUE_STATE_NAMES = {"Empty", "Full", "QueueEmpty", "QueueFull"}
 _EXIT_TYPES = (SystemExit, KeyboardInterrupt, GeneratorExit)
 _VALUE_ERROR_TYPES = (ValueError, KeyError, TypeError, AssertionError)
 _MAX_CHAIN_LENGTH = 64
@@ -49,6 +51,7 @@ class Failure(NamedTuple):
     cause: str = ""  # The exception types and the instructions that raised them.
     memory_text: str = ""  # Set if only this part of a message makes the kind ENVIRONMENT.
     is_in_filter: bool = False
+    needs_main_thread: bool = False
 
 
 FILTERED = Failure(FailureKind.FILTERED)
@@ -62,7 +65,8 @@ def classify_error(error: BaseException) -> Failure:
     elif any(map(_has_environment_type, chain)) or (memory_text := _find_memory_text(chain)):
         kind = FailureKind.ENVIRONMENT
     cause = " from ".join(map(_describe_origin, chain[:4]))
-    return Failure(kind, type(error).__name__, format_message(error), "", cause, memory_text)
+    failure = Failure(kind, type(error).__name__, format_message(error), "", cause, memory_text)
+    return failure._replace(needs_main_thread=any(map(_needs_main_thread, chain)))
 
 
 def describe_decode_error(error: Exception) -> Failure:
@@ -91,15 +95,34 @@ def reclassify_quotation(failure: Failure, row: Any) -> Failure:
 
 
 def _list_chained_errors(error: BaseException) -> list[BaseException]:
-    """Return `error` and every exception that its traceback would show."""
+    """Return `error` and the exceptions that its traceback would show, except for handled ones."""
     chain = [error]
     for current in islice(chain, _MAX_CHAIN_LENGTH):
         cause = current.__cause__ if current.__suppress_context__ else current.__context__
-        if cause is not None:
+        if cause is not None and not _has_selected_fallback(cause, current):
             chain.append(cause)
         if isinstance(current, BaseExceptionGroup):
             chain += current.exceptions
     return chain
+
+
+def _needs_main_thread(error: BaseException) -> bool:
+    return bool(_MAIN_THREAD_PHRASE.match(format_message(error)))
+
+
+def _has_selected_fallback(context: BaseException, error: BaseException) -> bool:
+    """Return whether `context` is a routine exception whose handler did the work that has failed.
+
+    A handler that has a `raise` statement of its own converts the exception instead.
+    """
+    is_routine = type(context).__name__ in _QUEUE_STATE_NAMES or _needs_main_thread(context)
+    handler, origin = context.__traceback__, error.__traceback__
+    if not is_routine or error.__cause__ is context or not handler or not origin:
+        return False
+    while origin.tb_next:
+        origin = origin.tb_next
+    is_raise = origin.tb_frame.f_code.co_code[origin.tb_lasti] == dis.opmap["RAISE_VARARGS"]
+    return not (is_raise and origin.tb_frame is handler.tb_frame)
 
 
 def _is_exit(error: BaseException) -> bool:
@@ -123,7 +146,7 @@ def _has_environment_type(error: BaseException) -> bool:
         or any(_ENVIRONMENT_CLASS_NAME.search(base.__name__) for base in bases)
         or is_request_error(error, message)
         or is_service_error(error)
-        or bool(MAIN_THREAD_PHRASE.match(message))
+        or _needs_main_thread(error)
     )
 
 
