@@ -10,7 +10,7 @@ location. And a fork that was repeated after a skip or a new exclusion in the or
 **Fix.** A fork record may follow start records without a checkpoint, unless a status snapshot shows a step. It ends such a run like any
 takeover. It may also follow another fork record directly, if the original's skips or exclusions differ. Deleting the refused
 launch's records was rejected, because that launch may still be alive.
-A tester showed that the first version of this missed new exclusions once the original's checkpoint had expired. They are now copied without its manifest.
+A tester showed that the first version of this missed new exclusions, and raised for new skips, once the original's checkpoint had expired. An update now uses the fork's own manifest.
 
 **Limit.** A fork on which a run has started is an independent job, and keeps its own skips and exclusions.
 

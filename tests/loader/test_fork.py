@@ -134,7 +134,7 @@ def test_a_job_that_has_trained_without_saving_is_no_destination(arguments, tmp_
         fork_checkpoint(origin, checkpoint.checkpoint_id, tmp_path / "other")
 
 
-@pytest.mark.parametrize("change", ["skip", "exclusion", "exclusion and expiry"])
+@pytest.mark.parametrize("change", ["skip", "exclusion", "skip and expiry", "exclusion and expiry"])
 def test_repeated_fork_copies_a_later_change_until_its_first_run(arguments, tmp_path, change):
     origin, fork = arguments["checkpoint_location"], tmp_path / "fork"
     omitted_ids = save_every_step(arguments, 3)[2][0]
@@ -142,11 +142,12 @@ def test_repeated_fork_copies_a_later_change_until_its_first_run(arguments, tmp_
     for location in (fork, started_fork := tmp_path / "started"):
         fork_checkpoint(origin, checkpoint_id, location)
     save_every_step(arguments, 0, checkpoint_location=started_fork)
-    if change == "skip":
+    options = LoaderOptions(retained_checkpoint_count=1 if "expiry" in change else None)
+    if "skip" in change:
         roll_back_to_checkpoint(origin, checkpoint_id, skip_steps=range(2, 3))
+        save_every_step(arguments, int("expiry" in change), options=options)
     else:
         source = Source(arguments["index_location"], excluded_row_ids=omitted_ids)
-        options = LoaderOptions(retained_checkpoint_count=1 if "expiry" in change else None)
         save_every_step(arguments, 1, index_location=source, options=options)
     fork_checkpoint(origin, checkpoint_id, fork)
     files = read_files(tmp_path)

@@ -24,9 +24,20 @@ from exactstream.checkpoint.log import (
     read_records,
     write_hint,
 )
-from exactstream.checkpoint.manifest import add_manifest, read_settings_changes
+from exactstream.checkpoint.manifest import (
+    Manifest,
+    add_manifest,
+    read_manifest,
+    read_settings_changes,
+)
 from exactstream.checkpoint.past_runs import find_status
-from exactstream.checkpoint.records import Checkpoint, ForkRecord, LogRecord, find_fork_record
+from exactstream.checkpoint.records import (
+    Checkpoint,
+    CheckpointEntry,
+    ForkRecord,
+    LogRecord,
+    find_fork_record,
+)
 from exactstream.checkpoint.row_id_check import read_later_builds
 from exactstream.checkpoint.skip_definition import upgrade_skips
 from exactstream.checkpoint.skips import SkipStore, list_saved_skips
@@ -131,10 +142,17 @@ def _update_fork(
     if (entry := history.entries.get(checkpoint_id)) is None:
         return None
     if entry.skipped_steps != forked.skipped_steps or not {*entry.skips} <= {*forked.skips}:
-        return _copy_checkpoint(source, checkpoint_id, target, fork)
-    if exclusions == read_exclusions(target, fork):
+        manifest = read_manifest(target, forked)  # The original's retention may have deleted it.
+        entry = _define_skips(skip_store := SkipStore(source), entry, manifest, history.last_record)
+        _copy_skips(skip_store, entry, manifest, target)
+        forked = replace(
+            forked,
+            skipped_steps=entry.skipped_steps,
+            skips=entry.skips,
+            skip_settings=entry.skip_settings,
+        )
+    elif exclusions == read_exclusions(target, fork):
         return None
-    # These need no manifest, which the original's retention may have deleted.
     _copy_file_tables(source, {excluded.fingerprint for excluded in exclusions.values()}, target)
     return ForkRecord(
         fork.number + 1,
@@ -145,6 +163,26 @@ def _update_fork(
         previous_writer_id=fork.writer_id,
         later_builds=read_later_builds(source, history.last_record, entry.run_number),
     )
+
+
+def _define_skips(
+    skip_store: SkipStore, entry: CheckpointEntry, manifest: Manifest, last: LogRecord | None
+) -> CheckpointEntry:
+    """The fork lacks the runs that give a pending skip of format 1 or 2 its rows."""
+    try:
+        return upgrade_skips(skip_store, entry, manifest, last)
+    except ConfigurationError:
+        if not entry.skip_settings:  # The fork's first run can have the described settings.
+            raise
+        return entry
+
+
+def _copy_skips(
+    skip_store: SkipStore, entry: CheckpointEntry, manifest: Manifest, target: Store
+) -> None:
+    skips = {*entry.skips, *list_saved_skips(entry, manifest.state)}
+    for name in set(skip_store.iterate_object_names(skips)):
+        target.write_object(name, skip_store.read_object(name))
 
 
 def _copy_file_tables(source: Store, fingerprints: set[str], target: Store) -> None:
@@ -162,11 +200,7 @@ def _copy_checkpoint(
     entry, manifest = read_checkpoint(source, last, checkpoint_id)
     later_builds = read_later_builds(source, last, entry.run_number)
     skip_store = SkipStore(source)
-    try:  # The fork lacks the runs that give a pending skip of format 1 or 2 its rows.
-        entry = upgrade_skips(skip_store, entry, manifest, last)
-    except ConfigurationError:
-        if not entry.skip_settings:  # The fork's first run can have the described settings.
-            raise
+    entry = _define_skips(skip_store, entry, manifest, last)
     writer_id = secrets.token_hex(16)
     object_id = names.create_checkpoint_id(entry.step, 0, 0, writer_id)
     objects, segment = PendingObjects(), None
@@ -181,9 +215,9 @@ def _copy_checkpoint(
     fingerprints = {phase.settings.fingerprint for phase in manifest.state.phase.sources}
     exclusions = read_exclusions(source, last, manifest.state.exclusions)
     fingerprints.update(excluded.fingerprint for excluded in exclusions.values())
-    skips = {*entry.skips, *list_saved_skips(entry, manifest.state)}
-    for name in {*skip_store.iterate_object_names(skips), *list_format_2_exclusions(source)}:
-        target.write_object(name, skip_store.read_object(name))
+    _copy_skips(skip_store, entry, manifest, target)
+    for name in list_format_2_exclusions(source):
+        target.write_object(name, source.read_object(name))
     _copy_file_tables(source, fingerprints, target)
     entry = replace(
         entry,
