@@ -1,11 +1,13 @@
 """A row that is copied or moved to another file keeps its subset."""
 
+import json
 import random
 from pathlib import Path
 
 import pytest
 
 from exactstream.errors import ConfigurationError
+from exactstream.index import open_index
 from tests.index.test_row_keys import add_long_column
 from tests.support.rebuilds import (
     build_and_confirm,
@@ -134,3 +136,31 @@ def test_run_of_equal_rows_in_a_deleted_file_is_no_move():
     write_keys("c.jsonl", [*C, "placeholder"])
     build_and_confirm(build=rebuild_index)
     check_subsets({}, [*A, *C, "placeholder"])
+
+
+def write_token_rows(name, texts, has_text=False):
+    rows = (
+        {"input_ids": list(text.encode()), "position_ids": list(range(len(text)))}
+        | {"attention_mask": [1] * len(text), "token_type_ids": [0] * 9 + [1] * (len(text) - 9)}
+        | ({"text": text} if has_text else {})
+        for text in texts
+    )
+    Path("data", name).write_text("\n".join(map(json.dumps, rows)))
+
+
+def test_masks_and_positions_match_no_row():
+    for name in "bc":
+        texts = [random.Random(f"{name}{n}").randbytes(n).hex() for n in range(20, 120)]
+        write_token_rows(f"{name}.jsonl", texts)
+        rebuild_index()
+    with open_index("index") as index:
+        assert not any(file.inherited_values or file.is_edited for file in index.list_files())
+
+
+def test_copy_with_the_columns_of_a_tokenizer_keeps_its_subset():
+    rebuild_index()
+    check_subsets(subsets := {}, A)
+    lines = Path("data/a.jsonl").read_text().splitlines()[::5]
+    write_token_rows("b.jsonl", [json.loads(line)["text"] for line in lines], has_text=True)
+    rebuild_index()
+    check_subsets(subsets, A)

@@ -281,3 +281,39 @@ def test_excluded_file_that_receives_rows_of_a_later_file_is_refused():
     with pytest.raises(ConfigurationError, match=r"\['a.jsonl'\] to excluded_paths"):
         read_new_source()
     assert read_new_source(excluded_paths=["a.jsonl"]) == {*B, *C[:100]}
+
+
+def test_takedown_keeps_a_duplicate_that_shared_only_an_earlier_build():
+    build_copy()
+    write_keys("b.jsonl", [*B, "a5"])
+    both = build_copy().fingerprint
+    latest = build_copy(exclude="a.jsonl").fingerprint
+    report = remove_copies("index", row_ids=[400], fingerprint=both)
+    assert report.excluded_row_ids == {both: [400], latest: [200]}
+
+
+@pytest.mark.parametrize("later_keys", [[*A[1:], "a5"], [*A[6:], "a5"]], ids=["both", "other"])
+def test_takedown_without_keys_does_not_guess_between_duplicates(later_keys):
+    write_keys("a.jsonl", [*A, "a5"])
+    old = build_copy().fingerprint
+    write_keys("a.jsonl", later_keys)
+    build_copy()
+    shutil.rmtree("index/keys")
+    with pytest.raises(IncompleteTakedownError, match=r"checked-path=a\.jsonl") as error:
+        remove_copies("index", row_ids=[5], fingerprint=old)
+    assert error.value.report.excluded_row_ids == {old: [5]}
+
+
+def test_takedown_without_keys_finds_a_row_whose_move_no_build_recorded():
+    old = build_copy().fingerprint
+    shutil.rmtree("index/keys")
+    write_keys("c.jsonl", C)
+    Path("data/a.jsonl").unlink()
+    write_keys("b.jsonl", [*B, "a7"])
+    new = build_copy().fingerprint
+    assert remove_copies("index", row_ids=[201], fingerprint=new).excluded_row_ids == {new: [201]}
+    for message in (rf"{old} has 1 matching row.*\[7\]", r"checked-path=a\.jsonl"):
+        with pytest.raises(IncompleteTakedownError, match=message):
+            remove_copies("index", row_ids=[200], fingerprint=new)
+    remove_copies("index", row_ids=[7], fingerprint=old, checked_paths=["[bc].jsonl"])
+    assert "a7" not in find_markers("index")

@@ -307,3 +307,10 @@ def test_merged_file_stays_edited_in_the_format_of_its_first_part(has_first_file
     write_files({"x.parquet": [], "y.jsonl": A + B})
     rebuild_index()
     assert list_refused_paths(Source("index", subset=(0, 0.5))) == ["y.jsonl"]
+
+
+def test_conversion_that_swaps_two_unsampled_rows_is_edited():
+    rebuild_index()
+    write_files({"a.jsonl": [], "x.parquet": [*A[:1497], A[1499], A[1498], A[1497]]})
+    rebuild_index()
+    assert list_refused_paths(Source("index", subset=(0, 0.5))) == ["x.parquet"]

@@ -16,7 +16,7 @@ from exactstream.index.file_identity import PreviousFiles
 from exactstream.index.file_table import FileTable, IndexedFile, RowMove
 from exactstream.index.layout import encode_object
 from exactstream.index.origin_search import KeyTask, RowSpan, SearchTask, SpanOrigins
-from exactstream.index.row_keys import delete_damaged_keys, list_keyed_digests
+from exactstream.index.row_keys import CONTENT_KEY, delete_damaged_keys, list_keyed_digests
 from exactstream.index.row_search import MAX_TABLE_ROW_COUNT
 from exactstream.index.scan import SCAN_DIRECTORY, compute_key, group_by_size, read_task_results
 from exactstream.storage import Store
@@ -146,6 +146,11 @@ class MoveSearch:
                         is_edited=file.is_edited or result.is_edited,
                         may_be_edited=file.may_be_edited or result.may_be_edited,
                     )
+        for origin_id, file_id in self._iterate_changed_conversions():
+            files[file_id] = replace(files[file_id], is_edited=True)
+            targets[(origin_id,), False].add(file_id)
+            if table.successor_ids.get(origin_id) == file_id:
+                del table.successor_ids[origin_id]
         table.files = list(files.values())
         absent_ids = tuple(file.file_id for file in self._absent_files)
         moves = [
@@ -154,6 +159,24 @@ class MoveSearch:
         ]
         unsearchable_moves = self._list_unsearchable_moves(any(m.has_evidence for m in moves))
         return [*moves, *replacements, *unsearchable_moves]
+
+    def _iterate_changed_conversions(self) -> Iterator[tuple[int, int]]:
+        """Yield the IDs of each origin and conversion that differ outside `sample_digest`."""
+        for file in self._files:
+            origin = self._originals[file.file_id]
+            if (
+                origin
+                and file.file_id not in self._previous.files_by_id
+                and origin.row_count == file.row_count
+                and origin.digest != file.digest
+                and self._keyed_digests.issuperset([origin.digest, file.digest])
+            ):
+                chunks = (
+                    RowSpan(f, 0, f.row_count).iterate_keys(self._store) for f in (origin, file)
+                )
+                pairs = zip(*chunks, strict=True)
+                if any((a.keys[:, CONTENT_KEY] != b.keys[:, CONTENT_KEY]).any() for a, b in pairs):
+                    yield origin.file_id, file.file_id
 
     def _iterate_replacements(self) -> Iterator[RowMove]:
         """A new file at an absent one's path may hold changed rows, which no digest matches."""

@@ -14,6 +14,7 @@ from typing import Any
 
 import numpy as np
 import zstandard
+from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from exactstream.errors import DataError
@@ -31,8 +32,12 @@ _CHUNK_ROW_COUNT = 1 << 16
 _CANDIDATE_COUNT = 8  # The longest values of a row, among which the distinctive ones are chosen.
 _DIGEST_COUNT = FIRST_VALUE_KEY + _CANDIDATE_COUNT
 _MIN_DISTINCTIVE_VALUE_BYTES = 20  # Shorter values, such as counters, recur in unrelated rows.
+_MIN_DISTINCTIVE_STEP_CHANGE_COUNT = 10  # Masks and positions tell little more than their length.
 _MAX_DECODED_ROW_BYTES = 4 << 20  # A decoded JSON row takes up to 70 times its size.
 _KEY_MASK = (1 << 63) - 1
+
+_Value = tuple[bytes, str, int]
+"""The bytes, the path and type, and the length, which is 0 unless the value can be distinctive."""
 
 
 def compute_value_digests(
@@ -43,22 +48,22 @@ def compute_value_digests(
     None depends on the format or on the order of columns, and only the schema key on nulls. The
     only value of a bad or very long row is its bytes.
     """
-    row, values, columns = None, list[bytes](), list[str]()
+    row, values = None, list[_Value]()
     try:
         if len(contents[index]) <= _MAX_DECODED_ROW_BYTES:
-            _collect_values([("", row := decode_row(index))], "", values, columns)
+            _collect_values([("", row := decode_row(index))], "", values)
     except (ValueError, TypeError, ArithmeticError, ImportError):
         values = []
-    if not any(values):
-        values, columns = [contents[index]], [""]
+    if not any(value for value, _, _ in values):
+        values = [(contents[index], "", _measure_bytes(contents[index]))]
     row_key, content_key, candidates = 0, 0, set()
-    for value, column in zip(values, columns, strict=True):
+    for value, column, length in values:
         digest = xxh3_64_intdigest(value)
         row_key += xxh3_64_intdigest(value, xxh3_64_intdigest(column.encode()))
         if value or len(values) == 1:
             content_key += digest
-        if len(value) >= _MIN_DISTINCTIVE_VALUE_BYTES:
-            candidates.add((len(value), digest & _KEY_MASK))
+        if length:
+            candidates.add((length, digest & _KEY_MASK))
     names = sorted(map(str, row)) if isinstance(row, dict) else []
     return [
         xxh3_64_intdigest(repr(names).encode()) & _KEY_MASK,
@@ -68,36 +73,45 @@ def compute_value_digests(
     ]
 
 
-def _collect_values(
-    items: Iterable[tuple[Any, Any]], prefix: str, values: list[bytes], columns: list[str]
-) -> None:
-    """Add the bytes of each string, number and list of numbers, and its path and type.
+def _measure_bytes(value: bytes) -> int:
+    return len(value) if len(value) >= _MIN_DISTINCTIVE_VALUE_BYTES else 0
 
-    Raises `TypeError` for images.
-    """
+
+def _measure_numbers(numbers: NDArray[np.float64]) -> int:
+    """Each number counts as one byte, so that a text precedes its tokens."""
+    if numbers.size < _MIN_DISTINCTIVE_STEP_CHANGE_COUNT:
+        return 0
+    with np.errstate(all="ignore"):
+        steps = (flat := numbers.ravel())[1:] - flat[:-1]
+    change_count = np.count_nonzero(steps[1:] != steps[:-1])
+    return numbers.size if change_count >= _MIN_DISTINCTIVE_STEP_CHANGE_COUNT else 0
+
+
+def _collect_values(items: Iterable[tuple[Any, Any]], prefix: str, values: list[_Value]) -> None:
+    """Add each string, number and list of numbers. Raises `TypeError` for images."""
     for name, item in items:
         column = f"{prefix}/{name!r}"
         if isinstance(item, str):
-            values.append(item.encode(errors="surrogatepass"))
-            columns.append(column)
+            data = item.encode(errors="surrogatepass")
+            values.append((data, column, _measure_bytes(data)))
         elif isinstance(item, dict):
-            _collect_values(item.items(), column, values, columns)
+            _collect_values(item.items(), column, values)
         elif isinstance(item, bytes):
-            values.append(item)
-            columns.append(column)
+            values.append((item, column, _measure_bytes(item)))
         elif isinstance(item, np.ndarray) or (
             isinstance(item, list) and {int, float}.issuperset(map(type, item))
         ):
-            values.append((numbers := np.asarray(item, "<f8")).tobytes())
+            numbers = np.asarray(item, "<f8")
             is_rounded = np.abs(numbers).max(initial=0) >= 2**53
             exact_numbers = np.asarray(item, object).tolist() if is_rounded else ""
-            columns.append(f"{column}:{numbers.shape}{exact_numbers}")
+            column = f"{column}:{numbers.shape}{exact_numbers}"
+            values.append((numbers.tobytes(), column, _measure_numbers(numbers)))
         elif isinstance(item, list | tuple):
-            _collect_values(enumerate(item), column, values, columns)
+            _collect_values(enumerate(item), column, values)
         elif isinstance(item, Number | date | time | timedelta):
             # pandas turns integers with nulls to floats.
-            values.append(str(item).removesuffix(".0").encode())
-            columns.append(f"{column}:scalar")
+            data = str(item).removesuffix(".0").encode()
+            values.append((data, f"{column}:scalar", _measure_bytes(data)))
         elif item is not None:
             raise TypeError(f"a value of type {type(item).__name__} has no digest")
 

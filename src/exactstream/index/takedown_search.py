@@ -3,7 +3,7 @@
 An equal row in the build of a named row, a *duplicate*, is another row.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
@@ -103,19 +103,29 @@ class VersionSearch:
         self.equal_rows: dict[int, RowRanges] = {}
 
     def find_versions(self, rows: Tombstones, *, erases_equal_rows: bool) -> None:
-        """Compare the latest build that has each of `rows` with every build that lacks it."""
-        for own in self._builds:
-            if not (own_parts := select_file_rows(own.files, rows)):
-                continue
-            rows = {**rows} | {f.file_id: rows[f.file_id].subtract_rows(r) for f, r in own_parts}
-            own_counts = own.map_row_counts()
-            for other in self._builds:
-                kept = select_rows_after((f for f in other.files if f.file_id in rows), {})
-                named = subtract_file_rows(own_parts, {f.file_id: r for f, r in kept})
-                if named and (added := select_rows_after(other.files, own_counts)):
+        """Compare the builds that have each of `rows` with every build that lacks it."""
+        for numbers, group in self._group_by_builds(rows).items():
+            builds = [self._builds[number] for number in numbers]
+            builds = [build for build in builds if build.fingerprint] or builds
+            own = _Build("", select_longest_versions(f for b in builds[::-1] for f in b.files))
+            named, own_counts = select_file_rows(own.files, group), own.map_row_counts()
+            for number, other in enumerate(self._builds):
+                if number not in numbers and (added := select_rows_after(other.files, own_counts)):
                     self._compare_keys(own, named, other, added, erases_equal_rows)
                     self._find_rewritten_rows(own, named, other, added)
                     self._compare_unkeyed_rows(named, other, added, erases_equal_rows)
+
+    def _group_by_builds(self, rows: Tombstones) -> dict[tuple[int, ...], dict[int, RowRanges]]:
+        """Divide `rows` by the indices of the builds that have them."""
+        groups = defaultdict[tuple[int, ...], dict[int, RowRanges]](dict)
+        row_counts = [build.map_row_counts() for build in self._builds] if rows else []
+        for file_id, remaining in rows.items():
+            counts = [counts.get(file_id, 0) for counts in row_counts]
+            for stop in sorted(set(counts) - {0}):
+                if (part := remaining.slice_rows(0, stop)).row_count:
+                    numbers = tuple(n for n, count in enumerate(counts) if count >= stop)
+                    groups[numbers][file_id], remaining = part, remaining.subtract_rows(part)
+        return groups
 
     def describe_unresolved_files(self) -> Iterator[tuple[str, str]]:
         """Yield the path and a description of each file that may keep a version of a row."""
@@ -186,6 +196,7 @@ class VersionSearch:
     ) -> None:
         """Files of earlier index versions may lack keys, so their copies are compared instead."""
         unkeyed = [part for part in added if part.file.digest not in self._keyed_digests]
+        unrelated: dict[int, FileRows] = {}
         for part in named:
             candidates = unkeyed if part.file.digest in self._keyed_digests else added
             related = _select_related([part], candidates, self._moves) if candidates else []
@@ -193,29 +204,66 @@ class VersionSearch:
                 continue
             if related and not (erases_equal_rows and self._compare_copies(part, related)):
                 self._suspects += (_Suspects(other, suspect, False) for suspect in related)
+            related_ids = {file.file_id for file, _ in related}
+            unrelated |= {
+                c.file.file_id: c for c in candidates if c.file.file_id not in related_ids
+            }
+        self._find_unrecorded_moves(named, other, list(unrelated.values()))
+
+    def _iterate_digests(self, parts: Iterable[FileRows]) -> Iterator[tuple[int, int, int]]:
+        """Yield the digest, the file ID and the index of each row that a copy holds."""
+        rows = {part.file.file_id: part.rows for part in parts}
+        for row in iterate_stored_rows(self._store, self._options, self._manifests, rows):
+            yield xxh3_128_intdigest(row.content), row.file_id, row.row_index
+
+    def _find_unrecorded_moves(
+        self, named: list[FileRows], other: _Build, candidates: list[FileRows]
+    ) -> None:
+        """Index version 3 searched only a sample. An equal row may as well be a duplicate."""
+        if not candidates:
+            return
+        copied_ids = {file.file_id for manifest in self._manifests for file in manifest.files}
+        if not (candidates := [part for part in candidates if part.file.file_id in copied_ids]):
+            return
+        stored = list(self._iterate_digests(named))
+        if len({row[1:] for row in stored}) < sum(part.rows.row_count for part in named):
+            # No copy has the content to compare, as in a repeated takedown.
+            self._suspects += (_Suspects(other, part, False) for part in candidates)
+            return
+        digests, found = {row[0] for row in stored}, defaultdict[int, set[int]](set)
+        for digest, file_id, row_index in self._iterate_digests(candidates):
+            if digest in digests:
+                found[file_id].add(row_index)
+        parts = select_file_rows(other.files, convert_to_ranges(found))
+        self._suspects += (_Suspects(other, part, True) for part in parts)
 
     def _compare_copies(self, named: FileRows, related: list[FileRows]) -> bool:
-        """Add to `equal_rows`, and return whether all of `named` were found."""
-
-        def iterate_rows(parts: list[FileRows]) -> Iterator[tuple[int, int, int]]:
-            rows = {part.file.file_id: part.rows for part in parts}
-            for row in iterate_stored_rows(self._store, self._options, self._manifests, rows):
-                yield xxh3_128_intdigest(row.content), row.file_id, row.row_index
-
-        digests = [digest for digest, _, _ in iterate_rows([named])]
-        is_found, found = dict.fromkeys(digests, False), defaultdict[int, list[int]](list)
-        for digest, file_id, row_index in iterate_rows(related if digests else []):
-            if digest in is_found:
-                is_found[digest] = True
+        """Add to `equal_rows`, and return whether all of `named` were found, without duplicates."""
+        stored = set(self._iterate_digests([named]))
+        named_counts = Counter(digest for digest, _, _ in stored)
+        remaining = subtract_file_rows(select_rows_after([named.file], {}), self._erased_rows)
+        equal, others = (
+            {
+                row
+                for row in self._iterate_digests(parts if stored else [])
+                if row[0] in named_counts
+            }
+            for parts in (related, remaining)
+        )
+        equal_counts = Counter(digest for digest, _, _ in equal)
+        ambiguous = {digest for digest, _, _ in others}.union(equal_counts - named_counts)
+        found = defaultdict[int, list[int]](list)
+        for digest, file_id, row_index in equal:
+            if digest not in ambiguous:
                 found[file_id].append(row_index)
-        rows, missing_count = convert_to_ranges(found), named.rows.row_count - len(digests)
+        rows, missing_count = convert_to_ranges(found), named.rows.row_count - len(stored)
         if not named.rows.is_disjoint(self._recorded_rows.get(named.file.file_id, RowRanges())):
             # A repeated takedown no longer has the content, so the versions' tombstones count.
             parts = select_file_rows((part.file for part in related), self._recorded_rows)
             rows = merge_tombstones(rows, {part.file.file_id: part.rows for part in parts})
             missing_count -= sum(part.rows.row_count for part in parts)
         self.equal_rows = merge_tombstones(self.equal_rows, rows)
-        return all(is_found.values()) and missing_count <= 0
+        return equal_counts.keys() == named_counts.keys() and not ambiguous and missing_count <= 0
 
 
 def _compute_missing_keys(store: Store, builds: Sequence[Index], file_ids: Collection[int]) -> None:

@@ -1,0 +1,12 @@
+# What the first test of row keys found
+
+**Found by.** A model that tested [row keys](row-keys.md) through the commands, with indexes of this release and of 4c9f779.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Unrelated tokenized rows of equal length matched, so new shards were refused, and a 10% subset got 33% or 4% of them. | An attention mask was a distinctive value. | A list of numbers is distinctive only if its step changes ten times. | `test_masks_and_positions_match_no_row` |
+| A copy with a tokenizer's three columns matched nothing, so it leaked and restored an erased row. | Numbers counted 8 bytes each, and displaced the text. | That rule, and each number counts as one byte. | `test_copy_with_the_columns_of_a_tokenizer_keeps_its_subset` |
+| A takedown erased a duplicate that had shared only an earlier build with the named row. | Only the latest build with that row counted. | All builds with the row count. | `test_takedown_keeps_a_duplicate_that_shared_only_an_earlier_build` |
+| In an index without keys, it erased both of two equal rows. | The comparison of copies ignored duplicates. | It fails and names the file instead. | `test_takedown_without_keys_does_not_guess_between_duplicates` |
+| There it also succeeded, and kept a row that had moved. | It compared only files with a recorded move, and samples had missed this one. | It reads the copies of all files that the named row's builds lack, and lists equal rows. If the named row has no content left, it names those files. | `test_takedown_without_keys_finds_a_row_whose_move_no_build_recorded` |
+| Two rows that a conversion swapped changed their subsets. | A conversion was recognized by a sample. | The keys of all rows are compared, and a difference makes the file edited. | `test_conversion_that_swaps_two_unsampled_rows_is_edited` |
