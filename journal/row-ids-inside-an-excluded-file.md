@@ -9,6 +9,7 @@ the source, the unchanged `excluded_row_ids` omitted two good rows.
 
 **Fix.** `Exclusions.covered_row_ranges` keeps them. Refusing every ID inside an excluded file of an earlier build was rejected,
 because that would also refuse valid new IDs for the rest of the job.
+A tester showed that the first version took any part of those IDs for the unchanged list, and ignored it. A part is now refused, like that of any list.
 
 **Limit.** IDs that an earlier release had already covered, or that are first named after their file, still leave no trace.
 

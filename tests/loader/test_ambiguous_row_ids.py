@@ -82,7 +82,9 @@ def test_row_ids_of_a_launch_that_ended_before_load_state_dict(arguments, index,
 
 
 @pytest.mark.parametrize("is_simultaneous", [False, True])
-@pytest.mark.parametrize("row_ids", [[3, 17], [3, 17, 5], [5]], ids=["same", "extended", "new"])
+@pytest.mark.parametrize(
+    "row_ids", [[3, 17], [3, 17, 5], [3], [5]], ids=["same", "extended", "part", "new"]
+)
 def test_earlier_row_ids_inside_an_excluded_file(arguments, index, row_ids, is_simultaneous):
     def open_loader(**source_arguments):
         return Loader(**arguments | {"index_location": Source(index, **source_arguments)})
@@ -94,7 +96,7 @@ def test_earlier_row_ids_inside_an_excluded_file(arguments, index, row_ids, is_s
     (index.parent / "data" / paths[0]).unlink()
     build_index(index.parent / "data", index)
     with closing(open_loader(excluded_row_ids=row_ids, excluded_paths=paths)) as loader:
-        if len(row_ids) == 3:
+        if row_ids in ([3, 17, 5], [3]):
             with pytest.raises(ConfigurationError, match="repeats IDs"):
                 loader.load_state_dict(None)
             return

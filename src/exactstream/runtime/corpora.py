@@ -245,7 +245,7 @@ class _Corpus:
                 continue
             is_part = requested.is_subset(row_ids if repeated.row_count else recorded)
             is_extension = row_ids.is_subset(requested)
-            if is_part and is_extension:
+            if is_part and is_extension and repeated.row_count in (0, covered.row_count):
                 return True
             if is_part or is_extension:
                 empty = Exclusions(source.fingerprint)
