@@ -4,10 +4,14 @@
 
 **Cause.** Steps are collated ahead, and only a transform's results were copied.
 
-**Fix.** The result of each call, also of each microbatch, is copied in the same way. Rows keep their identity. A tensor is copied only if it is
-a view, wraps foreign memory or is referenced elsewhere, so that an ordinary batch is neither copied nor unpinned.
+**An attempt** copied each result like a transform's, and was reverted. A model that tested it found that an expanded mask took 3.6 GB,
+that constants lost their identity and views their aliasing, and that generators ran early. `collate` shares the trainer's objects on purpose.
 
-**Cost.** One traversal of each result, and a copy of its views, in the background thread. Keeping a copy pinned is untested, for lack of a GPU.
-A new alias from `detach()` is no view, and is not copied.
+**Fix.** The loader changes no result. It remembers the address and the first 4 KiB of each contiguous CPU array or tensor, and raises if a later
+result has other data there while the earlier array is in use. With one buffer, that is the second step, and the first batch can be wrong.
 
-**Test.** `tests/loader/test_result_copies.py::test_collate_may_reuse_its_buffers`.
+**Cost.** At most 2 MiB. A returned array that the trainer itself keeps changing is refused too.
+
+**Still open:** lists, strided views and GPU tensors.
+
+**Tests** in `tests/loader/test_result_copies.py`: `test_a_collate_that_reuses_its_buffer_is_refused`, and the expected failure after it.

@@ -6,6 +6,7 @@ import io
 import itertools
 import tempfile
 import weakref
+from contextlib import suppress
 from pathlib import Path
 from types import MappingProxyType, SimpleNamespace
 from xml.etree import ElementTree
@@ -481,26 +482,42 @@ def test_other_new_wrappers_may_hold_a_reused_array(arguments, process_count):
 
 
 @pytest.mark.parametrize("has_microbatches", [False, True])
-def test_collate_may_reuse_its_buffers(index_location, has_microbatches):
-    torch = pytest.importorskip("torch")
-    array, tensor, addresses = np.zeros(8, int), torch.zeros(8, dtype=int), set()
+@pytest.mark.parametrize("library_name", ["numpy", "torch"])
+def test_a_collate_that_reuses_its_buffer_is_refused(
+    index_location, library_name, has_microbatches
+):
+    library = pytest.importorskip(library_name)
+    buffer, constant = library.zeros(8), library.ones(8)
 
-    def collate_rows(rows):
-        array[: len(rows)] = [row["id"] for row in rows]
-        tensor.copy_(torch.from_numpy(array))
-        addresses.add((new_tensor := tensor.clone()).data_ptr())
-        buffers = [array, array[:], tensor, tensor[:], torch.from_numpy(array), new_tensor]
-        return {"buffers": buffers, "first_row": rows[0]}
+    def read_batches(copy_buffer):
+        def collate(rows):
+            buffer[: len(rows)] = library.asarray([row["id"] for row in rows])
+            return {"ids": copy_buffer(buffer[: len(rows)]), "mask": constant[: len(rows)]}
 
-    collate = collate_rows
-    if has_microbatches:
-        collate = MicrobatchCollator(collate_rows, microbatch_size=4, padding_row={"id": 0})
-    with Loader(index_location, global_batch_size=8, collate=collate) as loader:
-        batches = list(loader)
-    if has_microbatches:
-        batches = [part for batch in batches for part in batch.iterate_microbatches()]
-    for batch in filter(lambda batch: batch.rows, batches):
-        buffers = batch.collated["buffers"]
-        assert [b[: len(batch.rows)].tolist() for b in buffers] == [batch.row_ids] * 6
-        assert batch.collated["first_row"] is batch.rows[0]
-        assert buffers[-1].data_ptr() in addresses
+        if has_microbatches:
+            collate = MicrobatchCollator(collate, microbatch_size=8, padding_row={"id": 0})
+        with Loader(index_location, global_batch_size=8, collate=collate) as loader:
+            return list(loader)
+
+    with pytest.raises(TransformError, match="collate has overwritten an array"):
+        read_batches(lambda view: view)
+    for batch in read_batches(lambda view: view * 1):
+        collated = (
+            next(batch.iterate_microbatches()).collated if has_microbatches else batch.collated
+        )
+        assert collated["ids"].tolist()[: len(batch.rows)] == batch.row_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only contiguous arrays are compared")
+def test_a_collate_that_reuses_a_list_gives_no_wrong_batch(index_location):
+    buffer = []
+
+    def collate(rows):
+        buffer[:] = [row["id"] for row in rows]
+        return buffer
+
+    with (
+        suppress(TransformError),
+        Loader(index_location, global_batch_size=8, collate=collate) as loader,
+    ):
+        assert all(batch.collated == batch.row_ids for batch in loader)

@@ -18,15 +18,15 @@ from functools import partial
 from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, TypeVar, cast
 
-from exactstream.batch import MicrobatchCollator, collate_step
+from exactstream.batch import collate_step
 from exactstream.order.steps import Step
 from exactstream.transform.caller import TransformCaller
+from exactstream.transform.collate_check import CollateCheck
 from exactstream.transform.native_attributes import (
     read_native_attributes,
     restore_native_attributes,
 )
 from exactstream.transform.program_code import is_installed_file, iterate_code
-from exactstream.transform.result_copies import Copies, copy_collated
 from exactstream.transform.tokenizer_locks import get_tokenizer_lock, install_tokenizer_locks
 
 T = TypeVar("T")
@@ -182,25 +182,14 @@ def copy_tokenizers(value: T) -> T:
 def isolate_collate(collate: Callable[[list[Any]], Any]) -> Callable[[Step], Any]:
     """Return a function with which a background thread can collate a step."""
     install_tokenizer_locks()
-    collate = copy_tokenizers(collate)
-    if isinstance(collate, MicrobatchCollator):
-        collate = copy.copy(collate)  # A subclass can have another constructor.
-        vars(collate)["collate"] = partial(_collate_and_copy, collate.collate, {})
-    else:
-        collate = partial(_collate_and_copy, collate, {})
+    collate, check = copy_tokenizers(collate), CollateCheck()
 
     def collate_with_locks(step: Step) -> Any:
         install_tokenizer_locks()
-        return collate_step(collate, step)
+        check.check_result(result := collate_step(collate, step), step.step)
+        return result
 
     return collate_with_locks
-
-
-def _collate_and_copy(
-    collate: Callable[[list[Any]], Any], large_copies: Copies, rows: list[Any]
-) -> Any:
-    """Steps are collated ahead, so a later call could overwrite a buffer of this result."""
-    return copy_collated([collate(rows)], rows, large_copies)
 
 
 def isolate_tokenizers(caller: TransformCaller) -> TransformCaller:

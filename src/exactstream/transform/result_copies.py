@@ -6,11 +6,9 @@ import gc
 import pickle
 import sys
 from collections import deque
-from collections.abc import Iterable
 from contextlib import nullcontext, suppress
 from enum import Enum
 from functools import partial
-from itertools import chain
 from operator import is_
 from types import MappingProxyType, MemberDescriptorType, SimpleNamespace
 from typing import Any
@@ -60,15 +58,14 @@ def copy_result(
     if type(holder[0]) in (list, dict) and is_flat(holder[0]):
         return holder[0].copy()
     copier = _ResultCopier(ResultReferences(holder, row), large_copies, checks_images)
-    return copier.copy_graph(holder[0])
-
-
-def copy_collated(holder: list[Any], rows: list[Any], large_copies: Copies) -> Any:
-    """Like `copy_result`, for `collate`. Its `rows`, their values and new tensors are kept."""
-    copier = _CollatedCopier(ResultReferences(holder, None), large_copies, checks_images=False)
-    values = (value for row in rows if type(row) is dict for value in row.values())
-    copier.keep_values(chain(rows, values))
-    return copier.copy_graph(holder[0])
+    result = copier.copy_value(holder[0])
+    while copier.unfilled_copies:
+        copier.fill_copy(*copier.unfilled_copies.pop())
+    # An exception would have left them unfilled. A container is evicted after its parts.
+    large_copies.update(reversed(copier.new_large_copies.items()))
+    while len(large_copies) > _MAX_LARGE_COPY_COUNT:
+        del large_copies[next(iter(large_copies))]
+    return result
 
 
 def _is_tensor(value: object) -> bool:
@@ -196,16 +193,6 @@ class _ResultCopier:
         # By ID: the copy and the original, which keeps that ID in use.
         self._copies: dict[int, tuple[Any, Any]] = {}
 
-    def copy_graph(self, value: Any) -> Any:
-        result = self.copy_value(value)
-        while self.unfilled_copies:
-            self.fill_copy(*self.unfilled_copies.pop())
-        # An exception would have left them unfilled. A container is evicted after its parts.
-        self._large_copies.update(reversed(self.new_large_copies.items()))
-        while len(self._large_copies) > _MAX_LARGE_COPY_COUNT:
-            del self._large_copies[next(iter(self._large_copies))]
-        return result
-
     def copy_value(self, value: Any) -> Any:
         """Return `value` if it is private, or else a copy. `fill_copy` replaces their parts."""
         if type(value) in IMMUTABLE_TYPES:
@@ -327,21 +314,3 @@ class _ResultCopier:
             if isinstance(error, MemoryError) or find_memory_phrase(str(error)):
                 raise
             return value
-
-
-class _CollatedCopier(_ResultCopier):
-    """Copies only the tensors that may be reused: those of a batch are large, and can be pinned."""
-
-    def keep_values(self, values: Iterable[Any]) -> None:
-        self._copies.update((id(value), (value, value)) for value in values)
-
-    def _create_copy(self, value: Any) -> Any:
-        if not _is_tensor(value):
-            return super()._create_copy(value)
-        is_dense = str(value.layout) == "torch.strided" and not value.is_nested
-        # The storage of `from_numpy` and `frombuffer` is not resizable.
-        is_view = is_dense and (value._base is not None or not value.untyped_storage().resizable())
-        if not is_view and not self._references.is_shared(value):
-            return value
-        result = super()._create_copy(value)
-        return result.pin_memory() if is_dense and value.is_pinned() else result
