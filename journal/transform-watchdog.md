@@ -12,8 +12,9 @@ The first version also killed a trainer whose training thread held the GIL durin
 pointed out. The second required the transform's thread to use the CPU in those 10 s, and so missed a call that sleeps with the GIL.
 
 A thread that waits for the GIL wakes every 5 ms, in a futex. The watchdog now also kills the trainer if the transform's thread has not
-woken in those 10 s, or is in `nanosleep`, `poll` or `select` at their start and end. Such a call has exceeded its timeout, whoever holds the GIL.
+woken in those 10 s, or is in `nanosleep`, `poll` or `select` at their start and end. A model that tested this had a healthy trainer
+killed, whose training thread held the GIL while the call waited for another thread. So the main thread must also be waiting for the GIL.
 
 **Cost.** One more process while a transform runs in the trainer, on Linux. The worker ends with SIGKILL and no exception.
 
-**Tests.** `test_only_a_call_that_holds_the_trainers_gil_kills_it` and the next two in `tests/loader/test_blocked_transforms.py`.
+**Tests.** `test_only_a_call_that_holds_the_trainers_gil_kills_it` and the next three in `tests/loader/test_blocked_transforms.py`.

@@ -197,6 +197,17 @@ def test_a_training_thread_that_holds_the_gil_only_delays_a_call(index_location)
     assert subprocess.check_output(command, timeout=100) == b"588\n"
 
 
+def test_a_call_may_wait_for_a_thread_that_needs_the_training_threads_gil(index_location):
+    program = PAUSED_TRAINER.replace("    has_paused.set()\n", "").replace(
+        "(19)\n", "(19)\n    has_paused.set()\n"
+    )
+    # The call's timeout passes while the GIL is held, so the loader may raise afterwards.
+    result = subprocess.run(
+        [sys.executable, "-c", program, index_location], capture_output=True, timeout=100
+    )
+    assert result.stdout == b"588\n" or b"errors.TransformError" in result.stderr
+
+
 def start_descendants():
     fork = multiprocessing.get_context("fork").Process(target=time.sleep, args=[600])
     fork.start()

@@ -22,6 +22,7 @@ from exactstream.transform.call_monitor import CallMonitor, CallTable
 _POLL_SECONDS = 0.5
 _REPLY_SECONDS = 10.0
 _MIN_CPU_SECONDS = 0.5  # In that time. A thread that waits for the GIL only wakes briefly.
+_MIN_WAKEUP_COUNT = 100  # In that time. The default switch interval gives 2,000.
 _NATIVE_WAIT_FUNCTION = re.compile(rb"nanosleep|poll|select")  # Of a native loop that retries.
 
 
@@ -83,6 +84,14 @@ class _Watchdog:
             is_in_native_wait and earlier_state[1]
         )
 
+    def _is_main_thread_waiting(self, earlier_state: tuple[int, bool]) -> bool:
+        """Return whether the training thread has waited for the GIL since that state.
+
+        If it holds the GIL instead, a sleeping call may only be waiting for a thread that needs it.
+        """
+        sleep_count, is_in_native_wait = self._read_sleep_state(self._process_id)
+        return sleep_count > earlier_state[0] + _MIN_WAKEUP_COUNT and not is_in_native_wait
+
     def _advance_clock(self) -> None:
         time.sleep(_POLL_SECONDS)
         if self._read_thread_status(self._process_id)[0] not in b"Tt":
@@ -105,10 +114,12 @@ class _Watchdog:
         while True:
             start_seconds = self._sum_cpu_seconds(thread_ids := table.list_calling_threads())
             sleep_states = list(map(self._read_sleep_state, thread_ids))
+            main_thread_state = self._read_sleep_state(self._process_id)
             if self._wait_for_reply():
                 break
             is_computing = self._sum_cpu_seconds(thread_ids) > start_seconds + _MIN_CPU_SECONDS
-            if is_computing or any(map(self._is_sleeping, thread_ids, sleep_states)):
+            is_sleeping = any(map(self._is_sleeping, thread_ids, sleep_states))
+            if is_computing or (is_sleeping and self._is_main_thread_waiting(main_thread_state)):
                 message = f"exactstream: {error}. The GIL is not released, so the process is killed"
                 with suppress(OSError):
                     print(message, file=sys.stderr)
