@@ -10,3 +10,8 @@
 | In an index without keys, it erased both of two equal rows. | The comparison of copies ignored duplicates. | It fails and names the file instead. | `test_takedown_without_keys_does_not_guess_between_duplicates` |
 | There it also succeeded, and kept a row that had moved. | It compared only files with a recorded move, and samples had missed this one. | It reads the copies of all files that the named row's builds lack, and lists equal rows. If the named row has no content left, it names those files. | `test_takedown_without_keys_finds_a_row_whose_move_no_build_recorded` |
 | Two rows that a conversion swapped changed their subsets. | A conversion was recognized by a sample. | The keys of all rows are compared, and a difference makes the file edited. | `test_conversion_that_swaps_two_unsampled_rows_is_edited` |
+| A restarted distributed build waited until its timeout. | Other ranks read the killed run's list of files without keys, and rank 0 planned a shorter one. | Rank 0 continues that list, and computes any further keys alone. | `test_restarted_ranks_agree_on_the_missing_keys` |
+| An erased record of short values returned in a new file. | Only a row with a value of 20 bytes counted. | Short values of 20 bytes in total give a value key. | `test_equal_row_of_any_size_is_refused_after_a_takedown` |
+| So did a row above 4 MiB, in another format. | It was hashed by its stored bytes, to bound memory. | Rows of up to 64 MiB are decoded unless they have over a million elements. | The same |
+| Copies of questions that share a context leaked, and restored erased and excluded rows. | Only the longest value was compared. | A match of the two longest values takes precedence. | `test_second_value_tells_apart_rows_that_share_their_longest_one` |
+| A takedown erased an unrelated Parquet row that also had invalid UTF-8. | All such rows were hashed as null. | They get no keys. | `test_parquet_rows_that_cannot_be_decoded_are_not_equal` |

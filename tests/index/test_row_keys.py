@@ -1,16 +1,22 @@
 """Takedowns and exclusions reach a row in every other file, and leave its duplicates alone."""
 
+import json
 import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from threading import Event
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from exactstream import Source, compile_excluded_row_ids, remove_copies
 from exactstream.cli import main
 from exactstream.errors import ConfigurationError, DataError
+from exactstream.index.origin_search import KeyTask
+from exactstream.index.scan import read_task_results
 from exactstream.takedown import IncompleteTakedownError
 from tests.support.marker_search import find_markers
 from tests.support.rebuilds import (
@@ -317,3 +323,84 @@ def test_takedown_without_keys_finds_a_row_whose_move_no_build_recorded():
             remove_copies("index", row_ids=[200], fingerprint=new)
     remove_copies("index", row_ids=[7], fingerprint=old, checked_paths=["[bc].jsonl"])
     assert "a7" not in find_markers("index")
+
+
+def write_rows(name, rows):
+    if name.endswith(".parquet"):
+        pq.write_table(pa.Table.from_pylist(rows), f"data/{name}")
+    else:
+        Path("data", name).write_text("\n".join(map(json.dumps, rows)))
+
+
+@pytest.mark.parametrize(
+    "row",
+    [{"name": "Person 5", "phone": "+1 555 010 0005"}, {"text": "long " * 2**20}],
+    ids=["short values", "long row"],
+)
+def test_equal_row_of_any_size_is_refused_after_a_takedown(row):
+    write_rows("b.jsonl", [row])
+    build_copy()
+    remove_copies("index", row_ids=[200])
+    write_rows("c.parquet", [dict.fromkeys(row, "other"), row])
+    with pytest.raises(DataError, match=r"indices \[1\]"):
+        build_copy()
+
+
+def test_second_value_tells_apart_rows_that_share_their_longest_one():
+    lines = Path("data/a.jsonl").read_text().splitlines()
+    rows = [json.loads(s) | {"id": i, "context": f"{i % 50} " * 99} for i, s in enumerate(lines)]
+    write_rows("a.jsonl", rows)
+    build_copy()
+    trained_keys = read_keys(subset=(0.5, 1))
+    read_keys({"old": Source("index", excluded_row_ids=[7])}, "job", 0)
+    write_rows("b.jsonl", [row | {"id": -1} for row in rows[::7]])
+    build_copy()
+    assert trained_keys.isdisjoint(read_keys(subset=(0, 0.5)))
+    with pytest.raises(ConfigurationError, match=r"row_ids instead: 201$"):
+        read_new_source()
+    remove_copies("index", row_ids=[8])
+    write_rows("c.jsonl", [row | {"id": -2} for row in (rows[58], rows[8])])
+    with pytest.raises(DataError, match=r"indices \[1\]"):
+        build_copy()
+
+
+def test_parquet_rows_that_cannot_be_decoded_are_not_equal():
+    for name in "bc":
+        shutil.rmtree("data")
+        Path("data").mkdir()
+        titles = pa.array([b"title", b"\xff"]).view(pa.string())
+        table = pa.table({"text": [f"{name}0", f"{name}1"], "title": titles})
+        pq.write_table(table, f"data/{name}.parquet")
+        latest = build_copy().fingerprint
+    report = remove_copies("index", row_ids=[1], fingerprint=latest, checked_paths=["*"])
+    assert report.excluded_row_ids == {latest: [1]}
+
+
+def test_restarted_ranks_agree_on_the_missing_keys(monkeypatch):
+    def compute_first_keys(task, context):
+        compute_results(task._replace(files=task.files[:1]), context)
+        raise InterruptedError
+
+    def read_work(*arguments):
+        work = read_task_results(*arguments)
+        has_read_work.set()
+        return work
+
+    monkeypatch.setattr("exactstream.index.scan._MAX_TASK_FILE_COUNT", 2)
+    for number in range(19):
+        write_keys(f"b{number}.jsonl", list_keys(f"b{number}x", 5 + number))
+    build_copy()
+    shutil.rmtree("index/keys")
+    write_keys("c.jsonl", C)
+    compute_results, has_read_work = KeyTask.compute_results, Event()
+    build = partial(rebuild_index, always_copy=True, world_size=2, timeout_seconds=30)
+    with ThreadPoolExecutor(2) as executor:
+        with monkeypatch.context() as patcher:
+            patcher.setattr(KeyTask, "compute_results", compute_first_keys)
+            for future in [executor.submit(build, rank=rank) for rank in range(2)]:
+                assert isinstance(future.exception(), InterruptedError)
+        monkeypatch.setattr("exactstream.index.builder.read_task_results", read_work)
+        future = executor.submit(build, rank=1)
+        has_read_work.wait()
+        assert build(rank=0).file_count == future.result().file_count == 21
+    assert len(list(Path("index/keys").iterdir())) == 21

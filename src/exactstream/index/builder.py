@@ -232,9 +232,27 @@ class RankBuilder:
                 copy_file_keys(source, store, (file.digest for file in table.absent_files))
                 copy_match_objects(source, store, build.table.match_hashes)
         search = MoveSearch(self.plan, previous, table.files, prefix_digests, store)
-        self._distribute_tasks("keys", search.plan_key_tasks())
+        self._compute_missing_keys(search)
         self._distribute_tasks("searches", tasks := search.plan_tasks())
         return search.record_matches(tasks, table)
+
+    def _compute_missing_keys(self, search: MoveSearch) -> None:
+        if self.world_size > 1:
+            try:
+                tasks = read_task_results(
+                    self._get_work_name("keys"), self.index_store, list[KeyTask]
+                )
+            except (CoordinationError, DataError):
+                pass
+            else:  # Other ranks may have read these tasks of an interrupted run already.
+                self._distribute_tasks("keys", tasks)
+                context = TaskContext(
+                    self.inputs, self.data_store, self.index_store, lambda _: None
+                )
+                for task in search.plan_key_tasks():
+                    task.compute_results(context)
+                return
+        self._distribute_tasks("keys", search.plan_key_tasks())
 
     def _distribute_tasks(self, phase: str, tasks: Sequence[Task]) -> None:
         self._send_work(phase, tasks)

@@ -41,9 +41,8 @@ def find_restored_rows(
     for found in find_rows(store, erased, subtract_file_rows(added, tombstones)):
         checked = {file.file_id: rows for file, rows in select_rows_after(checked_files, {})}
         remaining = subtract_file_rows(select_file_rows(keyed_files, checked), tombstones)
-        is_equal, _ = compare_rows(store, found.keys, erased)
-        is_duplicate, matches_other = compare_rows(store, found.keys, remaining)
-        is_restored = ~is_duplicate & (is_equal | ~matches_other)
+        strengths = compare_rows(store, found.keys, erased)
+        is_restored = strengths > compare_rows(store, found.keys, remaining)
         distinctive_rows = found.group_indices(is_restored & (found.keys[:, FIRST_VALUE_KEY] != 0))
         for file_id, indices in found.group_indices(is_restored).items():
             path = paths[file_id]

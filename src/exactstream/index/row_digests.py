@@ -4,7 +4,7 @@ The *digest* of a file's first n rows is the XXH3-64 of row n, seeded with the d
 before it. It depends on neither the file's path and compression, nor its blocks and copies.
 """
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from functools import cache
 from itertools import repeat
 from typing import Any, NamedTuple
@@ -111,22 +111,31 @@ class RowHasher:
                 self.add_rows(rows, lambda index: codec.decode_row(rows[index]))
         else:
             values = next(decoder.open_blocks([(block, payload)])).rows.decode_rows()[0]
-            self.add_rows(list(map(_encode_row, values)), values.__getitem__)
+            unknown_indices = {index for index, value in enumerate(values) if value is None}
+            self.add_rows(list(map(_encode_row, values)), values.__getitem__, unknown_indices)
 
     def add_lines(self, lines: Iterable[bytes]) -> None:
         """Hash the next rows of JSON Lines."""
         rows = list(map(bytes.rstrip, lines, repeat(WHITESPACE)))
         self.add_rows(rows, lambda index: decode_line(rows[index]))
 
-    def add_rows(self, contents: Sequence[bytes], decode_row: Callable[[int], Any]) -> None:
-        """Hash the file's next rows. `decode_row` takes an index into `contents`."""
+    def add_rows(
+        self,
+        contents: Sequence[bytes],
+        decode_row: Callable[[int], Any],
+        unknown_indices: Collection[int] = (),
+    ) -> None:
+        """Hash the file's next rows. `decode_row` takes an index into `contents`.
+
+        The rows of `unknown_indices` could not be read, so they get no keys and match no row.
+        """
         digest, row_count, erased_keys = self.digest, self.row_count, self._erased.value_keys
         for index in range(len(contents)):
             is_sampled = row_count + index == self._next_sampled_index
             if self._key_writer or is_sampled:
                 digests = compute_value_digests(contents, index, decode_row)
             if self._key_writer:
-                self._key_writer.add_row(digests)
+                self._key_writer.add_row([] if index in unknown_indices else digests)
                 if erased_keys and not erased_keys.isdisjoint(digests[FIRST_VALUE_KEY:]):
                     self._has_erased_value = True
             if is_sampled:

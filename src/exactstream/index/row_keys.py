@@ -34,6 +34,7 @@ _DIGEST_COUNT = FIRST_VALUE_KEY + _CANDIDATE_COUNT
 _MIN_DISTINCTIVE_VALUE_BYTES = 20  # Shorter values, such as counters, recur in unrelated rows.
 _MIN_DISTINCTIVE_STEP_CHANGE_COUNT = 10  # Masks and positions tell little more than their length.
 _MAX_DECODED_ROW_BYTES = 4 << 20  # A decoded JSON row takes up to 70 times its size.
+_MAX_TEXT_ROW_BYTES = 64 << 20  # For a row with no more elements than one of that smaller size.
 _KEY_MASK = (1 << 63) - 1
 
 _Value = tuple[bytes, str, int]
@@ -50,13 +51,13 @@ def compute_value_digests(
     """
     row, values = None, list[_Value]()
     try:
-        if len(contents[index]) <= _MAX_DECODED_ROW_BYTES:
+        if _can_decode(contents[index]):
             _collect_values([("", row := decode_row(index))], "", values)
     except (ValueError, TypeError, ArithmeticError, ImportError):
         values = []
     if not any(value for value, _, _ in values):
         values = [(contents[index], "", _measure_bytes(contents[index]))]
-    row_key, content_key, candidates = 0, 0, set()
+    row_key, content_key, candidates, short_byte_count = 0, 0, set(), 0
     for value, column, length in values:
         digest = xxh3_64_intdigest(value)
         row_key += xxh3_64_intdigest(value, xxh3_64_intdigest(column.encode()))
@@ -64,6 +65,10 @@ def compute_value_digests(
             content_key += digest
         if length:
             candidates.add((length, digest & _KEY_MASK))
+        else:
+            short_byte_count += len(value)
+    if short_byte_count >= _MIN_DISTINCTIVE_VALUE_BYTES:  # Together, they identify the row.
+        candidates.add((0, content_key & _KEY_MASK))
     names = sorted(map(str, row)) if isinstance(row, dict) else []
     return [
         xxh3_64_intdigest(repr(names).encode()) & _KEY_MASK,
@@ -71,6 +76,14 @@ def compute_value_digests(
         content_key & _KEY_MASK,
         *(digest for _, digest in sorted(candidates, reverse=True)[:_CANDIDATE_COUNT]),
     ]
+
+
+def _can_decode(content: bytes) -> bool:
+    if len(content) <= _MAX_DECODED_ROW_BYTES:
+        return True
+    if len(content) > _MAX_TEXT_ROW_BYTES:
+        return False
+    return 3 * sum(map(bytes(content).count, b",[{")) <= _MAX_DECODED_ROW_BYTES
 
 
 def _measure_bytes(value: bytes) -> int:

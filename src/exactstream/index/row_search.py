@@ -2,6 +2,7 @@
 
 Two rows are *equal* if their row keys are. They *match* if their content keys are equal, or if
 the first value key of either is a value key of the other, as after a column was added or removed.
+A *pair key*, of the first two value keys, tells apart the rows that share the first.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -14,7 +15,7 @@ from exactstream.errors import DataError
 from exactstream.formats.base import IntArray
 from exactstream.index.file_table import IndexedFile
 from exactstream.index.layout import get_key_name
-from exactstream.index.row_keys import ROW_KEY, iterate_file_keys
+from exactstream.index.row_keys import FIRST_VALUE_KEY, ROW_KEY, iterate_file_keys
 from exactstream.order.row_ranges import RowRanges
 from exactstream.storage import Store
 
@@ -23,9 +24,12 @@ MAX_TABLE_ROW_COUNT = 1 << 21
 _ROW_SALT = 0x2545F4914F6CDD1D
 _CONTENT_SALT = 0x14057B7EF767814F
 _FIRST_VALUE_SALT = 0x5851F42D4C957F2D
-_TABLE_SALTS = np.array([_ROW_SALT, _CONTENT_SALT, _FIRST_VALUE_SALT, 0, 0])
-_QUERY_SALTS = np.array([_ROW_SALT, _CONTENT_SALT, 0, *[_FIRST_VALUE_SALT] * 3])
-_QUERY_KEYS = ROW_KEY + np.array([0, 1, 2, 2, 3, 4])
+_PAIR_SALT = 0x3C6EF372FE94F82B
+_TABLE_SALTS = np.array([_ROW_SALT, _CONTENT_SALT, _PAIR_SALT, _FIRST_VALUE_SALT, 0, 0])
+_QUERY_SALTS = np.array([_ROW_SALT, _CONTENT_SALT, _PAIR_SALT, 0, *[_FIRST_VALUE_SALT] * 3])
+_QUERY_KEYS = np.array([0, 1, 2, 3, 3, 4, 5])
+EQUAL_STRENGTH = 3
+_LABEL_STRENGTHS = np.array([EQUAL_STRENGTH, 2, 2, 1, 1, 1], np.int8)
 
 
 class FileRows(NamedTuple):
@@ -106,16 +110,23 @@ def batch_keys(chunks: Iterable[KeyedRows]) -> Iterator[KeyedRows]:
         yield KeyedRows._make(map(np.concatenate, zip(*batch, strict=True)))
 
 
+def _select_match_keys(keys: IntArray) -> IntArray:
+    """Return each row's row key, content key, pair key and value keys."""
+    first, second = keys[:, FIRST_VALUE_KEY], keys[:, FIRST_VALUE_KEY + 1]
+    pair_keys = np.where(second, first * _PAIR_SALT + second, 0)
+    return np.column_stack([keys[:, ROW_KEY:FIRST_VALUE_KEY], pair_keys, keys[:, FIRST_VALUE_KEY:]])
+
+
 class KeyTable:
     """Finds the rows that match those of `keys`.
 
     Attributes:
         labels: The distinct salted keys, in ascending order.
-        label_numbers: For each of `keys` from `ROW_KEY` on, an index into `labels`.
+        label_numbers: For each result of `_select_match_keys`, an index into `labels`.
     """
 
     def __init__(self, keys: IntArray) -> None:
-        keys = keys[:, ROW_KEY:]
+        keys = _select_match_keys(keys)
         labels = np.where(keys, keys ^ _TABLE_SALTS, 0)
         self.labels, numbers = np.unique(labels.ravel(), return_inverse=True)
         self.label_numbers = numbers.reshape(keys.shape)
@@ -125,7 +136,7 @@ class KeyTable:
 
     def find_labels(self, keys: IntArray) -> tuple[IntArray, IntArray]:
         """Return the pairs of an index into `keys` and the number of a label that it matches."""
-        rows, columns = (keys := keys[:, _QUERY_KEYS]).nonzero()
+        rows, columns = (keys := _select_match_keys(keys)[:, _QUERY_KEYS]).nonzero()
         labels = keys[rows, columns] ^ _QUERY_SALTS[columns]
         is_candidate = self._filter[labels & len(self._filter) - 1]
         rows, labels = rows[is_candidate], labels[is_candidate]
@@ -134,16 +145,14 @@ class KeyTable:
         return rows[is_found], numbers[is_found]
 
 
-def compare_rows(
-    store: Store, keys: IntArray, others: Iterable[FileRows]
-) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
-    """Return whether each row of `keys` equals one of `others`, and whether it matches one."""
+def compare_rows(store: Store, keys: IntArray, others: Iterable[FileRows]) -> NDArray[np.int8]:
+    """Return the strength of each row's best match in `others`, from 0 to `EQUAL_STRENGTH`."""
     table = KeyTable(keys)
     is_found = np.zeros(len(table.labels), bool)
     for chunk in iterate_keys(store, others):
         is_found[table.find_labels(chunk.keys)[1]] = True
-    has_label = is_found[table.label_numbers]
-    return has_label[:, 0], np.logical_or.reduce(has_label, axis=1)
+    strengths: NDArray[np.int8] = (is_found[table.label_numbers] * _LABEL_STRENGTHS).max(axis=1)
+    return strengths
 
 
 def find_rows(

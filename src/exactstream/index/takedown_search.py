@@ -25,6 +25,7 @@ from exactstream.index.reader import Index
 from exactstream.index.row_digests import RowHasher
 from exactstream.index.row_keys import list_keyed_digests
 from exactstream.index.row_search import (
+    EQUAL_STRENGTH,
     FileRows,
     batch_keys,
     compare_rows,
@@ -155,14 +156,13 @@ class VersionSearch:
         named = self._select_keyed(named)
         for found in find_rows(self._store, named, self._select_keyed(added)):
             remaining = subtract_file_rows(select_rows_after(own.files, {}), self._erased_rows)
-            is_equal, _ = compare_rows(self._store, found.keys, named)
-            is_duplicate, matches_other = compare_rows(
-                self._store, found.keys, self._select_keyed(remaining)
-            )
+            strengths = compare_rows(self._store, found.keys, named)
+            other_strengths = compare_rows(self._store, found.keys, self._select_keyed(remaining))
+            is_equal, is_duplicate = strengths == EQUAL_STRENGTH, other_strengths == EQUAL_STRENGTH
             is_erased = is_equal & ~is_duplicate & erases_equal_rows
             is_related = np.isin(found.file_ids, np.array(related_ids, np.uint64))
             # A row that matches a remaining row equally well may be a version of either one.
-            is_ambiguous = np.where(is_equal, is_duplicate, matches_other)
+            is_ambiguous = other_strengths >= strengths
             is_suspect = (is_equal | ~is_duplicate) & (is_related | ~is_ambiguous)
             rows = convert_to_ranges(found.group_indices(is_erased))
             self.equal_rows = merge_tombstones(self.equal_rows, rows)
@@ -187,7 +187,7 @@ class VersionSearch:
         """Return those of `parts` that have a row which matches none of `others`."""
         file_ids = set[int]()
         for batch in batch_keys(iterate_keys(self._store, parts)):
-            is_matched = compare_rows(self._store, batch.keys, others)[1]
+            is_matched = compare_rows(self._store, batch.keys, others) > 0
             file_ids.update(np.unique(batch.file_ids[~is_matched]).tolist())
         return [part for part in parts if part.file.file_id in file_ids]
 
