@@ -15,3 +15,4 @@
 | So did a row above 4 MiB, in another format. | It was hashed by its stored bytes, to bound memory. | Rows of up to 64 MiB are decoded unless they have over a million elements. | The same |
 | Copies of questions that share a context leaked, and restored erased and excluded rows. | Only the longest value was compared. | A match of the two longest values takes precedence. | `test_second_value_tells_apart_rows_that_share_their_longest_one` |
 | A takedown erased an unrelated Parquet row that also had invalid UTF-8. | All such rows were hashed as null. | They get no keys. | `test_parquet_rows_that_cannot_be_decoded_are_not_equal` |
+| A confirmation hid a merge in the first rebuild of an index of 4c9f779, which that release finds. | The deleted file had no keys, and its sample was ignored. | Its stored sample is searched, and the warning also asks about moved rows. | `test_sample_of_index_version_3_shows_a_bulk_move` |

@@ -2,12 +2,21 @@
 
 import json
 import random
+import shutil
+from contextlib import closing
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from exactstream.errors import ConfigurationError
 from exactstream.index import open_index
+from exactstream.index.file_table import read_file_table
+from exactstream.index.layout import encode_object, get_sample_name
+from exactstream.index.row_keys import CONTENT_KEY, FIRST_VALUE_KEY, iterate_file_keys
+from exactstream.index.row_search import create_range
+from exactstream.storage import open_store
+from tests.index.test_build_sequences import convert_to_version
 from tests.index.test_row_keys import add_long_column
 from tests.support.rebuilds import (
     build_and_confirm,
@@ -164,3 +173,22 @@ def test_copy_with_the_columns_of_a_tokenizer_keeps_its_subset():
     write_token_rows("b.jsonl", [json.loads(line)["text"] for line in lines], has_text=True)
     rebuild_index()
     check_subsets(subsets, A)
+
+
+@pytest.mark.parametrize("location", ["index", "second"])
+@pytest.mark.parametrize("stride", [1, 100])
+def test_sample_of_index_version_3_shows_a_bulk_move(location, stride):
+    write_keys("b.jsonl", B)
+    fingerprint = rebuild_index().fingerprint
+    with closing(open_store("index")) as store:
+        table = read_file_table(store, fingerprint)
+        ((_, keys),) = iterate_file_keys(store, table.files[0].digest, create_range(0, 256))
+        sample = keys[:, [CONTENT_KEY, FIRST_VALUE_KEY]].tobytes()
+        store.write_object(get_sample_name(1), encode_object({table.files[0].digest: sample}))
+    convert_to_version("index", 3, files=[replace(file, sample_key=1) for file in table.files])
+    shutil.rmtree("index/keys")
+    Path("data/a.jsonl").unlink()
+    write_keys("c.jsonl", C + A[::stride], language="en")
+    build_and_confirm(location, build=rebuild_index, previous_index="index")
+    with open_index(location) as index:
+        assert [file.is_edited for file in index.list_files()] == [False, stride == 1]

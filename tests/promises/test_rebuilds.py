@@ -7,7 +7,7 @@ from tests.promises.rebuilds.copies import check_copies
 from tests.promises.rebuilds.job import Job, check_job
 
 
-@pytest.mark.parametrize("seed", [1, 2, 3, 100581, 100797, 200302])
+@pytest.mark.parametrize("seed", [1, 2, 3, 100581, 100797, 200302, 200545])
 def test_rebuilds_keep_subsets_and_exclusions(seed, tmp_path):
     assert check_job(seed, tmp_path)["refused_files"]
 

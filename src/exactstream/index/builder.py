@@ -42,6 +42,7 @@ from exactstream.index.shuffled.groups import plan_copy
 from exactstream.index.shuffled.objects import GroupManifest, write_group_manifests
 from exactstream.index.shuffled.writer import CopyTask, GroupInput
 from exactstream.index.sidecars import delete_incomplete_results, delete_unused_sidecars
+from exactstream.index.stored_samples import copy_samples
 from exactstream.index.takedown import erase_copied_rows
 from exactstream.index.tombstone_list import is_file_erased, read_tombstones
 from exactstream.storage import Store, open_store
@@ -230,6 +231,11 @@ class RankBuilder:
             location = copy_credentials(build.location, self.inputs.previous_index)
             with closing(open_store(location, self.inputs.storage_options)) as source:
                 copy_file_keys(source, store, (file.digest for file in table.absent_files))
+                copy_samples(
+                    source,
+                    store,
+                    (f for f in table.absent_files if f.file_id in previous.latest_row_counts),
+                )
                 copy_match_objects(source, store, build.table.match_hashes)
         search = MoveSearch(self.plan, previous, table.files, prefix_digests, store)
         self._compute_missing_keys(search)

@@ -80,10 +80,15 @@ def apply_confirmation(table: FileTable, key: str) -> FileTable:
 
 def describe_confirmation(table: FileTable) -> str:
     """Return the remedy for the unconfirmed files of `table`, or "" if it has none."""
-    if not (paths := [file.path for file in list_unconfirmed_files(table)]):
+    if not (files := list_unconfirmed_files(table)):
         return ""
+    # An earlier release has indexed these, so they may have no row keys.
+    change = (
+        "moved or rewritten" if any(f.sample_key or not f.digest for f in files) else "rewritten"
+    )
+    paths = [file.path for file in files]
     return (
         f"{len(paths)} file(s) of earlier builds are gone, such as {paths[:5]}, so all files with "
-        "new rows count as edited. If none is a rewritten row of those, build with "
+        f"new rows count as edited. If none is a {change} row of those, build with "
         f"confirm_deletions (--confirm-deletions={compute_confirmation_key(table)})"
     )

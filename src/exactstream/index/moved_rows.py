@@ -17,8 +17,9 @@ from exactstream.index.file_table import FileTable, IndexedFile, RowMove
 from exactstream.index.layout import encode_object
 from exactstream.index.origin_search import KeyTask, RowSpan, SearchTask, SpanOrigins
 from exactstream.index.row_keys import CONTENT_KEY, delete_damaged_keys, list_keyed_digests
-from exactstream.index.row_search import MAX_TABLE_ROW_COUNT
+from exactstream.index.row_search import MAX_TABLE_ROW_COUNT, select_rows_after
 from exactstream.index.scan import SCAN_DIRECTORY, compute_key, group_by_size, read_task_results
+from exactstream.index.stored_samples import has_sampled_move
 from exactstream.storage import Store
 
 
@@ -206,5 +207,8 @@ class MoveSearch:
             sum(file.row_count for file in removed) == sum(map(count_new_rows, new_files))
             and max(len(removed), len(new_files), len(formats)) > 1
         )
+        unkeyed = [file for file in removed if file.digest not in self._keyed_digests]
+        new_rows = select_rows_after(new_files, row_counts)
+        has_evidence = has_evidence or has_sampled_move(self._store, unkeyed, new_rows)
         origin_ids, target_ids = (tuple(f.file_id for f in part) for part in (removed, new_files))
         return [RowMove(origin_ids, target_ids)] if has_evidence else []

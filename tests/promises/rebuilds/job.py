@@ -169,6 +169,7 @@ class Job:
 
     def change_corpus(self):
         data, old_files = self.corpus, set(self.corpus.files)
+        known_files = old_files.union(data.omitted_files)
         changes = [data.change_file] * 8 + [data.move_rows] * 3 + [data.revert_files]
         names = [self.generator.choice(changes)() for _ in range(self.generator.randint(1, 3))]
         names += [data.move_few_rows()] if self.has_hidden_moves else []
@@ -179,6 +180,8 @@ class Job:
         self.may_have_lost_files = has_moves or not LOSSLESS_CHANGES.issuperset(names)
         if has_moves:  # New rows in such a build can hide moved ones.
             self.refusable_keys.update(*(file.keys for file in changed_files))
+        if "revert" in names:  # A file that was truncated and omitted is edited when it returns.
+            self.refusable_keys.update(*(f.keys for f in set(data.omitted_files) - known_files))
 
 
 def check_job(seed, directory, build_count=6, has_hidden_moves=False):
