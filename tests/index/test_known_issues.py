@@ -1,13 +1,14 @@
 """Open bugs of rebuilds and takedowns. Each test states the promise that is not kept yet."""
 
-from contextlib import closing
+import json
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 
 import pytest
 
-from exactstream import remove_copies
-from exactstream.errors import DataError
+from exactstream import Source, remove_copies
+from exactstream.errors import ConfigurationError, DataError
 from exactstream.storage import open_store
 from exactstream.storage.remnants import clean_remnants
 from tests.storage.test_error_text import create_options
@@ -60,3 +61,25 @@ def test_takedown_can_abort_a_delayed_upload(scheme):
         options = create_options(scheme, endpoint, retry_timeout_seconds=0)
         with closing(open_store(f"{scheme}://bucket", options)) as store:
             assert not clean_remnants(store, ["copies/"]).failures
+
+
+@expect_failure(reason="such a row cannot be told from an unrelated equal one, or has no value key")
+@pytest.mark.parametrize("row", [{"text": "short"}, {"text": "long", "numbers": [0, 7] * 2**20}])
+def test_erased_row_without_a_value_key_is_refused(row):
+    Path("data/b.jsonl").write_text(json.dumps(row))
+    rebuild_index(always_copy=True)
+    remove_copies("index", row_ids=[200])
+    Path("data/c.jsonl").write_text("{}\n" + json.dumps(row, separators=(",", ":")))
+    with suppress(DataError):
+        assert rebuild_index(always_copy=True).row_count == 202
+
+
+@expect_failure(reason="the matches of boilerplate are not listed, since they have no bound")
+def test_exclusion_follows_a_row_with_many_duplicates():
+    write_keys("b.jsonl", ["a7"] * 16)
+    rebuild_index()
+    read_keys({"old": Source("index", excluded_row_ids=[7, *range(200, 216)])}, "job", 0)
+    write_keys("c.jsonl", [*B, "a7"])
+    rebuild_index()
+    with suppress(ConfigurationError):
+        assert "a7" not in read_keys({"new": Source("index", allow_repeated_rows=True)}, "job")
