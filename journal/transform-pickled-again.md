@@ -7,6 +7,9 @@ launches that loaded an older state.
 
 **Fix.** The loader keeps the pickle until it closes.
 
-**Cost.** That memory: a few megabytes for a tokenizer, and at most 512 MiB for a plain callable.
+The first fix kept it in memory, which brought back a fixed bug: the trainer grew by the size of the transform's table.
+A pickle of over 16 MiB now moves to an unnamed temporary file, and stays in memory only if that write fails.
 
-**Test.** `tests/loader/test_transform_factory.py::test_a_restarted_pipeline_has_the_arguments_of_the_constructor`.
+**Cost.** That memory or disk space.
+
+**Test.** `tests/loader/test_transform_factory.py::test_a_restarted_pipeline_has_the_arguments_of_the_constructor`, and the next one.

@@ -6,6 +6,7 @@ import subprocess
 import sys
 import threading
 import time
+import tracemalloc
 
 import pytest
 
@@ -129,8 +130,9 @@ def test_a_factory_of_the_main_module_returns_its_classes(index_location):
     subprocess.run([sys.executable, "-c", MAIN_PROGRAM, index_location], check=True)
 
 
-def test_a_restarted_pipeline_has_the_arguments_of_the_constructor(arguments):
-    config = {"mode": "train"}
+@pytest.mark.parametrize("table_bytes", [0, 32 << 20])
+def test_a_restarted_pipeline_has_the_arguments_of_the_constructor(arguments, table_bytes):
+    config = {"mode": "train", "table": bytes(table_bytes)}
     factory = TransformFactory(lambda config: lambda _: config["mode"], config)
     with Loader(**arguments, transform=factory) as loader:
         config["mode"] = "validation"
@@ -143,3 +145,14 @@ def test_a_restarted_pipeline_has_the_arguments_of_the_constructor(arguments):
         config["mode"] = "validation"
         loader.load_state_dict(state)
         assert set(next(loader).rows) == {"train"}
+
+
+def test_a_large_pickle_does_not_stay_in_the_trainers_memory(arguments):
+    factory = TransformFactory(lambda _: len, bytes(32 << 20))
+    tracemalloc.start()
+    try:
+        with Loader(**arguments, transform=factory) as loader:
+            next(loader)
+            assert tracemalloc.get_traced_memory()[0] < 32 << 20
+    finally:
+        tracemalloc.stop()

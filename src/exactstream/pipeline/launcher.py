@@ -1,10 +1,12 @@
 """Decides where a loader's pipeline runs, and starts it there."""
 
 import sys
+import tempfile
 from collections.abc import Callable
+from contextlib import ExitStack, suppress
 from dataclasses import replace
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any, BinaryIO, NamedTuple
 
 import msgspec
 import xxhash
@@ -31,6 +33,7 @@ from exactstream.transform.results import Definitions
 # Which replicas share a machine is known only after the join. Those that are likely to be the first
 # on theirs start a process before that.
 _USUAL_LOCAL_REPLICA_COUNT = 8
+_MAX_RESIDENT_PICKLE_BYTES = 16 << 20
 
 
 class StartedPipeline(NamedTuple):
@@ -63,6 +66,7 @@ class PipelineLauncher:
         self._replica_count = replica_count
         self._caller = caller
         self._pickled_caller = b""  # Every pipeline gets this, even if the original has changed.
+        self._pickle_file: BinaryIO | None = None  # Holds a large pickle between two starts.
         self._definitions: Definitions = {}
         self._unused_handle: PipelineHandle | None = None
         functions = caller.list_functions() if caller else []
@@ -115,6 +119,9 @@ class PipelineLauncher:
 
             pipeline = Pipeline(settings, state, self.pool, send_event)
             return StartedPipeline(LocalStepQueue(pipeline, state, collate_step), monitors)
+        if self._pickle_file:
+            self._pickle_file.seek(0)
+            self._pickled_caller = self._pickle_file.read()
         start_process = partial(self._start_in_child, settings, state)
         if self._replica_count > 1:
             row_form = (xxhash.xxh3_128_digest(self._pickled_caller), settings.lists_as_numpy)
@@ -130,6 +137,7 @@ class PipelineLauncher:
         else:
             handle = start_process()
             handle.link.send_message("stop_accepting_replicas")
+        self._move_pickle_to_file()
         monitor = CallMonitor(handle.calls, options, indexes, fail_run)
         assert isinstance(self.pool, TrainerPool | None)
         client = PipelineClient(
@@ -150,7 +158,21 @@ class PipelineLauncher:
         self._close_unused_process()
         if self.pool:
             self.pool.close()
+        if self._pickle_file:
+            self._pickle_file.close()
         self._pickled_caller = b""
+
+    def _move_pickle_to_file(self) -> None:
+        """Free the memory of a large pickle, unless the temporary directory cannot hold it."""
+        if not self._pickle_file and len(self._pickled_caller) > _MAX_RESIDENT_PICKLE_BYTES:
+            with suppress(OSError), ExitStack() as cleanup:
+                file = cleanup.enter_context(tempfile.TemporaryFile())
+                file.write(self._pickled_caller)
+                file.flush()
+                cleanup.pop_all()
+                self._pickle_file = file
+        if self._pickle_file:
+            self._pickled_caller = b""
 
     def _pickle_transform(self, caller: TransformCaller) -> None:
         from exactstream.transform.serialization import pickle_transform
