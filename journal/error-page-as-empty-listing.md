@@ -6,7 +6,7 @@
 - **Cause:** on S3 and GCS, obstore parses any markup as an empty listing and hides the body. A read between two such
   listings proves nothing about either.
 - **Fix:** an empty listing needs one response that proves it. That is a listing of a parent that has entries but not
-  this directory, or else on S3 a listing through botocore, which exposes the body's fields. Without either, an object
+  this directory, or else on S3 a listing through botocore, which exposes the body. Without either, an object
   that the store has read before, and that still exists, contradicts an empty parent. Azure needs no check, because
   obstore rejects a page there.
 - **Cost:** usually one request instead of two. An empty location on S3 creates a botocore client.

@@ -108,6 +108,12 @@ def test_directory_with_only_earlier_versions_is_empty(bucket):
         assert [store.list_objects(prefix) for prefix in ("", "data", "data/a")] == [[], [], []]
 
 
+def test_empty_listing_needs_only_its_root_element():
+    with run_http_server(lambda request, body: (200, {}, b"<ListBucketResult/>")) as url:
+        store = open_store("s3://bucket", create_options("s3", url, retry_timeout_seconds=0))
+        assert store.list_objects("data") == []
+
+
 def run_gcs_gateway():
     """Answers every listing with a page, and forwards the reads of `job/data/a` and `job/root`."""
 

@@ -8,7 +8,7 @@ the store's.
 from collections.abc import Callable
 from contextlib import closing
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from exactstream.storage import client_errors
 from exactstream.storage.aws_profile import call_without_botocore_logs
@@ -137,8 +137,14 @@ def _list_with_botocore(settings: S3Settings, bucket: str, directory_key: str) -
     from botocore.exceptions import ClientError
     from botocore.parsers import ResponseParserError
 
+    bodies: list[bytes] = []
+
+    def record_body(http_response: Any, **_: object) -> None:
+        bodies.append(http_response.content)
+
     try:
         with closing(settings.create_botocore_client(max_attempt_count=1)) as client:
+            client.meta.events.register("after-call.s3.ListObjectsV2", record_body)
             request = partial(client.list_objects_v2, Bucket=bucket, Prefix=directory_key)
             page = call_without_botocore_logs(partial(request, MaxKeys=1)).result()
     except ResponseParserError:
@@ -150,6 +156,7 @@ def _list_with_botocore(settings: S3Settings, bucket: str, directory_key: str) -
         return None
     except Exception:
         return None
-    if page.keys().isdisjoint(("Name", "IsTruncated", "KeyCount", "Contents")):
+    has_fields = not page.keys().isdisjoint(("Name", "IsTruncated", "KeyCount", "Contents"))
+    if not has_fields and b"<ListBucketResult" not in b"".join(bodies):
         raise TransientError(_ERROR_MESSAGE)
     return "Contents" in page
