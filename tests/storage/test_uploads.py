@@ -23,6 +23,14 @@ def test_upload_may_outlast_the_request_timeout(bucket, fault_proxy, method):
     assert open_store(bucket.url, bucket.get_options()).read_object("a") == 4 * DATA
 
 
+def test_upload_of_one_part_gets_a_longer_timeout_at_its_first_retry(bucket, fault_proxy, tmp_path):
+    (tmp_path / "source").write_bytes(4 * DATA)
+    options = StorageOptions(request_timeout_seconds=1, retry_timeout_seconds=8)
+    fault_proxy.set_faults(latency_seconds=1.2, method="PUT")
+    open_store(bucket.url, options).upload_file("a", tmp_path / "source")
+    assert open_store(bucket.url, bucket.get_options()).read_object("a") == 4 * DATA
+
+
 def test_multipart_upload_starts_with_the_timeout_of_the_previous_one(
     bucket, fault_proxy, monkeypatch
 ):

@@ -275,7 +275,8 @@ class RemoteStore(RetryingStore):
             confirm_write(backend, key, data, size, result["e_tag"], self._count_request)
 
         # Never hedged: the slower copy could overwrite a later write to the same name.
-        self._run_upload(name, request_upload, min(size, part_size), is_multipart=is_multipart)
+        # A single part is retried here, where a timeout makes the next one longer.
+        self._run_upload(name, request_upload, min(size, part_size), is_multipart=size > part_size)
 
     def _run_upload(
         self,
