@@ -10,11 +10,10 @@ again, and no command noticed.
 **Fix.** Every build and takedown applies all tombstones to each object whose ETag or modification time differs from
 when it was last read back. Until that command the text would be stored, though no job delivers it. On S3, `upload_file`
 therefore always uses a multipart upload, and a takedown aborts the incomplete ones before it erases, so that a delayed completion
-fails. On a file system it deletes the temporary files likewise. A writer that is still running retries, and reads the tombstones again.
+fails. So does a build that inherits a takedown. On a file system it deletes the temporary files likewise. A writer that is still running retries, and reads the tombstones again.
 
 **Open.** On GCS and Azure, obstore can neither list nor abort uploads, and its conditional overwrite needs the whole object in
-memory, which can be gigabytes. The command fails there without `--allow-unchecked-versions`. A build that inherits a takedown from
-`previous_index` aborts no upload either.
+memory, which can be gigabytes. The command fails there without `--allow-unchecked-versions`.
 
 **Cost.** After a takedown, each build reads all group manifests, and downloads each new object with tombstones once.
 A small upload takes four requests on S3 instead of one.

@@ -16,6 +16,7 @@
 | Copies of questions that share a context leaked, and restored erased and excluded rows. | Only the longest value was compared. | A match of the two longest values takes precedence. | `test_second_value_tells_apart_rows_that_share_their_longest_one` |
 | A takedown erased an unrelated Parquet row that also had invalid UTF-8. | All such rows were hashed as null. | They get no keys. | `test_parquet_rows_that_cannot_be_decoded_are_not_equal` |
 | A confirmation hid a merge in the first rebuild of an index of 4c9f779, which that release finds. | The deleted file had no keys, and its sample was ignored. | Its stored sample is searched, and the warning also asks about moved rows. | `test_sample_of_index_version_3_shows_a_bulk_move` |
+| After the fix for swapped rows, one empty text made a faithful conversion edited. | A row without values was hashed by its stored bytes. | It has the same keys in every format. | `test_conversion_with_an_empty_row_keeps_its_subset` |
 
 **Open.** A row with under 20 bytes of values, such as a label or an empty text, equals unrelated rows, so a refusal would stop valid
 builds. Decoding a row with millions of elements takes up to 70 times its size. An exclusion does not follow a row with more than 16

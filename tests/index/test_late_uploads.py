@@ -61,7 +61,9 @@ class GatewayHandler(BaseHTTPRequestHandler):
         pass
 
 
-@pytest.mark.parametrize("arrival", ["after the takedown", "after its read-back"])
+@pytest.mark.parametrize(
+    "arrival", ["after the takedown", "after its read-back", "after inheriting"]
+)
 def test_late_upload_restores_no_erased_text(bucket, tmp_path, monkeypatch, arrival):
     def send_kept_request(*_):
         gateway.forward_request(*gateway.kept_request)
@@ -78,7 +80,12 @@ def test_late_upload_restores_no_erased_text(bucket, tmp_path, monkeypatch, arri
     rebuild_index(bucket.url, always_copy=True)
     if arrival == "after its read-back":
         monkeypatch.setattr(takedown, "delete_unused_sidecars", send_kept_request)
-    (name,) = remove_copies(bucket.url, row_ids=[7]).removed_objects
+    if arrival == "after inheriting":
+        rebuild_index("old", always_copy=True)
+        (name,) = remove_copies("old", row_ids=[7]).removed_objects
+        rebuild_index(bucket.url, always_copy=True, previous_index="old")
+    else:
+        (name,) = remove_copies(bucket.url, row_ids=[7]).removed_objects
     send_kept_request()
     with closing(open_store(bucket.url)) as store:
         content = b"".join(iterate_decodings(store.read_object(name)))

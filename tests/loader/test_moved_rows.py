@@ -314,3 +314,13 @@ def test_conversion_that_swaps_two_unsampled_rows_is_edited():
     write_files({"a.jsonl": [], "x.parquet": [*A[:1497], A[1499], A[1498], A[1497]]})
     rebuild_index()
     assert list_refused_paths(Source("index", subset=(0, 0.5))) == ["x.parquet"]
+
+
+@pytest.mark.parametrize("index", [7, 1499])
+def test_conversion_with_an_empty_row_keeps_its_subset(index):
+    rows = [{"text": "" if i == index else row["text"], "key": ""} for i, row in enumerate(A)]
+    write_files({"a.jsonl": rows})
+    rebuild_index()
+    write_files({"a.jsonl": [], "x.parquet": rows})
+    assert not build_index("data", "index").confirmation_key
+    assert not list_edited_paths()

@@ -53,9 +53,11 @@ def compute_value_digests(
     try:
         if _can_decode(contents[index]):
             _collect_values([("", row := decode_row(index))], "", values)
+            if not any(value for value, _, _ in values):
+                values.append((b"\0", "", 0))  # An empty row has the same keys in every format.
     except (ValueError, TypeError, ArithmeticError, ImportError):
         values = []
-    if not any(value for value, _, _ in values):
+    if not values:
         values = [(contents[index], "", _measure_bytes(contents[index]))]
     row_key, content_key, candidates, short_byte_count = 0, 0, set(), 0
     for value, column, length in values:

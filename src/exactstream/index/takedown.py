@@ -173,4 +173,5 @@ def inherit_tombstones(
             check_common_files(table.files + table.absent_files, other.files + other.absent_files)
     log.update_state(lambda own_state: add_tombstones(store, own_state, added, state.erased_paths))
     write_mirrors(store, log.state)
+    clean_remnants(store, _find_objects(load_group_manifests(store, options), added))
     erase_copied_rows(store, options)
