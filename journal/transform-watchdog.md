@@ -13,7 +13,8 @@ pointed out. The second required the transform's thread to use the CPU in those 
 
 A thread that waits for the GIL wakes every 5 ms, in a futex. The watchdog now also kills the trainer if the transform's thread has not
 woken in those 10 s, or is in `nanosleep`, `poll` or `select` at their start and end. A model that tested this had a healthy trainer
-killed, whose training thread held the GIL while the call waited for another thread. So the main thread must also be waiting for the GIL.
+killed, whose training thread held the GIL while the call waited for another thread. So the main thread must also be waiting for the GIL,
+or for a lock if another thread runs the loop.
 
 **Cost.** One more process while a transform runs in the trainer, on Linux. The worker ends with SIGKILL and no exception.
 

@@ -167,9 +167,16 @@ def test_only_a_call_that_holds_the_trainers_gil_kills_it(index_location):
     assert all(b"timeout_seconds=2, at row ID 413" in output for output in outputs[:2])
 
 
-def test_a_call_that_sleeps_with_the_trainers_gil_kills_it(index_location):
+@pytest.mark.parametrize("has_loop_thread", [False, True])
+def test_a_call_that_sleeps_with_the_trainers_gil_kills_it(index_location, has_loop_thread):
+    program = BLOCKED_TRAINER
+    if has_loop_thread:
+        program = (
+            f"import threading; loop = threading.Thread(target=exec, args=[{program!r}, {{}}])"
+        )
+        program += "; loop.start(); loop.join()"
     call = "__import__('ctypes').PyDLL(None).sleep(999)"
-    command = [sys.executable, "-c", BLOCKED_TRAINER, index_location, "0", call]
+    command = [sys.executable, "-c", program, index_location, "0", call]
     assert subprocess.call(command, timeout=100) == -signal.SIGKILL
 
 

@@ -69,11 +69,9 @@ class _Watchdog:
 
         A thread that waits for the GIL uses a futex, and wakes at every switch interval.
         """
-        directory = Path(f"/proc/{self._process_id}/task/{thread_id}")
-        status, function_name = (directory / "status").read_bytes(), b""
+        status = Path(f"/proc/{self._process_id}/task/{thread_id}/status").read_bytes()
+        function_name = self._read_wait_function(thread_id)
         match = re.search(rb"^voluntary_ctxt_switches:\s*(\d+)", status, re.MULTILINE)
-        with suppress(OSError):  # Some kernels lack this file.
-            function_name = (directory / "wchan").read_bytes()
         return int(match[1]) if match else 0, bool(_NATIVE_WAIT_FUNCTION.search(function_name))
 
     def _is_sleeping(self, thread_id: int, earlier_state: tuple[int, bool]) -> bool:
@@ -85,12 +83,20 @@ class _Watchdog:
         )
 
     def _is_main_thread_waiting(self, earlier_state: tuple[int, bool]) -> bool:
-        """Return whether the training thread has waited for the GIL since that state.
+        """Return whether the main thread has waited for the GIL, or for a lock, since that state.
 
         If it holds the GIL instead, a sleeping call may only be waiting for a thread that needs it.
         """
         sleep_count, is_in_native_wait = self._read_sleep_state(self._process_id)
+        if sleep_count == earlier_state[0]:  # It has joined a thread that runs the training loop.
+            return b"futex" in self._read_wait_function(self._process_id)
         return sleep_count > earlier_state[0] + _MIN_WAKEUP_COUNT and not is_in_native_wait
+
+    def _read_wait_function(self, thread_id: int) -> bytes:
+        """Return the kernel function in which a thread sleeps."""
+        with suppress(OSError):  # Some kernels lack this file.
+            return Path(f"/proc/{self._process_id}/task/{thread_id}/wchan").read_bytes()
+        return b""
 
     def _advance_clock(self) -> None:
         time.sleep(_POLL_SECONDS)
