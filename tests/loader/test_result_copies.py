@@ -18,6 +18,7 @@ import pytest
 from exactstream import Loader, MicrobatchCollator, TransformFactory
 from exactstream.errors import TransformError
 from tests.loader.test_pipeline_process import GOOD_IDS, read_rows
+from tests.support.loader_jobs import wait_until
 from tests.support.packages import require_packages
 
 
@@ -484,23 +485,28 @@ def test_other_new_wrappers_may_hold_a_reused_array(arguments, process_count):
 @pytest.mark.parametrize("has_microbatches", [False, True])
 @pytest.mark.parametrize("library_name", ["numpy", "torch"])
 def test_a_collate_that_reuses_its_buffer_is_refused(
-    index_location, library_name, has_microbatches
+    index_location, library_name, has_microbatches, caplog
 ):
     library = pytest.importorskip(library_name)
     buffer, constant = library.zeros(8), library.ones(8)
 
     def read_batches(copy_buffer):
+        calls = []
+
         def collate(rows):
+            calls.append(None)
             buffer[: len(rows)] = library.asarray([row["id"] for row in rows])
             return {"ids": copy_buffer(buffer[: len(rows)]), "mask": constant[: len(rows)]}
 
         if has_microbatches:
             collate = MicrobatchCollator(collate, microbatch_size=8, padding_row={"id": 0})
         with Loader(index_location, global_batch_size=8, collate=collate) as loader:
-            return list(loader)
+            wait_until(lambda: len(calls) > 2 or "overwritten" in caplog.text)
+            yield from loader
 
     with pytest.raises(TransformError, match="collate has overwritten an array"):
-        read_batches(lambda view: view)
+        next(read_batches(lambda view: view))
+    caplog.clear()
     for batch in read_batches(lambda view: view * 1):
         collated = (
             next(batch.iterate_microbatches()).collated if has_microbatches else batch.collated
@@ -521,3 +527,18 @@ def test_a_collate_that_reuses_a_list_gives_no_wrong_batch(index_location):
         Loader(index_location, global_batch_size=8, collate=collate) as loader,
     ):
         assert all(batch.collated == batch.row_ids for batch in loader)
+
+
+def test_the_loop_may_recycle_and_modify_collated_arrays(index_location):
+    free_buffers, weights = collections.deque(), np.ones(4)
+
+    def collate(rows):
+        buffer = free_buffers.popleft() if free_buffers else np.zeros(8, int)
+        buffer[: len(rows)] = [row["id"] for row in rows]
+        return buffer, weights
+
+    with Loader(index_location, global_batch_size=8, collate=collate, prefetch_rows=16) as loader:
+        for batch in loader:
+            assert batch.collated[0][: len(batch.rows)].tolist() == batch.row_ids
+            free_buffers.append(batch.collated[0])
+            weights *= 0.5

@@ -17,6 +17,7 @@ from exactstream.pipeline.refill_timer import RefillTimer
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.storage.posix import PosixStore
 from exactstream.storage.wait_clock import MAX_TICK_SECONDS
+from exactstream.transform.collate_check import CollateCheck
 
 REQUIRED_STEP_COUNT = 2  # Built whatever the limits, so that no rank can block another.
 REFILL_SHARE = 1 / 5  # The pipeline is woken after this fraction of the queued steps is taken.
@@ -91,6 +92,8 @@ class StepQueue(ABC):
         self._source_names = [source.settings.name for source in state.phase.sources]
         self._settings = settings
         self._collate_step = collate_step
+        self._collate_check = CollateCheck()
+        self._collate_error: Exception | None = None  # It invalidates the queued steps too.
         self._split_count, self._omitted_steps = state.split_count, state.omitted_steps
         self._entries: deque[PrefetchedStep | BaseException | None] = deque()
         self._consumer_wakeups: SimpleQueue[None] = SimpleQueue()
@@ -127,6 +130,11 @@ class StepQueue(ABC):
         _ = entry.step.items  # Otherwise `next()` creates the packed sequences.
         if self._collate_step:
             entry = entry._replace(collated=self._collate_step(entry.step))
+            if not self._taken[0]:
+                error = self._collate_check.find_error(entry.collated, entry.step.step)
+                if error and not self._taken[0]:
+                    self._collate_error = error
+                    raise error
         self._added_step_count += 1
         if (entries := self._get_open_entries()) is not None:
             entries.append(entry)
@@ -159,6 +167,8 @@ class StepQueue(ABC):
             self.wake_refill_thread()  # This keeps the status current during a stall.
             raise
         self._wait_start_time = math.inf
+        if self._collate_error:
+            raise self._collate_error
         if isinstance(entry := entries[0], BaseException):
             raise entry
         return entry

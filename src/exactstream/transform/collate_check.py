@@ -1,6 +1,7 @@
 """Refuses a `collate` that overwrites the arrays of its earlier results.
 
-Steps are collated ahead, so such a batch would hold the rows of a later step.
+Steps are collated ahead, so such a batch would hold the rows of a later step. The check is valid
+only before the first batch is delivered: the training loop may then modify or recycle its arrays.
 """
 
 import ctypes
@@ -24,13 +25,13 @@ _MAX_COMPARED_BYTES = 4096
 
 
 class CollateCheck:
-    """Remembers the buffers of one loader's results, without keeping them in memory."""
+    """Remembers the buffers of one pipeline's results, without keeping them in memory."""
 
     def __init__(self) -> None:
         self._buffers: dict[int, tuple[weakref.ref[Any], bytes]] = {}  # By address.
 
-    def check_result(self, result: object, step: int) -> None:
-        """Raise `TransformError` if `result` has other data in an array of an earlier result."""
+    def find_error(self, result: object, step: int) -> TransformError | None:
+        """Return an error if `result` has other data in an array of an earlier result."""
         for value in islice(_iterate_values(result, _MAX_DEPTH), _MAX_VALUE_COUNT):
             address, size = _locate_buffer(value)
             if not size:
@@ -40,13 +41,14 @@ class CollateCheck:
                 reference, earlier_data = earlier
                 is_in_use = _locate_buffer(reference())[0] == address
                 if is_in_use and data[: len(earlier_data)] != earlier_data[:size]:
-                    raise TransformError(
+                    return TransformError(
                         f"collate has overwritten an array of an earlier batch, at step {step}. "
                         "Steps are collated ahead, so return a new array or a copy from each call"
                     )
             self._buffers[address] = weakref.ref(value), data
         while len(self._buffers) > _MAX_BUFFER_COUNT:
             del self._buffers[next(iter(self._buffers))]
+        return None
 
 
 def _locate_buffer(value: Any) -> tuple[int, int]:

@@ -21,7 +21,6 @@ from typing import Any, TypeVar, cast
 from exactstream.batch import collate_step
 from exactstream.order.steps import Step
 from exactstream.transform.caller import TransformCaller
-from exactstream.transform.collate_check import CollateCheck
 from exactstream.transform.native_attributes import (
     read_native_attributes,
     restore_native_attributes,
@@ -182,12 +181,11 @@ def copy_tokenizers(value: T) -> T:
 def isolate_collate(collate: Callable[[list[Any]], Any]) -> Callable[[Step], Any]:
     """Return a function with which a background thread can collate a step."""
     install_tokenizer_locks()
-    collate, check = copy_tokenizers(collate), CollateCheck()
+    collate = copy_tokenizers(collate)
 
     def collate_with_locks(step: Step) -> Any:
         install_tokenizer_locks()
-        check.check_result(result := collate_step(collate, step), step.step)
-        return result
+        return collate_step(collate, step)
 
     return collate_with_locks
 
