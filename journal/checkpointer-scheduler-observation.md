@@ -13,3 +13,8 @@
 - **Cost:** Only in a loop that can skip steps: one request per scheduler and process at a resume.
 - **Test:** `test_scheduler_with_skipped_optimizer_steps` and `test_scheduler_before_the_first_optimizer_step_of_two_batches`.
   `test_exit_before_the_scheduler_step_of_the_first_skipped_step` is expected to fail.
+
+A model that tested this fix found two errors in loops that read one batch ahead. The count of skipped steps included that
+batch, as it did before. And a fetch between the save and `scheduler.step()` refuted a correct guess. A fetch now refutes one
+only if the scheduler is known to step before fetches; otherwise the next optimizer step or the close decides.
+`test_scheduler_of_a_loop_that_reads_ahead` shows both.

@@ -16,7 +16,7 @@ Megatron-LM was ff7fe98d15. torchtitan 0.5.0 was installed without its pins: `at
 | A link to an expired model | [Fixed](checkpointer-link-to-expired-model.md) |
 | `step_broadcast`'s timeout | [Fixed](step-broadcast-sender-timeout.md) for the sender. A receiver's `close` still waits for the sender's. |
 | torchtitan's `exclude_from_loading`, and its exit at the data's end | Already fixed: `test_torchtitan_settings` passed. |
-| A kill during Megatron's tracker write | Not run at that write. The tracker is written in the staging directory and renamed, and Megatron's cases of `test_model_faults.py` passed. |
+| A kill during Megatron's tracker write | Refuted. Kills that truncated either tracker file hit only the staging directory, and the job resumed. So did 96 kills of `token_counts megatron`. |
 | `TorchCheckpointingManager` | Not run: it needs `torch_checkpointing` 0.1.2. By reading, its `state_dict` call marks nothing as saved. But neither do its saves, so a restart that finds no model can begin at step 0. |
 | A hook's loader binds new row IDs to another build | Not run. By reading, it needs one job with checkpoints of two builds, and a restart that names a model of the earlier one. |
 | Megatron's `--async-save` | Not run. |

@@ -118,8 +118,8 @@ class Loader:
         self.rank, self.world_size = topology.rank, topology.world_size
         self.replica_index, self.replica_count = topology.replica_index, topology.replica_count
         self._is_stop_requested = False
-        # Called before each fetch and at the close, with whether an error or a stop ends the loop.
-        self._batch_end_hooks: list[Callable[[bool], None]] = []
+        # Called before each fetch and at the close: whether it closes, and for an error or a stop.
+        self._batch_end_hooks: list[Callable[[bool, bool], None]] = []
         self._earlier_exception_key = _identify_active_exception()
         self._pass_tracker = misuse.PassTracker(epoch_count)
         with broadcast_errors(topology, options, checkpoint_location, saves_checkpoints):
@@ -226,7 +226,7 @@ class Loader:
 
     def __next__(self) -> Batch:
         for hook in self._batch_end_hooks:
-            hook(False)
+            hook(False, False)
         if self._needs_world_size_check:
             self._needs_world_size_check = not misuse.check_detected_world_size(self.world_size)
         if not self._run.delivery.has_iterated:
@@ -374,7 +374,7 @@ class Loader:
         if self._finalizer.detach():
             try:
                 for hook in self._batch_end_hooks if self._run.lifecycle.is_in_own_process else ():
-                    hook(bool(error or active_error or self._is_stop_requested))
+                    hook(True, bool(error or active_error or self._is_stop_requested))
             finally:
                 _close_resources(self._run, self._resources, error, active_error)
 

@@ -234,3 +234,43 @@ def test_link_to_an_expired_model_does_not_stop_the_retention(create_loader, tmp
                 (directory / "best").symlink_to(next(directory.iterdir()))
     assert len(list(directory.glob("0*"))) <= 3
     assert (directory / "best").is_symlink()
+
+
+@pytest.mark.parametrize(
+    ("order", "interval", "overflow_steps"),
+    [
+        ("fetch optimize save schedule", 1, {2, 7}),
+        ("fetch optimize save schedule", 1, {7}),
+        ("optimize save fetch schedule", 2, {7}),
+        ("optimize schedule fetch save", 1, {7}),
+        ("optimize fetch save schedule_if_applied", 1, {7}),
+    ],
+    ids=str,
+)
+def test_scheduler_of_a_loop_that_reads_ahead(
+    create_loader, tmp_path, order, interval, overflow_steps
+):
+    expected_state = None
+    for step_count in (8, 0):
+        model = torch.nn.Linear(1, 1)
+        optimizer = torch.optim.SGD(model.parameters())
+        scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
+        options = {"extra_state": {"scheduler": scheduler}, "check_optimizer_step": False}
+        with create_loader() as loader:
+            checkpointer = DistributedCheckpointer(
+                loader, model, optimizer, tmp_path / "model", **options
+            )
+            assert expected_state in (None, scheduler.state_dict())
+            next_batch = next(loader)
+            for step in range(step_count):
+                batch, is_applied = next_batch, step not in overflow_steps
+                for action in ["fetch"] if (step + 1) % interval else order.split():
+                    if action == "fetch":
+                        next_batch = next(loader)
+                    elif action == "save" and step in (3, 7):
+                        checkpointer.save_checkpoint(batch)
+                    elif action == "optimize" and is_applied:
+                        optimizer.step()
+                    elif action == "schedule" or (action == "schedule_if_applied" and is_applied):
+                        scheduler.step()
+        expected_state = scheduler.state_dict()

@@ -151,8 +151,9 @@ class DistributedCheckpointer:
             )
         if self._upload:
             wait([self._upload])  # The process group's timeout ends this wait.
+        fetched_count = self._count_batches(self._loader.get_metrics().step)
         for tracker in self._trackers.values():
-            tracker.record_checkpoint(batch_count)
+            tracker.record_checkpoint(batch_count, fetched_count)
         self._save_count += 1
         run_number = self._loader.run_number
         name = f"{batch.step + 1:08d}-{run_number}-{self._save_count}-{self._writer_id}"
@@ -246,13 +247,16 @@ class DistributedCheckpointer:
         for index, tracker in enumerate(self._trackers.values()):
             if tracker.optimizer is not optimizer:
                 continue
+            if tracker.check_guess() and self._last_name and self._is_first_process:
+                self._location.create_marker(self._last_name, _GUESS_MARKER.format(index))
             is_refuted = tracker.record_optimizer_step(batch_count)
             if is_refuted and self._last_name and self._is_first_process:
                 self._location.create_marker(self._last_name, _SCHEDULER_MARKER.format(index))
 
-    def _finish_batch(self, is_interrupted: bool) -> None:
+    def _finish_batch(self, is_closing: bool, is_interrupted: bool) -> None:
         for index, tracker in enumerate(self._trackers.values()):
-            if tracker.finish_batch(is_interrupted) and self._last_name and self._is_first_process:
+            is_refuted = tracker.finish_batch(is_closing, is_interrupted)
+            if is_refuted and self._last_name and self._is_first_process:
                 self._location.create_marker(self._last_name, _GUESS_MARKER.format(index))
 
     def _record_optimizer_step(self, optimizer: Optimizer, *_: object) -> None:

@@ -42,7 +42,9 @@ class SchedulerTracker:
         self._was_behind = False  # At the previous checkpoint.
         self._epoch_at_guess: list[int | str] | None = None  # Of a `_was_behind` without evidence.
         self._epoch_at_fetch: list[int | str] | None = None
-        self._steps_after_fetch = False  # And before the optimizer's step.
+        # Whether it has stepped between the last optimizer step and the fetch that followed it.
+        self._steps_before_fetch: bool | None = None
+        self._has_fetched = True  # Since the last optimizer step.
         self.inverts_saved_guess = False
         self._state_before_assumed_step: tuple[dict[str, Any], list[dict[str, Any]]] | None = None
 
@@ -54,7 +56,7 @@ class SchedulerTracker:
     def record_optimizer_step(self, batch_count: int) -> bool:
         """Call this before each optimizer step. Return whether it refutes that assumption."""
         step_count, is_refuted = self._count_scheduler_steps(), False
-        self._steps_after_fetch |= self._has_stepped_since_fetch()
+        self._has_fetched = False
         if not self._observed_batch_count:
             self._first_step = batch_count, step_count
             self._steps_optimizer = _is_executing(self._scheduler.step)
@@ -66,24 +68,40 @@ class SchedulerTracker:
         self._observed_epoch, self._observed_batch_count = self._get_epoch(), batch_count
         return is_refuted
 
-    def record_checkpoint(self, batch_count: int) -> None:
-        """Call this before `state_dict`."""
+    def record_checkpoint(self, batch_count: int, fetched_count: int) -> None:
+        """Call this before `state_dict`. `fetched_count` includes batches that were read ahead."""
         read_ahead_count = self._observed_batch_count - batch_count
+        if self._gaps and self._steps_before_fetch:
+            # A skipped step shows no read-ahead, but the batches before the first step do.
+            (first_count, step_count), (interval, stride) = (
+                self._first_step,
+                self._estimate_period(),
+            )
+            surplus_count = first_count - (step_count // stride + 1) * interval
+            read_ahead_count = max(
+                read_ahead_count, min(surplus_count, fetched_count - batch_count)
+            )
         self._read_ahead_count = max(self._read_ahead_count, read_ahead_count)
         is_behind = not self._steps_optimizer and self._is_behind(batch_count)
         self._epoch_at_guess = self._get_epoch() if is_behind is None else None
         if is_behind is not None:
             self._was_behind = is_behind
 
-    def finish_batch(self, is_interrupted: bool) -> bool:
+    def finish_batch(self, is_closing: bool, is_interrupted: bool) -> bool:
         """Call this before each fetch and at the end. Return whether it refutes the checkpoint."""
-        epoch_at_guess, self._epoch_at_guess = self._epoch_at_guess, None
         self._epoch_at_fetch = self._get_epoch()
-        if epoch_at_guess is None:
-            return False
-        if self._epoch_at_fetch != epoch_at_guess:
-            return not self._was_behind
-        return self._was_behind and not (is_interrupted or self._steps_after_fetch)
+        if not self._has_fetched:
+            self._steps_before_fetch = self._epoch_at_fetch != self._observed_epoch
+            self._has_fetched = True
+        is_finished = not is_interrupted and (is_closing or self._steps_before_fetch)
+        if not is_finished and self._epoch_at_fetch == self._epoch_at_guess:
+            return False  # The step may still follow.
+        return self.check_guess()
+
+    def check_guess(self) -> bool:
+        """Return whether a guess was wrong. Call this once the saved iteration has finished."""
+        epoch, self._epoch_at_guess = self._epoch_at_guess, None
+        return epoch is not None and (self._get_epoch() != epoch) != self._was_behind
 
     def state_dict(self) -> dict[str, Any]:
         return {
@@ -134,7 +152,8 @@ class SchedulerTracker:
         applied_count = min(self._observed_batch_count, 1)
         if applied_count and not step_count:
             return True
-        skipped_count = (batch_count - self._observed_batch_count) // interval
+        trained_count = max(0, self._observed_batch_count - self._read_ahead_count)
+        skipped_count = (batch_count - trained_count) // interval
         if not can_count_skips or skipped_count < 1:
             return False
         if step_count != (applied_count + skipped_count - 1) * stride:
