@@ -20,3 +20,6 @@
 The first version sent all processes but the first down the custom plugins' path, which has one more barrier. Every DDP job
 with its models on S3 hung at its first save, as a model that tested the clients showed. No test had several processes on an
 object store. `test_several_processes_save_to_an_object_store` does.
+
+Another such model found that a save after `fit` looked like a late write. Such a save now clears the stored ETags of its URL
+(`test_save_after_fit_may_replace_the_objects_of_a_model`).

@@ -767,3 +767,14 @@ def test_save_after_fit_is_recorded(create_loader, create_trainer, expected_coun
         create_trainer().fit(RowCounter(), LoaderDataModule(create_loader))
     create_trainer().fit(model := RowCounter(1), LoaderDataModule(create_loader), ckpt_path="last")
     assert model.counts.tolist() == expected_counts
+
+
+def test_save_after_fit_may_replace_the_objects_of_a_model(
+    create_loader, create_trainer, expected_counts, model_url
+):
+    for max_steps in (2, 8):
+        callback = ModelCheckpoint(model_url, every_n_train_steps=2, save_last=True)
+        trainer = create_trainer(callbacks=callback, plugins=ShardingPlugin(), max_steps=max_steps)
+        trainer.fit(model := RowCounter(), LoaderDataModule(create_loader), ckpt_path="last")
+        trainer.save_checkpoint(f"{model_url}/last.ckpt")
+    assert model.counts.tolist() == expected_counts

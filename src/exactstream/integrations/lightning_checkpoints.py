@@ -27,6 +27,7 @@ from exactstream.integrations.model_files import sync_entry, sync_tree
 from exactstream.integrations.model_objects import (
     BACKUP_DIRECTORY,
     ModelObject,
+    discard_versions,
     is_object_url,
     list_files,
     read_backup_id,
@@ -328,6 +329,9 @@ class FinalSaveRecorder:
         self._save(checkpoint, filepath, *args, **kwargs)
         if not is_resumable or trainer.training or not trainer.is_global_zero:
             return
+        for directory in filter(is_object_url, _list_directories(trainer)):
+            if str(filepath).startswith(f"{directory.rstrip('/')}/"):
+                discard_versions(str(filepath), directory.rstrip("/"))
         checkpoint_id, local_path = self._state["checkpoint_id"], _get_local_path(filepath)
         plugin = trainer.strategy.checkpoint_io
         is_standard = type(plugin).save_checkpoint is TorchCheckpointIO.save_checkpoint

@@ -168,6 +168,15 @@ def read_backup_id(url: str) -> str | None:
     return record.checkpoint_id if record else None
 
 
+def discard_versions(url: str, directory: str) -> None:
+    """Let `check_unchanged` accept a model that its own run has saved again without a backup."""
+    file_system, path = url_to_fs(url)
+    for backup_url in list_files(f"{directory}/{BACKUP_DIRECTORY}", ".ckpt"):
+        if (record := _read_backup_record(backup_url)) and record.path == path:
+            data = json.encode(_BackupRecord(record.checkpoint_id, path, {}))
+            file_system.pipe_file(url_to_fs(backup_url + _ID_SUFFIX)[1], data)
+
+
 def _read_backup_record(url: str) -> _BackupRecord | None:
     file_system, path = url_to_fs(url + _ID_SUFFIX)
     with suppress(FileNotFoundError):
