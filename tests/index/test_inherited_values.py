@@ -192,3 +192,45 @@ def test_sample_of_index_version_3_shows_a_bulk_move(location, stride):
     build_and_confirm(location, build=rebuild_index, previous_index="index")
     with open_index(location) as index:
         assert [file.is_edited for file in index.list_files()] == [False, stride == 1]
+
+
+def create_chats(name):
+    """Four rows of each file share a prompt, which is their longest value."""
+    texts = (random.Random(f"{name}{i}").randbytes(60).hex() for i in range(200))
+    return [{"prompt": f"{i % 50} " * 99, "q": t[:50], "text": t[50:]} for i, t in enumerate(texts)]
+
+
+def index_rows(name, rows):
+    Path("data", name).write_text("\n".join(map(json.dumps, rows)))
+    rebuild_index()
+    with open_index("index") as index:
+        return index.list_files()[-1]
+
+
+def test_rows_that_share_only_a_prompt_are_no_bulk_copy(monkeypatch):
+    monkeypatch.setattr("exactstream.index.origin_search._MIN_BULK_COPY_ROW_COUNT", 100)
+    for name in "bc":
+        chats = [
+            chat | {"rating": 5} if i % 3 else chat for i, chat in enumerate(create_chats(name))
+        ]
+        assert not index_rows(f"{name}.jsonl", chats).is_edited
+
+
+def test_copy_of_a_chat_with_three_lists_of_numbers_matches():
+    index_rows("b.jsonl", chats := create_chats("b"))
+    generator = random.Random(0)
+    columns = {name: generator.choices(range(999), k=999) for name in ("ids", "labels", "mask")}
+    copies = [
+        chat | {name: [i, *numbers] for name, numbers in columns.items()}
+        for i, chat in enumerate(chats[:50])
+    ]
+    file = index_rows("d.jsonl", copies)
+    assert file.is_edited or len(file.inherited_values) == 16 * len(copies)
+
+
+def test_duplicates_of_several_rows_favor_no_subset():
+    write_keys("b.jsonl", random.Random(0).sample(B * 8, 1600))
+    rebuild_index()
+    write_keys("c.jsonl", B)
+    rebuild_index()
+    assert 70 < len(read_keys(subset=(0, 0.5), excluded_paths=["a.jsonl", "b.jsonl"])) < 130

@@ -83,3 +83,12 @@ def test_exclusion_follows_a_row_with_many_duplicates():
     rebuild_index()
     with suppress(ConfigurationError):
         assert "a7" not in read_keys({"new": Source("index", allow_repeated_rows=True)}, "job")
+
+
+@expect_failure(raises=DataError, reason="they look like one text with other metadata")
+def test_rows_that_share_only_a_prompt_do_not_match():
+    write_keys("b.jsonl", B[:1], prompt="Answer briefly. " * 9)
+    rebuild_index(always_copy=True)
+    remove_copies("index", row_ids=[200])
+    write_keys("c.jsonl", B[1:2], prompt="Answer briefly. " * 9)
+    rebuild_index(always_copy=True)

@@ -404,3 +404,34 @@ def test_restarted_ranks_agree_on_the_missing_keys(monkeypatch):
         has_read_work.wait()
         assert build(rank=0).file_count == future.result().file_count == 21
     assert len(list(Path("index/keys").iterdir())) == 21
+
+
+def test_cleaned_path_accepts_a_row_that_shares_only_an_erased_prompt():
+    write_keys("b.jsonl", B[:1], prompt="Answer briefly. " * 9)
+    build_copy()
+    remove_copies("index", row_ids=[200])
+    write_keys("c.jsonl", B[1::-1], prompt="Answer briefly. " * 9)
+    with pytest.raises(DataError, match=r"indices \[1\]"):
+        build_copy(cleaned_paths="c.jsonl")
+    write_keys("c.jsonl", B[1:2], prompt="Answer briefly. " * 9)
+    assert build_copy(cleaned_paths="c.jsonl").row_count == 202
+
+
+def test_omitted_file_returns_with_its_duplicate_of_an_erased_row():
+    write_keys("b.jsonl", [*B, "a7"])
+    build_copy()
+    remove_copies("index", row_ids=[7])
+    build_copy(exclude="b.jsonl")
+    assert build_copy().row_count == 401
+
+
+def test_takedown_keeps_a_row_that_may_be_a_duplicate_without_keys():
+    write_keys("b.jsonl", [*B, "a7"])
+    old = build_copy().fingerprint
+    shutil.rmtree("index/keys")
+    Path("data/a.jsonl").rename("a.jsonl")
+    write_keys("b.jsonl", [*B[1:], "a7"])
+    build_copy()
+    Path("a.jsonl").rename("data/a.jsonl")
+    report = remove_copies("index", row_ids=[7], fingerprint=old, checked_paths=["b.jsonl"])
+    assert report.excluded_row_ids == {old: [7]}

@@ -32,6 +32,10 @@ _MIN_MOVED_RUN_LENGTH = 16  # Consecutive rows of an absent file.
 _MIN_MOVED_SHARE = 0.1  # Of an absent file's rows.
 _MIN_BULK_COPY_ROW_COUNT = 4096
 _NO_VALUE = np.iinfo(np.int64).max
+# The join compares values in another order, because the minimum would favor the low subsets.
+_VALUE_COUNT = 1 << VALUE_BITS
+_SCRAMBLE = 0x9E3779B97F
+_UNSCRAMBLE = pow(_SCRAMBLE, -1, _VALUE_COUNT)
 
 
 class RowSpan(NamedTuple):
@@ -142,7 +146,7 @@ class _OriginJoin:
             self._is_kept[labels] |= file.digest not in self._absent_digests
             has_match |= len(rows) > 0
             if len(rows) and not file.is_edited:
-                values = compute_row_values(file, chunk.indices[rows])
+                values = compute_row_values(file, chunk.indices[rows]) * _SCRAMBLE % _VALUE_COUNT
                 np.minimum.at(self._min_values, labels, values + (file.may_be_edited << VALUE_BITS))
                 np.maximum.at(self._max_values, labels, values)
                 np.minimum.at(self._min_schemas, labels, chunk.keys[rows, SCHEMA_KEY])
@@ -240,17 +244,26 @@ class _OriginJoin:
                 | (labels == numbers[indices, 0])
                 | (self._min_schemas[labels] == schemas) & (self._max_schemas[labels] == schemas)
             )
-            is_bulk_copy = len(indices) > max(_MIN_BULK_COPY_ROW_COUNT, len(numbers) // 2)
+            # A row that shares only a value, such as a prompt, with rows that stay is no copy.
+            is_copy = labels == numbers[indices, 0]
+            copy_count = np.count_nonzero(is_copy | (self._absent_counts[labels] > 0))
+            is_bulk_copy = copy_count > max(_MIN_BULK_COPY_ROW_COUNT, len(numbers) // 2)
             # Among new rows, one whose origins all stay is an ordinary duplicate of each of them.
             ambiguous_labels = labels[~is_unambiguous]
+            # A file that adds a column to copies has a schema that none of their origins has.
+            has_new_schema = (self._min_schemas[labels] != schemas) & (
+                self._max_schemas[labels] != schemas
+            )
             is_ambiguous = (
-                2 * len(ambiguous_labels) > len(numbers)
+                2 * np.count_nonzero(has_new_schema & ~is_unambiguous) > len(numbers)
                 or self._absent_counts[ambiguous_labels].any()
             )
             if is_bulk_copy or is_ambiguous or (labels < 0).any():
                 yield b"", True, False
             else:
-                data = encode_inherited_values(span.start + indices, values)
+                data = encode_inherited_values(
+                    span.start + indices, values * _UNSCRAMBLE % _VALUE_COUNT
+                )
                 yield data, False, bool(flags.any())
 
     def list_results(self) -> list[SpanOrigins]:

@@ -60,7 +60,7 @@ def compute_value_digests(
     if not values:
         values = [(contents[index], "", _measure_bytes(contents[index]))]
     row_key, content_key, candidates, short_byte_count = 0, 0, set(), 0
-    for value, column, length in values:
+    for value, column, length in _limit_number_lists(values):
         digest = xxh3_64_intdigest(value)
         row_key += xxh3_64_intdigest(value, xxh3_64_intdigest(column.encode()))
         if value or len(values) == 1:
@@ -80,6 +80,17 @@ def compute_value_digests(
     ]
 
 
+def _limit_number_lists(values: list[_Value]) -> list[_Value]:
+    """Let one list of numbers be distinctive beside several texts, as a tokenizer adds many."""
+    if len(values) <= KEY_COUNT - FIRST_VALUE_KEY:
+        return values
+    lists = [value for value in values if value[2] and len(value[0]) != value[2]]
+    if len(lists) < 2 or sum(value[2] > 0 for value in values) < len(lists) + 2:
+        return values
+    longest = max(lists, key=lambda value: (value[2], value[0]))
+    return [v if v is longest or len(v[0]) == v[2] else (v[0], v[1], 0) for v in values]
+
+
 def _can_decode(content: bytes) -> bool:
     if len(content) <= _MAX_DECODED_ROW_BYTES:
         return True
@@ -93,13 +104,13 @@ def _measure_bytes(value: bytes) -> int:
 
 
 def _measure_numbers(numbers: NDArray[np.float64]) -> int:
-    """Each number counts as one byte, so that a text precedes its tokens."""
+    """Each irregular number counts as one byte, so that a text precedes its tokens."""
     if numbers.size < _MIN_DISTINCTIVE_STEP_CHANGE_COUNT:
         return 0
     with np.errstate(all="ignore"):
         steps = (flat := numbers.ravel())[1:] - flat[:-1]
-    change_count = np.count_nonzero(steps[1:] != steps[:-1])
-    return numbers.size if change_count >= _MIN_DISTINCTIVE_STEP_CHANGE_COUNT else 0
+    change_count = int(np.count_nonzero(steps[1:] != steps[:-1]))
+    return change_count if change_count >= _MIN_DISTINCTIVE_STEP_CHANGE_COUNT else 0
 
 
 def _collect_values(items: Iterable[tuple[Any, Any]], prefix: str, values: list[_Value]) -> None:
@@ -161,6 +172,8 @@ class KeyWriter:
         candidates[np.isin(candidates, values[counts > MAX_DUPLICATE_COUNT])] = 0
         order = (candidates == 0).argsort(axis=1, kind="stable")
         candidates[:] = np.take_along_axis(candidates, order, axis=1)
+        # The key of a row's short values counts only without a distinctive one.
+        candidates[:, 1:][candidates[:, 1:] == digests[:, [CONTENT_KEY]]] = 0
         return zstandard.compress(digests[:, :KEY_COUNT].T.astype("<i8").tobytes(), 1)
 
 

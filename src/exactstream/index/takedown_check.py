@@ -73,15 +73,25 @@ def check_edited_files(
     for file in filter(previous.count_new_rows, table.files):
         if erased_path := erased_paths.get(remove_extension(file.path)):
             all_origins[file.path] = erased_path
-    origins = {
-        path: origin
-        for path, origin in all_origins.items()
-        if not any(path == glob or fnmatchcase(path, glob) for glob in plan.cleaned_paths)
+    cleaned_paths = {
+        file.path
+        for file in table.files
+        if any(file.path == glob or fnmatchcase(file.path, glob) for glob in plan.cleaned_paths)
     }
+    origins = {path: origin for path, origin in all_origins.items() if path not in cleaned_paths}
+    # No takedown has searched the builds of another location.
+    covered_files = () if table.imported_fingerprint else previous.files
     restored: dict[str, list[int]] = {}
     for tombstones, checked_files, _ in entries:
         found = find_restored_rows(
-            store, table.files, old_files, checked_files, tombstones, all_origins
+            store,
+            table.files,
+            old_files,
+            checked_files,
+            tombstones,
+            all_origins,
+            cleaned_paths,
+            covered_files,
         )
         restored |= {path: sorted({*rows, *restored.get(path, ())}) for path, rows in found.items()}
     reasons = {

@@ -154,6 +154,11 @@ class VersionSearch:
     ) -> None:
         related_ids = [part.file.file_id for part in _select_related(named, added, self._moves)]
         named = self._select_keyed(named)
+        gone = subtract_file_rows(
+            select_rows_after(own.files, other.map_row_counts()), self._erased_rows
+        )
+        # An equal row may be a version of a duplicate in a file without keys.
+        erases_equal_rows &= len(self._select_keyed(gone)) == len(gone)
         for found in find_rows(self._store, named, self._select_keyed(added)):
             remaining = subtract_file_rows(select_rows_after(own.files, {}), self._erased_rows)
             strengths = compare_rows(self._store, found.keys, named)
