@@ -23,6 +23,9 @@
 | Duplicates gave one 10% subset 1,061 of 4,000 new rows, and another 237. | A row took the minimum of its origins' values. | It takes the first in a scrambled order. | `test_duplicates_of_several_rows_favor_no_subset` |
 | An omitted file could not return with a duplicate that a takedown had kept. | Its rows counted as new. | They do only in a location that has imported another. | `test_omitted_file_returns_with_its_duplicate_of_an_erased_row` |
 | A takedown erased a later version of a duplicate. | The duplicate's file had no keys. | It then lists equal rows instead. | `test_takedown_keeps_a_row_that_may_be_a_duplicate_without_keys` |
+| Those fixes leaked: a bulk copy with new IDs was accepted. | Only equal rows counted as copies. | So do rows with an origin's two longest values. | `test_bulk_copy_with_new_ids_is_edited` |
+| A cleaned file restored an erased text with another ID. | Its only distinctive value counted as a prompt. | The row needs a second one. | `test_cleaned_path_refuses_an_erased_text_with_another_id` |
+| Token columns without their texts matched nothing. | Two rules broke ties between lists differently. | Both use the digest. | `test_token_columns_of_equal_length_match_without_their_texts` |
 
 **A failed attempt.** Rows that share only a prompt still match, which can refuse a valid file. Requiring two shared values of rows that
 have three removed those refusals for chats. But a text that was copied with a new ID and URL then matched nothing: 50 of 50 validation rows

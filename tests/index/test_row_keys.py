@@ -435,3 +435,12 @@ def test_takedown_keeps_a_row_that_may_be_a_duplicate_without_keys():
     Path("a.jsonl").rename("data/a.jsonl")
     report = remove_copies("index", row_ids=[7], fingerprint=old, checked_paths=["b.jsonl"])
     assert report.excluded_row_ids == {old: [7]}
+
+
+def test_cleaned_path_refuses_an_erased_text_with_another_id():
+    write_keys("b.jsonl", B, id=1)
+    build_copy()
+    remove_copies("index", row_ids=[207])
+    write_keys("b.jsonl", B, id=2)
+    with pytest.raises(DataError, match=r"indices \[7\]"):
+        build_copy(cleaned_paths="b.jsonl")

@@ -245,7 +245,7 @@ class _OriginJoin:
                 | (self._min_schemas[labels] == schemas) & (self._max_schemas[labels] == schemas)
             )
             # A row that shares only a value, such as a prompt, with rows that stay is no copy.
-            is_copy = labels == numbers[indices, 0]
+            is_copy = (labels == numbers[indices, 0]) | (labels == numbers[indices, 2])
             copy_count = np.count_nonzero(is_copy | (self._absent_counts[labels] > 0))
             is_bulk_copy = copy_count > max(_MIN_BULK_COPY_ROW_COUNT, len(numbers) // 2)
             # Among new rows, one whose origins all stay is an ordinary duplicate of each of them.

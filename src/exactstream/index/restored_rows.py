@@ -52,7 +52,8 @@ def find_restored_rows(
         remaining = subtract_file_rows(select_file_rows(keyed_files, checked), tombstones)
         strengths = compare_rows(store, found.keys, erased)
         is_restored = strengths > compare_rows(store, found.keys, remaining)
-        if (is_accepted := (strengths == 1) & np.isin(found.file_ids, cleaned_ids)).any():
+        has_own_value = (strengths == 1) & (found.keys[:, FIRST_VALUE_KEY + 1] != 0)
+        if (is_accepted := has_own_value & np.isin(found.file_ids, cleaned_ids)).any():
             schemas = [np.unique(part.keys[:, SCHEMA_KEY]) for part in iterate_keys(store, erased)]
             is_restored &= ~(
                 is_accepted & np.isin(found.keys[:, SCHEMA_KEY], np.concatenate(schemas))

@@ -87,7 +87,7 @@ def _limit_number_lists(values: list[_Value]) -> list[_Value]:
     lists = [value for value in values if value[2] and len(value[0]) != value[2]]
     if len(lists) < 2 or sum(value[2] > 0 for value in values) < len(lists) + 2:
         return values
-    longest = max(lists, key=lambda value: (value[2], value[0]))
+    longest = max(lists, key=lambda value: (value[2], xxh3_64_intdigest(value[0]) & _KEY_MASK))
     return [v if v is longest or len(v[0]) == v[2] else (v[0], v[1], 0) for v in values]
 
 
