@@ -92,3 +92,15 @@ def test_rows_that_share_only_a_prompt_do_not_match():
     remove_copies("index", row_ids=[200])
     write_keys("c.jsonl", B[1:2], prompt="Answer briefly. " * 9)
     rebuild_index(always_copy=True)
+
+
+@expect_failure(raises=ConfigurationError, reason="they look like a bulk copy with other IDs")
+def test_subset_accepts_new_rows_that_share_their_two_longest_values():
+    for name in "bc":
+        rows = (
+            {"text": f"<<{name}{i}>>", "prompt": f"{i % 500} " * 99, "tools": f"{i % 500}," * 50}
+            for i in range(5000)
+        )
+        Path(f"data/{name}.jsonl").write_text("\n".join(map(json.dumps, rows)))
+        rebuild_index()
+    assert read_keys(subset=(0, 0.1))
