@@ -18,3 +18,6 @@ A model that tested this fix found two errors in loops that read one batch ahead
 batch, as it did before. And a fetch between the save and `scheduler.step()` refuted a correct guess. A fetch now refutes one
 only if the scheduler is known to step before fetches; otherwise the next optimizer step or the close decides.
 `test_scheduler_of_a_loop_that_reads_ahead` shows both.
+A later test found four more loops that resume a step off after a save within their first optimizer steps: with a periodic scheduler, one that
+steps before the optimizer, or accumulation whose first two steps overflow. No fix has been attempted.
+`test_scheduler_after_a_save_in_the_first_optimizer_steps` is expected to fail.

@@ -25,14 +25,15 @@ None of these has been tried again.
   checkpoint leaves no sample rows that could verify a skip's filter.
 - **Transforms:** an `except queue.Empty:` handler that raises through another function may count as a bad row. A decoder's
   "Input/output error" for truncated media may stop the job. NaN `labels` raise a plain `ValueError`, and weights near 1e308 `OverflowError`.
-- **Trainers:** in one process, a periodic scheduler, or one that steps before the optimizer, resumed a step off if the job saved within
-  its first optimizer steps. Lightning's `ReduceLROnPlateau` and `StochasticWeightAveraging` resumed with other learning rates, and
+- **Trainers:** Lightning's `ReduceLROnPlateau` and `StochasticWeightAveraging` resumed with other learning rates, and
   `BackboneFinetuning` with `ckpt_path="last"` raised; none was compared with plain Lightning. One DDP save hung in Lightning's SIGTERM
   handler. A superseded run on Azure raised `BlobNotFound` once. Backups of models may fail with SSE-C or archived objects.
   `save_strategy="epoch"` may ignore the loader's epochs.
 - **Storage:** `confirm_object` may never accept a proxy that answers 416 without `InvalidRange`. No tester has run the write timeouts on a hung mount.
 - **Index:** all unfinished builds are searched as one, so a takedown may miss a version after two killed builds. A finished `KeyTask` may
-  be skipped after its keys were deleted as damaged.
+  be skipped after its keys were deleted as damaged. `--cleaned-path` may restore an erased text whose row has another long value that
+  changed. A copy of at most 4,096 rows with new IDs and shared longest values may cross subsets. Distinctive values are counted per
+  65,536 rows, so a short last chunk may take boilerplate for one. `clean_remnants` of an inherited takedown has not run beside a build on S3.
 - **Commands:** `show --step` said "the transform differs" for a mixture of 503a2e6 that had ended early.
 - **Tests:** the simulation rarely writes a fence request, and would accept a run that stops for an expired rollback target.
   `test_file_that_moves_during_every_walk_is_listed` now checks the selection of a corpus, and no longer `list_objects`.
