@@ -15,3 +15,7 @@ A request whose writer is killed ends the run, as a fence without its rollback d
 
 **Tests.** `test_rollback_ends_a_run_that_commits_within_each_round_trip` and `test_launch_ends_a_run_that_commits_within_each_round_trip`
 in `tests/coordination/test_fence_races.py`.
+
+**Still open.** A model that tested the fix ran a job with 18 commits a second against a rollback with 0.25 s per request. The rollback never
+got to its fence: `_list_last_record` follows the log by one record per request, and never reaches its end. 4c9f779 has the same loop.
+No fix has been attempted. `test_rollback_ends_a_run_that_commits_faster_than_it_reads` is expected to fail.

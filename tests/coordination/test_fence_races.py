@@ -1,6 +1,8 @@
 """A rollback beside a run that commits between the rollback's requests."""
 
 from contextlib import suppress
+from itertools import islice
+from threading import Lock
 
 import pytest
 
@@ -38,6 +40,21 @@ def test_rollback_ends_a_run_that_commits_within_each_round_trip(
     with pytest.raises(RunSupersededError):
         commit_step(run_log, 50)
     assert commit_step(start_run(store), 2).parent_id == target.checkpoint_id
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads one record per request")
+def test_rollback_ends_a_run_that_commits_faster_than_it_reads(store, monkeypatch):
+    def commit_and_read(name):
+        with lock, suppress(RunSupersededError):
+            for step in islice(steps, 4):
+                commit_step(run_log, step)
+        return store.read_object(name)
+
+    target = commit_step(run_log := start_run(store), 1)
+    steps, lock = iter(range(2, 300)), Lock()
+    monkeypatch.setattr(slow_store := open_store(store.location), "read_object", commit_and_read)
+    history.append_rollback(slow_store, target.checkpoint_id, None)
+    assert list(steps), "the rollback waited for the run's last commit"
 
 
 def test_launch_ends_a_run_that_commits_within_each_round_trip(store, monkeypatch):
