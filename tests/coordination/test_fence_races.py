@@ -51,7 +51,7 @@ def test_rollback_ends_a_run_that_commits_faster_than_it_reads(store, monkeypatc
         return store.read_object(name)
 
     target = commit_step(run_log := start_run(store), 1)
-    steps, lock = iter(range(2, 300)), Lock()
+    steps, lock = iter(range(2, 240)), Lock()
     monkeypatch.setattr(slow_store := open_store(store.location), "read_object", commit_and_read)
     history.append_rollback(slow_store, target.checkpoint_id, None)
     assert list(steps), "the rollback waited for the run's last commit"
