@@ -60,7 +60,9 @@ def list_zero_types() -> list[Any]:
         "runtime.zero.config:ZeroStageEnum",
         "utils.tensor_fragment:fragment_address",
     )
-    return [resolve_name(f"deepspeed.{name}") for name in names]
+    # Python 3.11.2 pickles a member of an enumeration as a call of `getattr`, and 3.11.7 does not.
+    stage = resolve_name("deepspeed.runtime.zero.config:ZeroStageEnum.disabled")
+    return [stage.__reduce_ex__(2)[0], *(resolve_name(f"deepspeed.{name}") for name in names)]
 
 
 def list_surplus_names(saved: Path, limit: int | None, best_directory: str | None) -> list[str]:
