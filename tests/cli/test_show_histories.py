@@ -20,7 +20,7 @@ from exactstream import (
 )
 from exactstream.order import resume
 from tests.cli.test_show import get_show_arguments, read_delivered_steps, show_steps
-from tests.support.consume_job import ConsumeJob, run_command
+from tests.support.consume_job import ConsumeJob
 
 
 def tokenize_row(row):
@@ -209,11 +209,17 @@ def tokenize_one_row_longer(row):
     return tokenize_row(row) + [1] * (row["id"] == 150)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="checkpoints lack token counts")
-def test_other_token_count_is_refused_before_the_end_of_an_epoch(job, cli):
-    job.run_processes(1, "--sequence-length 8 --checkpoint-interval 100").check_returncode()
+@pytest.mark.parametrize("has_skip", [False, True])
+def test_other_token_count_is_refused_before_the_end_of_an_epoch(job, cli, has_skip):
+    options = "--sequence-length 8 --checkpoint-interval 100"
+    if has_skip:
+        job.run_processes(3, f"{options} --stop-step 1").check_returncode()
+        checkpoint_id = list_checkpoints(job.checkpoint_location)[-1].checkpoint_id
+        roll_back_to_checkpoint(job.checkpoint_location, checkpoint_id, skip_steps=range(1, 3))
+    job.run_processes(1 + has_skip, options).check_returncode()
     steps = read_delivered_steps(job)
-    arguments = get_show_arguments(job, f"0:{len(steps)}")
-    options = get_data_options(tokenize_one_row_longer)
-    if run_command(*arguments, *options).returncode == 0:
-        assert show_steps(cli, job, f"0:{len(steps)}", *options) == steps
+    selection = f"{3 * has_skip}:{max(steps) + 1}"
+    shown_steps = show_steps(cli, job, selection, *get_data_options(tokenize_row))
+    assert shown_steps == {step: steps[step] for step in steps if step >= 3 * has_skip}
+    arguments = *get_show_arguments(job, selection), *get_data_options(tokenize_one_row_longer)
+    assert "does not reproduce the next checkpoint" in cli.get_error(*arguments)

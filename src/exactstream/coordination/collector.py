@@ -293,6 +293,9 @@ def merge_state(
             resume_blocks.setdefault(name, {}).update(blocks)
         if report.filtered_row_counts:
             filtered_counts.update(report.filtered_row_counts)
+    sequence_checksum = start.sequence_checksum
+    if checksum := sum(report.sequence_checksum for report in reports):
+        sequence_checksum = start.extend_sequence_checksum(checksum)
     return JobState(
         start.split_count,
         reports[0].key[0],
@@ -307,6 +310,7 @@ def merge_state(
         resume_blocks=resume_blocks,
         omitted_steps=start.omitted_steps,
         has_ended=not compute_shares(phase.sources),
+        sequence_checksum=sequence_checksum,
     )
 
 

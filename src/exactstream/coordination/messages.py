@@ -140,6 +140,7 @@ class CursorReport(Message, frozen=True):
     has_dependency: bool = False  # Whether the commit must wait for a `DependencyResult`.
     filtered_row_counts: dict[str, int] = msgspec.field(default_factory=dict)  # In this run.
     resume_blocks: BlockRecords = msgspec.field(default_factory=dict)
+    sequence_checksum: int = 0  # In this run.
 
 
 class DependencyResult(Message, frozen=True):

@@ -364,6 +364,8 @@ class JobState(Struct, frozen=True):
     has_ended: bool = False  # Whether no step follows. Checkpoint formats 1 and 2 do not record it.
     # The checkpoint's samples of sources that differ only by a filter. No manifest has them.
     earlier_samples: Samples = {}
+    # With packing, a step and the sum of `Step.compute_checksum` since then. None before format 4.
+    sequence_checksum: tuple[int, int] | None = None
 
     @property
     def is_at_epoch_start(self) -> bool:
@@ -374,6 +376,11 @@ class JobState(Struct, frozen=True):
         """The `omitted_steps` that are not deferred. Every later run must omit these too."""
         deferred_starts = {skip.start for skip in self.phase.deferred_skips}
         return tuple(steps for steps in self.omitted_steps if steps.start not in deferred_starts)
+
+    def extend_sequence_checksum(self, checksum: int) -> tuple[int, int]:
+        """Return `sequence_checksum` after further steps whose checksums sum to `checksum`."""
+        first_step, total = self.sequence_checksum or (self.step, 0)
+        return first_step, (total + checksum) % (1 << 48)
 
     def start_phase(self, phase: Phase) -> "JobState":
         """Return this state at the first slot of `phase`. The slots before it consume nothing."""

@@ -12,7 +12,7 @@ import numpy as np
 from exactstream.order.ownership import get_owner
 from exactstream.order.packing import PackedSequences, concatenate_sequences
 from exactstream.order.queues import CursorSnapshot
-from exactstream.order.shuffle import IntArray
+from exactstream.order.shuffle import IntArray, derive_keys
 from exactstream.order.state import BadRow, JobSettings, JobState, OmittedSteps, get_next_step
 
 ROW_ID, SPLIT_ID, SOURCE_INDEX, SOURCE_EPOCH = range(4)  # The rows of `Step.ids`.
@@ -28,6 +28,7 @@ class StepBoundary(NamedTuple):
     cursors: CursorSnapshot
     phase_index: int | None  # None: the phase that includes `slot - 1`.
     filtered_row_counts: dict[str, int] = {}  # noqa: RUF012  # By source name, in this run.
+    sequence_checksum: int = 0  # The sum of `Step.compute_checksum` in this run.
 
 
 @dataclass(slots=True, eq=False)
@@ -77,6 +78,13 @@ class Step:
     @property
     def source_epochs(self) -> list[int]:
         return self._list_ids(SOURCE_EPOCH)
+
+    def compute_checksum(self) -> int:
+        """Hash the packed rows' positions. The sum over all ranks is equal at any world size."""
+        if isinstance(self.rows, list):
+            return 0
+        row_ids, token_offsets, ends = self.rows.fragments[:, :3].T
+        return int(derive_keys(self.step, (row_ids << 24) + (token_offsets << 12) + ends).sum())
 
     def _list_ids(self, field_index: int) -> list[int]:
         values: list[int] = self.ids[field_index].tolist()
@@ -243,6 +251,9 @@ class StepBuilder:
         return self._filtered_row_counts
 
     def _append_step(self, step: Step) -> None:
+        if self._settings.packing is not None:
+            checksum = (self.boundary.sequence_checksum + step.compute_checksum()) % (1 << 63)
+            step.boundary = step.boundary._replace(sequence_checksum=checksum)
         self.boundary = step.boundary
         self._next_step = get_next_step(self._omitted_steps, step.boundary.step)
         self.step_count += 1

@@ -55,9 +55,7 @@ class IntervalReplay:
         else:
             job = self._create_decoding_job(self.indexes, pool)
             steps = self._replay_interval(job)
-            if steps is not None and (
-                stop is None or self._has_same_omissions(job, stop, bad_rows)
-            ):
+            if steps is not None and (stop is None or self._has_same_totals(job, stop, bad_rows)):
                 found = list(map(describe_step, steps))
         if found is None:
             raise ConfigurationError(
@@ -81,10 +79,13 @@ class IntervalReplay:
         sources = (s for s in self.interval.start.phase.sources if s.settings.name in source_names)
         return any(source.is_in_tail or source.tail_counts for source in sources)
 
-    def _has_same_omissions(
+    def _has_same_totals(
         self, job: SingleRankJob, stop: JobState, bad_rows: Iterable[BadRow]
     ) -> bool:
-        """Compare the bad and the filtered rows, because the end of an epoch resets all cursors."""
+        """Compare bad rows, filtered rows and sequences: the end of an epoch resets all cursors."""
+        replayed = self.interval.start.extend_sequence_checksum(job.sequence_checksum)
+        if (saved := stop.sequence_checksum) and saved[0] == replayed[0] and saved != replayed:
+            return False
         found, listed = (
             {(row.source, row.epoch, row.row_id) for row in rows if row.stage != DROPPED_STAGE}
             for rows in (job.bad_rows, bad_rows)

@@ -70,6 +70,7 @@ class SingleRankJob(ABC):
         self._indexes = indexes
         self.bad_rows: list[BadRow] = []  # Those that the steps so far have passed.
         self.filtered_row_counts: dict[str, int] = {}
+        self.sequence_checksum = 0
         saved_sources = self._start.phase.settings_by_name
         for name in list_required_sources(self._settings, self._start):
             found = indexes[name].fingerprint if name in indexes else "no index"
@@ -96,6 +97,7 @@ class SingleRankJob(ABC):
                 step = sequencer.builder.steps.popleft()
                 self.bad_rows += step.bad_rows
                 self.filtered_row_counts = step.boundary.filtered_row_counts
+                self.sequence_checksum = step.boundary.sequence_checksum
                 yield step
             elif self._events:
                 self._handle_event(self._events.popleft())

@@ -246,6 +246,7 @@ class CheckpointSaver:
             request.commit_after is not None,
             boundary.filtered_row_counts,
             next((e.blocks for e in reversed(entries) if e.step <= boundary.step), {}),
+            boundary.sequence_checksum,
         )
 
     def _report_dependency(self, key: CheckpointKey, commit_after: Future[Any]) -> None:

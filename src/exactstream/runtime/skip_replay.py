@@ -79,10 +79,10 @@ class SkipReplay:
             self.kept_steps.append(entry)
 
     def create_report(self) -> ReplayReport:
-        step, _, slot, snapshot, phase_index, filtered_row_counts = self._boundary
+        step, _, slot, snapshot, phase_index, filtered_row_counts, checksum = self._boundary
         cursors = CursorReport((step, 0), slot, phase_index, snapshot.list_cursors(), [])
         return ReplayReport(
-            replace(cursors, filtered_row_counts=filtered_row_counts),
+            replace(cursors, filtered_row_counts=filtered_row_counts, sequence_checksum=checksum),
             {name: encode_fragments(matrices) for name, matrices in self._fragments.items()},
             has_kept_steps=self.kept_steps is not None,
         )
