@@ -10,13 +10,17 @@ filter. 11 of 48 skipped rows were delivered, and 28 other good rows never were.
 fault: its settings seemed unchanged, so it consumed the steps by their numbers.
 
 **Fix.** A skip's definition has the samples of each run that changed a function. The replay starts with them, and so does any run that
-relies on the skip's order. They come from the run's status snapshot, which now has them, or from its last checkpoint.
+relies on the skip's order. They first came from the run's status snapshot or its last checkpoint.
 
 The same tester then showed that two runs from one checkpoint, with different new filters, counted as having equal settings, so that a
 skip took the rows of the later, killed one. Branches now also compare those samples, and such a skip needs `--run-number`.
 
-**Limit.** A run that left neither has no samples: one that was killed in its first seconds, or one of an earlier release that saved nothing.
+A run that was killed in its first five seconds left neither. Such a run now stores `run-samples/RUN`, and no worker delivers a step
+before that. Withholding the planner's confirmations instead was rejected: a single source without a filter needs none, nor do the steps that a replay has kept.
 
-**Cost.** About 1 kB per source in each status snapshot.
+**Limit.** A run of an earlier release that saved nothing has no sample row that could show the change.
+
+**Cost.** The first batch of a resume with a new function waits for rank 0 to transform the sample, and for one write. If that write fails, the run raises.
+Other runs are unchanged.
 
 **Test.** `tests/loader/test_skip_filters.py`.

@@ -5,25 +5,10 @@ from contextlib import closing, suppress
 import pytest
 
 from exactstream import Loader, Source, build_index
-from exactstream.errors import ConfigurationError, TransformError
+from exactstream.errors import ConfigurationError
 from exactstream.runtime.corpora import _Corpus
 from tests.loader.test_known_issues import mark_known_issue
-from tests.loader.test_skip_filters import read_steps
 from tests.support.loader_jobs import create_corpus
-from tests.support.skip_jobs import run_steps, skip_steps
-
-
-@mark_known_issue("only a status snapshot or a checkpoint stores a run's sample rows")
-def test_skip_of_a_run_without_samples_is_replayed_with_another_filter(arguments):
-    _, checkpoint = run_steps(arguments, 2)
-    steps = read_steps(arguments, divisor=4, step_count=8)
-    # A run that is killed before its first snapshot leaves none.
-    max((arguments["checkpoint_location"] / "status").iterdir()).unlink()
-    skip_steps(arguments, checkpoint, range(5, 8))
-    skipped_ids = {row_id for step in range(5, 8) for row_id in steps[step]}
-    with suppress(TransformError):
-        steps = read_steps(arguments, divisor=2)
-        assert skipped_ids.isdisjoint(row_id for step in steps.values() for row_id in step)
 
 
 @mark_known_issue("the job has no record of these row IDs, so they count as new after a rebuild")

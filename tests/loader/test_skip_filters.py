@@ -1,6 +1,10 @@
 """A skip of steps with a filter that the rollback's checkpoint lacks, and so has no sample of."""
 
+import json
 import shutil
+import signal
+import subprocess
+import sys
 from itertools import islice
 
 import pytest
@@ -11,9 +15,21 @@ from exactstream.checkpoint.encoding import encode_object
 from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.past_runs import find_status
 from exactstream.checkpoint.status import get_status_name
-from exactstream.errors import ConfigurationError, TransformError
+from exactstream.errors import ConfigurationError, StorageError, TransformError
 from exactstream.storage import open_store
 from tests.support.skip_jobs import run_steps, skip_steps
+
+KILLED_RUN = """
+import json, os, signal, sys
+from exactstream import Loader, Source, TransformFactory
+from tests.loader.test_skip_filters import create_filter
+
+arguments = json.loads(sys.argv[1])
+source = Source(arguments.pop("index_location"), filter=TransformFactory(create_filter, 4))
+for batch in Loader(source, **arguments):
+    if batch.step == 9:
+        os.kill(os.getpid(), signal.SIGKILL)
+"""
 
 
 def create_filter(divisor):
@@ -29,12 +45,14 @@ def read_steps(arguments, divisor, step_count=None, is_saved=False, **other_argu
     return steps
 
 
-@pytest.mark.parametrize("evidence", ["checkpoint", "status"])
+@pytest.mark.parametrize("evidence", ["checkpoint", "run-samples"])
 def test_skip_needs_the_filter_of_its_steps_until_a_new_version(arguments, evidence):
     _, checkpoint = run_steps(arguments, 2)
     steps = read_steps(arguments, 4, 8, is_saved=evidence == "checkpoint")
+    # A run that is killed before its first snapshot leaves none.
+    max((arguments["checkpoint_location"] / "status").iterdir()).unlink()
     if evidence == "checkpoint":
-        shutil.rmtree(arguments["checkpoint_location"] / "status")
+        shutil.rmtree(arguments["checkpoint_location"] / "run-samples")
     skip_steps(arguments, checkpoint, range(5, 8))
     skipped_ids = {row_id for step in range(5, 8) for row_id in steps.pop(step)}
     with pytest.raises(TransformError, match=r"Start the job once with them.*the filter differs"):
@@ -64,3 +82,31 @@ def test_killed_run_with_another_filter_makes_a_skip_ambiguous(arguments, later_
         skip = {"skip_steps": range(5, 8), "run_number": run_number}
         roll_back_to_checkpoint(location, checkpoint.checkpoint_id, **skip)
     assert len(read_last_record(store).latest.skips) == 2  # They have other rows.
+
+
+@pytest.mark.parametrize("has_earlier_skip", [False, True])
+def test_skip_needs_the_filter_of_a_run_that_was_killed_at_once(arguments, has_earlier_skip):
+    _, checkpoint = run_steps(arguments, 2)
+    steps = read_steps(arguments, 4, 8, read_only=not has_earlier_skip)
+    if has_earlier_skip:  # The killed run delivers the steps that it has kept from its replay.
+        skip_steps(arguments, checkpoint, range(8, 9))
+    command = [sys.executable, "-c", KILLED_RUN, json.dumps(arguments, default=str)]
+    assert subprocess.run(command, timeout=120).returncode == -signal.SIGKILL
+    skip_steps(arguments, checkpoint, range(0))
+    run_number = read_last_record(open_store(arguments["checkpoint_location"])).number - 1
+    skip_steps(arguments, checkpoint, range(5, 9), run_number=run_number)
+    with pytest.raises(TransformError, match="the filter differs"):
+        read_steps(arguments, 2)
+    assert read_steps(arguments, 4, 4) == {step: steps[step] for step in (2, 3, 4, 9)}
+
+
+def test_run_that_cannot_store_its_samples_delivers_no_step(arguments):
+    run_steps(arguments, 2)
+    (path := arguments["checkpoint_location"] / "run-samples").touch()
+    with pytest.raises(StorageError, match="run-samples"):
+        read_steps(arguments, 4, 1)
+    path.unlink()
+    assert list(read_steps(arguments, 4, 1, is_saved=True)) == [2]
+    shutil.rmtree(path)
+    assert list(read_steps(arguments, 4, 1)) == [3]
+    assert not path.exists()  # The checkpoint has that sample.

@@ -13,6 +13,7 @@ EXCLUSION_DIRECTORY = "exclusions"
 SKIP_DIRECTORY = "skips"
 SKIPPED_ROW_DIRECTORY = "skipped-rows"
 STATUS_DIRECTORY = "status"
+SAMPLE_DIRECTORY = "run-samples"
 SAVED_MODEL_DIRECTORY = "saved-models"
 FENCE_REQUEST_DIRECTORY = "fence-requests"
 RUN_DIRECTORIES = (

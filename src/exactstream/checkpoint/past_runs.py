@@ -8,7 +8,7 @@ from exactstream.checkpoint.encoding import read_object
 from exactstream.checkpoint.log import iterate_takeovers, read_record
 from exactstream.checkpoint.records import CheckpointEntry, LogRecord, RollbackRecord, StartRecord
 from exactstream.checkpoint.skips import SkipStore
-from exactstream.checkpoint.status import StoredStatus, get_status_name
+from exactstream.checkpoint.status import RunStatus, get_status_name
 from exactstream.errors import DamagedCheckpointError
 from exactstream.storage import Store
 
@@ -123,9 +123,9 @@ def read_progress(skip_store: SkipStore, run: PastRun) -> RunProgress:
     return RunProgress(max(run.saved_step, stop_step), consumed_step)
 
 
-def find_status(store: Store, run_number: int) -> StoredStatus | None:
+def find_status(store: Store, run_number: int) -> RunStatus | None:
     """Without a readable snapshot, the run counts as one that may have reached any step."""
     try:
-        return read_object(store, get_status_name(run_number), StoredStatus)
+        return read_object(store, get_status_name(run_number), RunStatus)
     except (FileNotFoundError, DamagedCheckpointError):
         return None

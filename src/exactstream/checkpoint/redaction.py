@@ -17,7 +17,7 @@ from exactstream.checkpoint.bad_rows import (
     encode_bad_rows,
 )
 from exactstream.checkpoint.encoding import compute_checksum, encode_object, read_object
-from exactstream.checkpoint.status import StoredStatus
+from exactstream.checkpoint.status import RunStatus
 from exactstream.errors import DamagedCheckpointError
 from exactstream.order.state import BadRow
 from exactstream.storage import Store
@@ -84,7 +84,7 @@ def delete_row_caches(store: Store) -> list[str]:
 
 def _redact_status(store: Store, name: str) -> Redaction:
     try:
-        status = read_object(store, name, StoredStatus)
+        status = read_object(store, name, RunStatus)
     except FileNotFoundError:  # A newer run has deleted it.
         return Redaction([], [])
     except DamagedCheckpointError:  # No resume reads it.

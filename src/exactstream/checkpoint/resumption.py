@@ -10,16 +10,23 @@ from exactstream.checkpoint.manifest import Manifest
 from exactstream.checkpoint.records import CheckpointEntry, Skip
 from exactstream.checkpoint.skip_replay import ReplayResult, ReplayTask, SkipResolver
 from exactstream.checkpoint.skip_selection import select_skips
-from exactstream.checkpoint.skips import RunOrder, SkipStore, list_withheld_skips
+from exactstream.checkpoint.skips import (
+    RunOrder,
+    SkipStore,
+    describe_functions,
+    list_withheld_skips,
+)
 from exactstream.order.resume_checks import check_new_run
 from exactstream.order.row_changes import has_same_tokenization
-from exactstream.order.state import JobSettings, JobState, Samples
+from exactstream.order.state import JobSettings, JobState, Samples, list_required_sources
 
 
 class ResumePoint(NamedTuple):
     entry: CheckpointEntry | None
     state: JobState
     replay: ReplayTask | None = None  # If set, it starts from `state`, and another point follows.
+    # The sources whose functions `entry` has no sample of. The run stores one before any step.
+    unsampled_names: tuple[str, ...] = ()
 
 
 class Resumption:
@@ -58,10 +65,13 @@ class Resumption:
         )
         run = RunOrder(entry.step, settings, self._exclusions, list_withheld_skips(self._skips))
         state = skip_store.resume_state(run, self._saved_settings, self._state)
+        names = describe_functions(settings).keys() - state.samples.keys()
+        unsampled_names = tuple(n for n in list_required_sources(settings, state) if n in names)
         for skip in self._skips:  # Until it withholds the rows, the run relies on their order.
             if skip.withheld_step is None or skip.withheld_step > entry.step:
                 state = skip_store.read_definition(skip).add_samples(state, settings)
-        return ResumePoint(entry, replace(state, earlier_samples=self._list_earlier_samples(state)))
+        state = replace(state, earlier_samples=self._list_earlier_samples(state))
+        return ResumePoint(entry, state, unsampled_names=unsampled_names)
 
     def _list_earlier_samples(self, state: JobState) -> Samples:
         """Return the samples that `state` has discarded although their tokens may not change."""

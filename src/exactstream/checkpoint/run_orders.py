@@ -4,9 +4,10 @@ from functools import cached_property
 
 from exactstream.checkpoint.exclusions import read_exclusions
 from exactstream.checkpoint.manifest import Manifest, read_settings_changes
-from exactstream.checkpoint.past_runs import PastRun, find_status
+from exactstream.checkpoint.past_runs import PastRun
 from exactstream.checkpoint.records import CheckpointEntry, LogRecord, StartRecord, StepSettings
 from exactstream.checkpoint.retained import find_manifest, read_retained
+from exactstream.checkpoint.run_samples import read_run_samples
 from exactstream.checkpoint.skip_selection import select_skips
 from exactstream.checkpoint.skips import RunOrder, SkipStore, list_saved_skips, list_withheld_skips
 from exactstream.checkpoint.step_settings import has_description, set_exclusion_keys
@@ -50,9 +51,8 @@ class RunOrderReader:
         return RunOrder(resumed.step, manifest.settings, manifest.state.exclusions, skips)
 
     def read_samples(self, run: PastRun, source_names: set[str]) -> Samples:
-        """Return the samples of `source_names` that the status or a checkpoint of `run` has."""
-        status = find_status(self._store, run.record.number)
-        samples = status.samples if status else {}
+        """Return the samples of `source_names` that `run` stored, or that its checkpoint has."""
+        samples = read_run_samples(self._store, run.record.number)
         if (
             not source_names <= samples.keys()
             and (entry := self._retained_entries.get(run.record.number))

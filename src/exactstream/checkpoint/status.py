@@ -7,7 +7,6 @@ from msgspec import Struct
 from exactstream.checkpoint.encoding import encode_object, read_object
 from exactstream.checkpoint.names import STATUS_DIRECTORY, is_own_name
 from exactstream.metrics import Stall
-from exactstream.order.state import Samples
 from exactstream.storage import Location, StorageOptions, Store, open_store
 
 
@@ -41,12 +40,6 @@ class RunStatus(Struct, frozen=True):
         missing = [rank for pending in self.pending_checkpoints for rank in pending.missing_ranks]
         waiting = self.stalled_ranks + self.awaited_ranks
         return sorted({*self.slowest_ranks, *waiting, *self.disconnected_ranks, *missing})
-
-
-class StoredStatus(RunStatus, frozen=True):
-    """Adds what a rollback needs to verify its replay of a run that has saved no checkpoint."""
-
-    samples: Samples = {}
 
 
 def get_status_name(run_number: int) -> str:

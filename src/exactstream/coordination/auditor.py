@@ -50,6 +50,7 @@ class TransformAuditor:
 
     Attributes:
         samples: By source name, the outcomes that checkpoints store and later runs must reproduce.
+        sampled_names: The sources whose entry in `samples` worker 0 has produced or reproduced.
         confirmed_rows: The source name, epoch and ID of each row that has failed on two workers.
     """
 
@@ -62,6 +63,7 @@ class TransformAuditor:
         send_request: Callable[[int, ProbeRequest], None],
     ) -> None:
         self.samples = state.samples
+        self.sampled_names: set[str] = set()
         self._earlier_samples = state.earlier_samples
         self.confirmed_rows: set[tuple[str, int, int]] = set()
         self._settings = settings
@@ -197,6 +199,7 @@ class TransformAuditor:
         origin = "in the run that saved the checkpoint" if is_stored else "on rank 0"
         check_sample = partial(self._check_sample, request.source, origin)
         check_sample(0, report)
+        self.sampled_names.add(request.source)
         for epoch in self._deferred_rate_tests.pop(request.source, [])[-1:]:
             self._start_rate_test(request.source, epoch)
         row_ids = [outcome.row_id for outcome in report.outcomes]

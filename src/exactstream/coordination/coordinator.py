@@ -4,10 +4,10 @@ import os
 from concurrent.futures import Future
 from functools import partial
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from exactstream.checkpoint.run_log import ResumePoint, RunLog
-from exactstream.checkpoint.status import RunStatus, StoredStatus
+from exactstream.checkpoint.status import RunStatus
 from exactstream.coordination.audited_planner import AuditedPlanner
 from exactstream.coordination.build_alignment import align_builds
 from exactstream.coordination.channel import (
@@ -44,6 +44,7 @@ from exactstream.coordination.messages import (
     Release,
     ReplayReport,
     RunSettings,
+    SampleReceipt,
     SessionEnd,
     SettingsRequest,
     Shutdown,
@@ -118,6 +119,7 @@ class Coordinator:
         self._departures: Departures | None = None
         self._replay_collector: ReplayCollector | None = None
         self._reassigned_workers: set[int] = set()  # Their events are still for an earlier planner.
+        self._unsampled_names: tuple[str, ...] = ()  # Of the current `ResumePoint`.
         self._stop_collector = StopCollector(settings, self.membership, timeouts.checkpoint_seconds)
         self._stall_collector = StallCollector(settings, self.membership)
         self._awaited: str | None = None  # Cached between timer checks: it takes a pass over all.
@@ -236,9 +238,8 @@ class Coordinator:
                 self._markers.disconnect_waiting_workers()
 
     def publish_status(self, now: float) -> None:
-        if self._writer and self._planner and (status := self._create_status(now)):
-            samples = {} if self._replay_collector else self._planner.auditor.samples
-            self._writer.write_status(StoredStatus(**asdict(status), samples=samples))
+        if self._writer and (status := self._create_status(now)):
+            self._writer.write_status(status)
 
     def delete_markers(self) -> None:
         if self._markers:
@@ -392,6 +393,7 @@ class Coordinator:
         return self._start.describe_awaited()
 
     def _start_run(self, point: ResumePoint) -> None:
+        self._unsampled_names = point.unsampled_names
         self._start_planner(point)
         self.delete_markers()
         if self._writer:
@@ -427,6 +429,7 @@ class Coordinator:
         if self.error or self._is_shut_down or not self._planner:
             return
         point, self._replay_collector = future.result(), None
+        self._unsampled_names = point.unsampled_names
         keeps_steps = has_kept_steps and not point.replay and point.state == self._planner.start
         if not keeps_steps:
             self._reassigned_workers = set(self.membership.members)
@@ -434,6 +437,19 @@ class Coordinator:
         for worker in self.membership.members:
             assignment = self._start.create_assignment(point, worker)
             self.membership.send_message(worker, Reassignment(assignment, keeps_steps))
+        self._store_samples()
+
+    def _store_samples(self) -> None:
+        """A skip of this run's steps needs them, even if the run is killed after its first step."""
+        if (names := self._unsampled_names) and self._writer and self._planner:
+            auditor = self._planner.auditor
+            if auditor.sampled_names.issuperset(names):
+                samples = {name: auditor.samples[name] for name in names}
+                self._writer.write_samples(samples, self._send_sample_receipts)
+
+    def _send_sample_receipts(self) -> None:
+        for worker in self.membership.members:
+            self.membership.send_message(worker, SampleReceipt())
 
     def _advance_run(self) -> None:
         """Commit the checkpoints and release the workers that no longer wait for anything."""
@@ -442,6 +458,7 @@ class Coordinator:
         if self._replay_collector and self._run_log:
             self._advance_replay(self._replay_collector, self._run_log)
         elif self._writer:
+            self._store_samples()
             self._writer.commit_checkpoints(self._collector)
         else:
             self._planner.release_phases(self._planner.phase_index)

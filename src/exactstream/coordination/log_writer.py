@@ -8,10 +8,12 @@ from typing import Any
 
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.run_log import RunLog
+from exactstream.checkpoint.run_samples import write_run_samples
 from exactstream.checkpoint.status import RunStatus, write_run_status
 from exactstream.coordination.collector import CheckpointCollector
 from exactstream.coordination.messages import CheckpointKey
 from exactstream.errors import CheckpointLocationLostError, RunSupersededError
+from exactstream.order.state import Samples
 
 # Runs blocking functions one at a time, in order. Each callback runs later, in the caller's thread.
 SubmitTask = Callable[[Callable[[], Any], Callable[[Future[Any]], None]], None]
@@ -41,6 +43,7 @@ class LogWriter:
         self._submit_maintenance = submit_maintenance
         self._abort_run = abort_run
         self._fence_handlers: list[Callable[[bool], None]] = []
+        self._samples: Samples = {}  # The last argument of `write_samples`.
 
     def start_maintenance(self) -> None:
         self._submit_task(self.run_log.maintain_location, self._finish_maintenance)
@@ -59,6 +62,14 @@ class LogWriter:
         task = partial(write_run_status, self.run_log.store, status)
         self._submit_maintenance(task, partial(self._finish_status_write, status.time))
 
+    def write_samples(self, samples: Samples, handle_success: Callable[[], None]) -> None:
+        """Store `samples` if they have changed. The first write must succeed, or the run ends."""
+        if samples != self._samples:
+            finish_write = partial(self._finish_first_samples, handle_success)
+            is_first, self._samples = not self._samples, samples
+            task = partial(write_run_samples, self.run_log.store, self.run_log.run_number, samples)
+            self._submit_maintenance(task, finish_write if is_first else self._finish_maintenance)
+
     def check_fence(self, handle_result: Callable[[bool], None] = lambda _: None) -> None:
         """Pass whether the run can still commit to `handle_result`.
 
@@ -67,6 +78,14 @@ class LogWriter:
         self._fence_handlers.append(handle_result)
         self.unfinished_status_count += 1
         self._submit_task(self.run_log.check_fence, self._finish_fence_check)
+
+    def _finish_first_samples(
+        self, handle_success: Callable[[], None], future: Future[None]
+    ) -> None:
+        if error := future.exception():
+            self._abort_run(error)
+        else:
+            handle_success()
 
     def _finish_fence_check(self, future: Future[None]) -> None:
         self._finish_status(future)

@@ -192,6 +192,11 @@ class Assignment(Message, frozen=True):
     state: JobState
     run_number: int | None
     replay: ReplayTask | None = None  # If set, a `Reassignment` follows the workers' reports.
+    awaits_samples: bool = False  # Whether the first step must wait for a `SampleReceipt`.
+
+
+class SampleReceipt(Message, frozen=True):
+    """The checkpoint location has the samples of the run's new functions."""
 
 
 class Reassignment(Message, frozen=True):
@@ -288,6 +293,7 @@ CoordinatorMessage = (
     | SettingsRequest
     | Assignment
     | Reassignment
+    | SampleReceipt
     | LivenessReply
     | StatusReply
     | HeartbeatRequest

@@ -65,7 +65,8 @@ class RunStart:
     def create_assignment(self, point: ResumePoint, worker: int) -> Assignment:
         world_size = self._settings.world_size
         state = point.state.select_rank(worker % world_size, world_size)
-        return Assignment(point.entry, state, self._run_number, point.replay)
+        awaits_samples = bool(point.unsampled_names) and self._settings.saves_checkpoints
+        return Assignment(point.entry, state, self._run_number, point.replay, awaits_samples)
 
     def _send_assignment(self, member: Member) -> None:
         if point := self._resume_point:

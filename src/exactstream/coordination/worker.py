@@ -1,5 +1,6 @@
 """A worker's state machine."""
 
+import threading
 from typing import Protocol
 
 import msgspec
@@ -37,6 +38,7 @@ from exactstream.coordination.messages import (
     Release,
     ReplayReport,
     RunSettings,
+    SampleReceipt,
     SessionEnd,
     SettingsRequest,
     Shutdown,
@@ -81,7 +83,7 @@ class WorkerListener(Protocol):
         """Take the steps of `task` from the last prefetch, and then call `report_replay`."""
 
     def start_run(self, checkpoint: CheckpointEntry | None, run_number: int) -> None:
-        """The last prefetch is final, and its steps may be delivered."""
+        """The last prefetch is final, and its steps may be delivered after `delivery_event`."""
 
     def handle_event(self, event: PlannerEvent) -> None: ...
 
@@ -115,6 +117,7 @@ class WorkerSession:
     ) -> None:
         self.channel = WorkerChannel(timeouts, now)
         self.stop_participant = StopParticipant()
+        self.delivery_event = threading.Event()  # Set once the first step needs no `SampleReceipt`.
         self.is_started = False
         self.is_closing = self.is_failing = False
         self.is_finished = False
@@ -306,6 +309,8 @@ class WorkerSession:
             self._handle_assignment(message)
         elif isinstance(message, Reassignment):
             self._handle_reassignment(message)
+        elif isinstance(message, SampleReceipt):
+            self.delivery_event.set()
         elif isinstance(message, HeartbeatReply):
             self._awaited, self.stall = message.awaited, message.stall
             if message.awaits_dependency:
@@ -341,6 +346,7 @@ class WorkerSession:
     def _handle_shutdown(self, reason: str) -> None:
         """Deliver the steps that need no further confirmation, and refuse everything else."""
         self._close_channel()
+        self.delivery_event.set()
         self._confirmation_end = self._confirmation_end or reason
         self._refuse_checkpoints(CheckpointError(f"the checkpoint was refused: {reason}"))
         self.stop_participant.set_decision(None)
@@ -384,6 +390,8 @@ class WorkerSession:
             self._listener.start_replay(assignment.replay)
         else:
             self._is_delivering = True
+            if not assignment.awaits_samples:
+                self.delivery_event.set()
             self._listener.start_run(assignment.checkpoint, assignment.run_number or 0)
 
     def describe_awaited(self) -> str:
@@ -397,7 +405,8 @@ class WorkerSession:
         self._reports.refuse_all(error)
 
     def _find_timeout(self, heartbeat: Heartbeat, now: float) -> Exception | None:
-        if heartbeat.is_waiting_for_peers and self._confirmation_end:
+        awaits_samples = self._is_delivering and not self.delivery_event.is_set()
+        if heartbeat.is_waiting_for_peers and self._confirmation_end and not awaits_samples:
             return CoordinationError(
                 f"step {heartbeat.step} cannot be confirmed: {self._confirmation_end}"
             )

@@ -48,6 +48,7 @@ class StepDelivery:
         self.dropped_row_ids: dict[int, list[int]] = {}
         self.skip_filter = SkipFilter()
         self.original_check: OriginalCheck | None = None
+        self.delivery_event: threading.Event | None = None  # The session's, until the first step.
         self._lifecycle = lifecycle
         self._saver = saver
         self._saves_checkpoints = saves_checkpoints
@@ -153,6 +154,9 @@ class StepDelivery:
     def get_heartbeat(self, stall: Stall | None) -> Heartbeat:
         step_queue, wait_seconds = self.step_queue, self.current_wait_seconds
         step = (self._consumed_boundary if self._lifecycle.is_started else step_queue.boundary).step
+        event, has_step = self.delivery_event, step_queue.step_count or self._replayed_steps
+        if wait_seconds and has_step and event and not event.is_set():
+            return Heartbeat(step, wait_seconds, True, stall=stall)
         if not wait_seconds or step_queue.step_count:
             return Heartbeat(step, stall=stall)
         return Heartbeat(step, wait_seconds, step_queue.is_waiting_for_peers, stall=stall)
@@ -166,6 +170,10 @@ class StepDelivery:
                 entry = steps[0] if steps else self.step_queue.wait_for_step(_POLL_SECONDS)
             except Empty:
                 continue
+            if entry and self.delivery_event:
+                if not self.delivery_event.wait(_POLL_SECONDS):
+                    continue
+                self.delivery_event = None
             self.boundary_before_step = self.boundary
             if entry:
                 if steps:

@@ -253,6 +253,7 @@ class Run:
     def start_run(self, checkpoint: CheckpointEntry | None, run_number: int) -> None:
         self.resumed_checkpoint = checkpoint.to_checkpoint() if checkpoint else None
         self.delivery.skip_filter = SkipFilter(checkpoint, self._start_state)
+        self.delivery.delivery_event = self._network.session.delivery_event
         self.run_number = run_number
         if self._resources.topology.worker == 0:
             pipeline = self._resources.pipeline
