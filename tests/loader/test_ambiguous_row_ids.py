@@ -13,6 +13,7 @@ from exactstream import (
     roll_back_to_checkpoint,
 )
 from exactstream.errors import ConfigurationError
+from exactstream.runtime.corpora import _Corpus
 from tests.support.loader_jobs import create_corpus
 
 ALL_IDS = frozenset(range(-2, 90))
@@ -103,6 +104,37 @@ def test_earlier_row_ids_inside_an_excluded_file(arguments, index, row_ids, is_s
         loader.load_state_dict(None)
         ids = {row["id"] for batch in loader for row in batch.rows}
     assert set(range(30, 90)) - ids == ({35} if row_ids == [5] else set())
+
+
+@pytest.mark.parametrize("history", ["earlier release", "file first", "whole file first", "no IDs"])
+def test_unchanged_row_ids_inside_an_excluded_file_omit_no_other_rows(
+    arguments, index, monkeypatch, history
+):
+    def open_loader(row_ids, paths=("shard-000.jsonl",)):  # That file has the IDs below 30.
+        source = Source(index, excluded_row_ids=row_ids, excluded_paths=paths)
+        return Loader(**arguments | {"index_location": source})
+
+    def list_omitted_ids(row_ids):
+        with closing(open_loader(row_ids)) as loader:
+            loader.load_state_dict(None)
+            return set(range(30, 90)) - {row["id"] for batch in loader for row in batch.rows}
+
+    row_ids = range(30) if history == "whole file first" else [3, 17]
+    runs = {"file first": [([],), (row_ids,)], "no IDs": [([],)]}
+    with monkeypatch.context() as patch:
+        if history == "earlier release":  # It stored no `covered_row_ranges`.
+            patch.setattr(_Corpus, "_mark_covered_rows", lambda _, index, old, entry, ids: entry)
+        for source_arguments in runs.get(history, [(row_ids, ()), (row_ids,)]):
+            with open_loader(*source_arguments) as loader:
+                loader.save_checkpoint(after_batch=next(loader))
+    (index.parent / "data/shard-000.jsonl").unlink()
+    build_index(index.parent / "data", index)
+    if history == "earlier release":
+        for _ in range(2):  # The first launch appends a start record before its load_state_dict.
+            with pytest.raises(ConfigurationError, match="omit their IDs"):
+                list_omitted_ids(row_ids)
+        assert list_omitted_ids([]) == set()
+    assert list_omitted_ids(row_ids) == ({33, 47} if history == "no IDs" else set())
 
 
 def test_new_row_ids_in_a_fork_from_before_their_source(arguments, index, tmp_path):

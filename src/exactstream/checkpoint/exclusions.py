@@ -130,7 +130,7 @@ def extend_exclusions(
             if (name := source.name) in corpora and requested:
                 exempt = saved.get(name, {})
                 others = (item for item in requested.items() if item[0] != name)
-                if name in recorded and any(exempt.get(key) != entry for key, entry in others):
+                if name in recorded and not all(e.has_same_rows(exempt.get(k)) for k, e in others):
                     exempt = _select_other_parts(read_division(), source) | exempt
                 entry = corpora[name].inherit_exclusions(source, requested, exempt, find_table)
                 if name in exclusions or entry != Exclusions(source.fingerprint):

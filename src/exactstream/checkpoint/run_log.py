@@ -462,7 +462,8 @@ class RunLog:
         self._check_row_ids(settings, recorded, entry, phase.settings_by_name)
         self._has_exclusions_for_replaced_build = any(
             pinned.fingerprint != source.fingerprint
-            and self._exclusions.get(source.name) != recorded.get(source.name)
+            and source.name in self._exclusions
+            and not self._exclusions[source.name].has_same_rows(recorded.get(source.name))
             for pinned, source in zip(settings.sources, self._run.settings.sources, strict=True)
         )
         self._changes = manifest.settings_changes

@@ -304,6 +304,13 @@ class Exclusions(Struct, frozen=True):
     range_row_count: int = 0
     compiled_lists: tuple[CompiledRowIds, ...] = ()
     covered_row_ranges: bytes = b""  # The IDs of such a sequence that lie in one of `paths`.
+    # Of the last sequence that `covered_row_ranges` includes. None without `paths`, and before
+    # format 4, which did not record those IDs.
+    row_id_checksum: str | None = None
+
+    def has_same_rows(self, other: "Exclusions | None") -> bool:
+        """Compare all fields but `row_id_checksum`, which an upgrade alone can change."""
+        return other is not None and other == replace(self, row_id_checksum=other.row_id_checksum)
 
     @property
     def max_row_count(self) -> int:

@@ -8,6 +8,7 @@ from functools import cache, partial
 from msgspec.structs import replace
 
 from exactstream.checkpoint.corpora import CorpusFiles, FindTable, JobExclusions, RowIdOrigin
+from exactstream.checkpoint.encoding import compute_checksum
 from exactstream.checkpoint.exclusions import get_inactive_key
 from exactstream.checkpoint.names import get_file_table_name
 from exactstream.errors import ConfigurationError
@@ -91,7 +92,9 @@ class _Corpus:
             for key, entry in exclusions.items()
             if key == get_inactive_key(source.name, entry.fingerprint)
         }
-        if request.row_ranges.row_count and self._has_earlier_row_ids(source, earlier, find_table):
+        if request.row_ranges.row_count and self._has_earlier_row_ids(
+            source, earlier, find_table, is_new_build=source.name not in exclusions
+        ):
             request = request._replace(row_ranges=RowRanges())
         if earlier_paths := {path for entry in earlier.values() for path in entry.paths}:
             # An unchanged argument may name a file that this build no longer has.
@@ -113,7 +116,7 @@ class _Corpus:
     ) -> RowIdOrigin | None:
         if not (requested := self._request.row_ranges).row_count:
             return None
-        earlier = {}
+        earlier, is_new_build = {}, True
         for key, entry in exclusions.items():
             if key not in (source.name, get_inactive_key(source.name, entry.fingerprint)):
                 continue
@@ -121,7 +124,11 @@ class _Corpus:
                 earlier[key] = entry
             elif requested.is_subset(RowRanges.decode(entry.row_ranges)):
                 return None
-        is_earlier = self._has_earlier_row_ids(source, earlier, find_table)
+            else:
+                is_new_build = False
+        is_earlier = self._has_earlier_row_ids(
+            source, earlier, find_table, is_new_build=is_new_build
+        )
         return RowIdOrigin.EARLIER_BUILD if is_earlier else RowIdOrigin.NEW
 
     def inherit_exclusions(
@@ -132,7 +139,11 @@ class _Corpus:
         find_table: FindTable,
     ) -> Exclusions:
         own = result = exclusions.get(source.name) or Exclusions(source.fingerprint)
-        others = {k: e for k, e in exclusions.items() if k != source.name and e != saved.get(k)}
+        others = {
+            k: e
+            for k, e in exclusions.items()
+            if k != source.name and not e.has_same_rows(saved.get(k))
+        }
         if others:
             transfer = self._transfer_exclusions(source, own, others, find_table)
             # What the source did not inherit up to its checkpoint stays with the other entries.
@@ -161,8 +172,14 @@ class _Corpus:
     ) -> Exclusions:
         """Record the plain row IDs that `entry.row_ranges` hides among those of whole files."""
         previous = previous or Exclusions(entry.fingerprint)
-        if not entry.paths or entry.row_ranges == previous.row_ranges:
-            return replace(entry, covered_row_ranges=previous.covered_row_ranges)
+        if not entry.paths:
+            return entry
+        checksum = previous.row_id_checksum
+        if requested.row_count:
+            checksum = compute_checksum(requested.encode())
+        is_unchanged = (entry.paths, entry.row_ranges) == (previous.paths, previous.row_ranges)
+        if is_unchanged and checksum == previous.row_id_checksum:
+            return replace(previous, compiled_lists=entry.compiled_lists)
         select_rows = self._read_files(index).select_file_rows
         earlier = RowRanges.decode(previous.row_ranges).subtract_rows(
             select_rows({*previous.paths})
@@ -170,7 +187,8 @@ class _Corpus:
         parts = [requested, earlier, RowRanges.decode(previous.covered_row_ranges)]
         row_ids = RowRanges.from_union(parts)
         covered = row_ids.subtract_rows(row_ids.subtract_rows(select_rows({*entry.paths})))
-        return replace(entry, covered_row_ranges=covered.encode() if covered.row_count else b"")
+        encoded = covered.encode() if covered.row_count else b""
+        return replace(entry, covered_row_ranges=encoded, row_id_checksum=checksum or "")
 
     def _get_build(self, source: SourceSettings) -> Index:
         latest_index = self._latest_indexes[source.name]
@@ -225,12 +243,20 @@ class _Corpus:
         return transfer
 
     def _has_earlier_row_ids(
-        self, source: SourceSettings, earlier: JobExclusions, find_table: FindTable
+        self,
+        source: SourceSettings,
+        earlier: JobExclusions,
+        find_table: FindTable,
+        *,
+        is_new_build: bool,
     ) -> bool:
         """Return whether `excluded_row_ids` is what the source had on an earlier build.
 
+        `is_new_build` says that the source has no exclusions for its current build yet.
+
         Raises:
-            ConfigurationError: It is a part or an extension of that, and the rows have moved.
+            ConfigurationError: The rows have moved, and it is a part or an extension of that, or
+                an earlier release may have had it without a record.
         """
         requested, ambiguous_fingerprint = self._request.row_ranges, None
         for key, entry in earlier.items():
@@ -242,11 +268,13 @@ class _Corpus:
             repeated = covered.subtract_rows(covered.subtract_rows(requested))
             row_ids = RowRanges.from_union([recorded.subtract_rows(whole_files), repeated])
             if requested.is_disjoint(row_ids):
-                continue
-            is_part = requested.is_subset(row_ids if repeated.row_count else recorded)
-            is_extension = row_ids.is_subset(requested)
-            if is_part and is_extension and repeated.row_count in (0, covered.row_count):
-                return True
+                may_be_unrecorded = is_new_build and entry.row_id_checksum is None
+                is_part, is_extension = may_be_unrecorded and requested.is_subset(recorded), False
+            else:
+                is_part = requested.is_subset(row_ids if repeated.row_count else recorded)
+                is_extension = row_ids.is_subset(requested)
+                if is_part and is_extension and repeated.row_count in (0, covered.row_count):
+                    return True
             if is_part or is_extension:
                 empty = Exclusions(source.fingerprint)
                 moved = self._transfer_exclusions(source, empty, {key: entry}, find_table).ranges
