@@ -10,10 +10,19 @@ that constants lost their identity and views their aliasing, and that generators
 **A second attempt** raised whenever a result had other data in an earlier result's array. The same model showed that it refused a pool to which
 the loop returns buffers, and a shared tensor that the loop updates. It also delivered the overwritten batch before the error.
 
-**Partial fix.** Until the first batch is taken, only `collate` can have written to its results. The loader compares the first 4 KiB of each contiguous
-CPU array or tensor in that time, and its error also withholds the queued steps.
+**A third attempt** compared contiguous arrays only until the first batch was taken. It missed lists, and a loop that already waited for its first step.
 
-**Still open:** later reuse, which includes a loop that already waits for its first step, and lists, strided views and GPU tensors.
+**Fix.** A change can be seen only after the damage, so the loader now asks whether one is possible. After each call, reference counts and PyTorch's
+storage counts show whether anything else can reach a mutable part of the result. If so, each later call waits until `next()` requests its step.
+Nothing is copied, no step is collated twice, and all calls stay in one thread, so a wrong guess costs only time.
 
-**Tests** in `tests/loader/test_result_copies.py`: `test_a_collate_that_reuses_its_buffer_is_refused`, the expected failure after it,
-and `test_the_loop_may_recycle_and_modify_collated_arrays`.
+No count shows the owner of the memory behind `torch.from_numpy`, which is too common to treat as shared. Its first eight steps are collated on request
+and kept, so a recurring address proves reuse. The first stays for good, because a longer ring of buffers returns to it. A later recurrence that changes
+a batch in use raises at the following `next()`. The loop may have trained on that batch by then.
+
+Two microbatches of a step, or a batch and the one read ahead of it, must exist at once. A digest before and after the call refuses a buffer there.
+
+**Cost.** The inspection takes 0.05 to 0.1 ms for a few tensors, and 0.4 to 0.8 ms for a result that refers to the arrays of 32 rows. `PackedCollator` is exempt.
+A `collate` that returns a cached constant no longer overlaps with the training step.
+
+**Tests:** `tests/loader/test_collate_buffers.py`, and the last two of `tests/loader/test_result_copies.py`.

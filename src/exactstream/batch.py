@@ -65,6 +65,15 @@ class _CollatedMicrobatches(NamedTuple):
     values: list[Any]
 
 
+class SharedResult:
+    """A result of `collate` that a later call may overwrite. `error` is set if one has done so."""
+
+    def __init__(self, value: Any) -> None:
+        self.value = value
+        self.is_read = False
+        self.error: TransformError | None = None
+
+
 class Batch:
     """One rank's share of a global step. It is empty if the rank has no share.
 
@@ -90,7 +99,10 @@ class Batch:
         self.max_rank_row_count = step.max_rank_item_count
         self.is_last_in_epoch = step.is_last_in_epoch
         self.dropped_row_ids = step.dropped_row_ids
-        self.collated = collated
+        if type(collated) is SharedResult:
+            self._shared_result = collated
+        else:
+            self.collated = collated
         self._step = step
         self._boundary = step.boundary
         self._boundary_reference = boundary_reference  # Keeps `_boundary` available for a save.
@@ -98,6 +110,15 @@ class Batch:
 
     def __repr__(self) -> str:
         return f"Batch(step={self.step}, epoch={self.epoch}, row_count={len(self.rows)})"
+
+    @cached_property
+    def collated(self) -> Any:
+        """The result of `collate`. Raises `TransformError` if a later call has overwritten it."""
+        result = self._shared_result
+        if result.error:
+            raise result.error
+        result.is_read = True
+        return result.value
 
     @cached_property
     def row_ids(self) -> list[int]:
@@ -148,10 +169,10 @@ def find_boundary(batch: object, owner: object) -> StepBoundary | None:
     return batch._boundary if isinstance(batch, Batch) and batch._owner is owner else None
 
 
-def collate_step(collate: Callable[[list[Any]], Any], step: Step) -> Any:
-    """Return `Batch.collated`, or raise `TransformError` if `collate` raises."""
+def collate_step(collate: object, step: Step, call_collate: Callable[[list[Any]], Any]) -> Any:
+    """Return `Batch.collated`, or raise `TransformError`. `call_collate` wraps `collate`."""
     try:
-        return _collate_rows(collate, step)
+        return _collate_rows(collate, step, call_collate)
     except Exception as error:
         raise TransformError(
             f"collate raised {redact_secrets(repr(error))} at step {step.step}, "
@@ -159,13 +180,13 @@ def collate_step(collate: Callable[[list[Any]], Any], step: Step) -> Any:
         ) from error
 
 
-def _collate_rows(collate: Callable[[list[Any]], Any], step: Step) -> Any:
+def _collate_rows(collate: object, step: Step, call_collate: Callable[[list[Any]], Any]) -> Any:
     if isinstance(collate, MicrobatchCollator):
         slices = _list_slices(step.max_rank_item_count, collate.microbatch_size)
-        values = [collate(step.items[row_slice]) for row_slice in slices]
+        values = [call_collate(step.items[row_slice]) for row_slice in slices]
         return _CollatedMicrobatches(collate.microbatch_size, values)
     # Sorting the list itself would misalign `Batch.rows` and `Batch.row_ids`.
-    return collate(step.items.copy()) if step.items else None
+    return call_collate(step.items.copy()) if step.items else None
 
 
 def _list_slices(row_count: int, size: int) -> list[slice]:

@@ -6,7 +6,6 @@ import io
 import itertools
 import tempfile
 import weakref
-from contextlib import suppress
 from pathlib import Path
 from types import MappingProxyType, SimpleNamespace
 from xml.etree import ElementTree
@@ -15,10 +14,9 @@ import numpy as np
 import pyarrow
 import pytest
 
-from exactstream import Loader, MicrobatchCollator, TransformFactory
+from exactstream import Loader, TransformFactory
 from exactstream.errors import TransformError
 from tests.loader.test_pipeline_process import GOOD_IDS, read_rows
-from tests.support.loader_jobs import wait_until
 from tests.support.packages import require_packages
 
 
@@ -482,39 +480,6 @@ def test_other_new_wrappers_may_hold_a_reused_array(arguments, process_count):
         assert [values[0] for values in buffers] == [row_id] * 5
 
 
-@pytest.mark.parametrize("has_microbatches", [False, True])
-@pytest.mark.parametrize("library_name", ["numpy", "torch"])
-def test_a_collate_that_reuses_its_buffer_is_refused(
-    index_location, library_name, has_microbatches, caplog
-):
-    library = pytest.importorskip(library_name)
-    buffer, constant = library.zeros(8), library.ones(8)
-
-    def read_batches(copy_buffer):
-        calls = []
-
-        def collate(rows):
-            calls.append(None)
-            buffer[: len(rows)] = library.asarray([row["id"] for row in rows])
-            return {"ids": copy_buffer(buffer[: len(rows)]), "mask": constant[: len(rows)]}
-
-        if has_microbatches:
-            collate = MicrobatchCollator(collate, microbatch_size=8, padding_row={"id": 0})
-        with Loader(index_location, global_batch_size=8, collate=collate) as loader:
-            wait_until(lambda: len(calls) > 2 or "overwritten" in caplog.text)
-            yield from loader
-
-    with pytest.raises(TransformError, match="collate has overwritten an array"):
-        next(read_batches(lambda view: view))
-    caplog.clear()
-    for batch in read_batches(lambda view: view * 1):
-        collated = (
-            next(batch.iterate_microbatches()).collated if has_microbatches else batch.collated
-        )
-        assert collated["ids"].tolist()[: len(batch.rows)] == batch.row_ids
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only contiguous arrays are compared")
 def test_a_collate_that_reuses_a_list_gives_no_wrong_batch(index_location):
     buffer = []
 
@@ -522,10 +487,7 @@ def test_a_collate_that_reuses_a_list_gives_no_wrong_batch(index_location):
         buffer[:] = [row["id"] for row in rows]
         return buffer
 
-    with (
-        suppress(TransformError),
-        Loader(index_location, global_batch_size=8, collate=collate) as loader,
-    ):
+    with Loader(index_location, global_batch_size=8, collate=collate) as loader:
         assert all(batch.collated == batch.row_ids for batch in loader)
 
 

@@ -8,14 +8,13 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
 from queue import Empty, SimpleQueue
-from typing import Any
 
 from exactstream.errors import TransformError, describe_error
 from exactstream.ipc.rpc import LinkClosedError
 from exactstream.order.events import PlannerEvent, ProbeFailure, SequencerEvent
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.state import JobState
-from exactstream.order.steps import Step
+from exactstream.pipeline.collation import Collator
 from exactstream.pipeline.handle import PipelineHandle
 from exactstream.pipeline.records import decode_record
 from exactstream.pipeline.settings import PipelineSettings
@@ -55,7 +54,7 @@ class PipelineClient(StepQueue):
         handle: PipelineHandle,
         settings: PipelineSettings,
         state: JobState,
-        collate_step: Callable[[Step], Any] | None,
+        collator: Collator | None,
         pool: TrainerPool | None,
         definitions: Definitions,
         monitor: CallMonitor,
@@ -65,7 +64,7 @@ class PipelineClient(StepQueue):
         sequencer = Sequencer(
             settings.job, state, settings.rank, settings.world_size, lambda _: None
         )
-        super().__init__(settings, state, sequencer.start, collate_step)
+        super().__init__(settings, state, sequencer.start, collator)
         self.send_event = send_event
         self.fail_run = fail_run
         self._handle = handle
@@ -136,6 +135,7 @@ class PipelineClient(StepQueue):
         disable_wakeup_preemption()
         has_more_steps = True
         while not self._is_closed:
+            self.collate_pending_steps()
             taken_count = self._start_refill()
             depth = _MIN_DEPTH + _DEPTH_SECONDS / max(self._timer.step_seconds, _MIN_STEP_SECONDS)
             try:

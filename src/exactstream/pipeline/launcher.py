@@ -6,7 +6,7 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import replace
 from functools import partial
-from typing import Any, BinaryIO, NamedTuple
+from typing import BinaryIO, NamedTuple
 
 import msgspec
 import xxhash
@@ -15,9 +15,9 @@ from exactstream.errors import ConfigurationError, describe_error
 from exactstream.options import LoaderOptions
 from exactstream.order.events import SequencerEvent
 from exactstream.order.state import JobState
-from exactstream.order.steps import Step
 from exactstream.pipeline.child_pool import log_fallback
 from exactstream.pipeline.client import PipelineClient
+from exactstream.pipeline.collation import Collator
 from exactstream.pipeline.handle import PipelineHandle, start_pipeline_process
 from exactstream.pipeline.replicas import share_pipeline_process
 from exactstream.pipeline.settings import PipelineSettings
@@ -101,7 +101,7 @@ class PipelineLauncher:
         self,
         settings: PipelineSettings,
         state: JobState,
-        collate_step: Callable[[Step], Any] | None,
+        collator: Collator | None,
         run_token: str,
         send_event: Callable[[SequencerEvent | ResumeBlocks], None],
         fail_run: Callable[[Exception], None],
@@ -118,7 +118,7 @@ class PipelineLauncher:
             from exactstream.pipeline.pipeline import Pipeline
 
             pipeline = Pipeline(settings, state, self.pool, send_event)
-            return StartedPipeline(LocalStepQueue(pipeline, state, collate_step), monitors)
+            return StartedPipeline(LocalStepQueue(pipeline, state, collator), monitors)
         if self._pickle_file:
             self._pickle_file.seek(0)
             self._pickled_caller = self._pickle_file.read()
@@ -144,7 +144,7 @@ class PipelineLauncher:
             handle,
             settings,
             state,
-            collate_step,
+            collator,
             self.pool,
             self._definitions,
             monitor,

@@ -1,11 +1,8 @@
 """A pipeline that runs in a thread of the trainer."""
 
-from collections.abc import Callable
-from typing import Any
-
 from exactstream.order.events import PlannerEvent
 from exactstream.order.state import JobState
-from exactstream.order.steps import Step
+from exactstream.pipeline.collation import Collator
 from exactstream.pipeline.pipeline import Pipeline
 from exactstream.pipeline.step_queue import PipelineStatus, StepQueue
 
@@ -13,10 +10,8 @@ from exactstream.pipeline.step_queue import PipelineStatus, StepQueue
 class LocalStepQueue(StepQueue):
     """Starts `pipeline` with itself as the `PipelineOutput`."""
 
-    def __init__(
-        self, pipeline: Pipeline, state: JobState, collate_step: Callable[[Step], Any] | None
-    ) -> None:
-        super().__init__(pipeline.settings, state, pipeline.boundary, collate_step)
+    def __init__(self, pipeline: Pipeline, state: JobState, collator: Collator | None) -> None:
+        super().__init__(pipeline.settings, state, pipeline.boundary, collator)
         self._pipeline = pipeline
         self._status = PipelineStatus()
         pipeline.start(self)

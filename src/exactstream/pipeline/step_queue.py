@@ -5,7 +5,8 @@ import time
 import weakref
 from abc import ABC, abstractmethod
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
+from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple
 
@@ -13,11 +14,11 @@ from exactstream.errors import StorageError
 from exactstream.order.events import PlannerEvent, ProbeRequest
 from exactstream.order.state import BlockRecords, JobState
 from exactstream.order.steps import Step, StepBoundary, compute_release_round
+from exactstream.pipeline.collation import CollationQueue, Collator, PendingResult
 from exactstream.pipeline.refill_timer import RefillTimer
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.storage.posix import PosixStore
 from exactstream.storage.wait_clock import MAX_TICK_SECONDS
-from exactstream.transform.collate_check import CollateCheck
 
 REQUIRED_STEP_COUNT = 2  # Built whatever the limits, so that no rank can block another.
 REFILL_SHARE = 1 / 5  # The pipeline is woken after this fraction of the queued steps is taken.
@@ -75,6 +76,11 @@ class PipelineStatus(NamedTuple):
     hedge_count: int = 0
 
 
+def _put_wakeup(wakeups: SimpleQueue[None]) -> None:
+    if wakeups.empty():
+        wakeups.put(None)
+
+
 class StepQueue(ABC):
     """Holds finished steps for `next()`, and tells their pipeline when to build more.
 
@@ -86,17 +92,16 @@ class StepQueue(ABC):
         settings: PipelineSettings,
         state: JobState,
         boundary: StepBoundary,
-        collate_step: Callable[[Step], Any] | None,
+        collator: Collator | None,
     ) -> None:
         self.boundary = boundary  # The cursors after the last step that was taken.
         self._source_names = [source.settings.name for source in state.phase.sources]
         self._settings = settings
-        self._collate_step = collate_step
-        self._collate_check = CollateCheck()
-        self._collate_error: Exception | None = None  # It invalidates the queued steps too.
         self._split_count, self._omitted_steps = state.split_count, state.omitted_steps
         self._entries: deque[PrefetchedStep | BaseException | None] = deque()
         self._consumer_wakeups: SimpleQueue[None] = SimpleQueue()
+        self._wake_consumer = partial(_put_wakeup, self._consumer_wakeups)
+        self._collation = CollationQueue(collator, self._wake_consumer) if collator else None
         self._get_open_entries = weakref.ref(self._entries)  # Steps can arrive after `close`.
         self._added_step_count = self._event_count = 0
         self._taken = (0, 0.0, StepTotals())  # The step count, and the last's time and totals.
@@ -128,17 +133,17 @@ class StepQueue(ABC):
 
     def add_step(self, entry: PrefetchedStep) -> None:
         _ = entry.step.items  # Otherwise `next()` creates the packed sequences.
-        if self._collate_step:
-            entry = entry._replace(collated=self._collate_step(entry.step))
-            if not self._taken[0]:
-                error = self._collate_check.find_error(entry.collated, entry.step.step)
-                if error and not self._taken[0]:
-                    self._collate_error = error
-                    raise error
+        if self._collation and entry.step.global_item_count:
+            entry = entry._replace(collated=self._collation.add_step(entry.step))
         self._added_step_count += 1
         if (entries := self._get_open_entries()) is not None:
             entries.append(entry)
             self._wake_consumer()
+
+    def collate_pending_steps(self) -> None:
+        """The thread that adds the steps calls this after each `wake_refill_thread`."""
+        if self._collation:
+            self._collation.collate_pending_steps()
 
     def end_steps(self, error: BaseException | None) -> None:
         if isinstance(error, StopIteration | Empty):  # They would pass for the end or a timeout.
@@ -167,8 +172,6 @@ class StepQueue(ABC):
             self.wake_refill_thread()  # This keeps the status current during a stall.
             raise
         self._wait_start_time = math.inf
-        if self._collate_error:
-            raise self._collate_error
         if isinstance(entry := entries[0], BaseException):
             raise entry
         return entry
@@ -182,6 +185,29 @@ class StepQueue(ABC):
         if step_count >= self._timer.wake_step_count:
             self._timer.wake_step_count = math.inf
             self.wake_refill_thread()
+
+    def wait_for_collation(self, entry: PrefetchedStep, timeout_seconds: float) -> PrefetchedStep:
+        """Return the step to deliver next with its result. Raise `queue.Empty` on a timeout."""
+        if not self._collation:
+            return entry
+        self._collation.collator.delivered_step = entry.step.step
+        if error := self._collation.collator.error:
+            raise error
+        if type(pending := entry.collated) is not PendingResult:
+            return entry
+        if not pending.is_done:
+            self._collation.request_step(entry.step.step)
+            self.wake_refill_thread()
+        try:
+            while not pending.is_done:
+                self._consumer_wakeups.get(timeout=timeout_seconds)
+        except Empty:
+            self._check_read_timeouts(timeout_seconds)
+            raise
+        self._wait_start_time = math.inf
+        if pending.error:
+            raise pending.error
+        return entry._replace(collated=pending.value)
 
     def get_required_round(self) -> int:
         """Return the rounds that other ranks need confirmed to take the same steps."""
@@ -197,6 +223,8 @@ class StepQueue(ABC):
     def close(self) -> None:
         """Stop the pipeline and free the queued steps."""
         self._entries = deque()
+        if self._collation:
+            self._collation.close()
 
     @abstractmethod
     def get_status(self) -> PipelineStatus: ...
@@ -241,10 +269,6 @@ class StepQueue(ABC):
             if path == previous_path:
                 error = StorageError(f"cannot read {path}: {watchdog.timeout_message}")
                 self.report_read_timeout(error, now)
-
-    def _wake_consumer(self) -> None:
-        if self._consumer_wakeups.empty():
-            self._consumer_wakeups.put(None)
 
     def _count_built_steps(self) -> int:
         return max(self.get_status().step_count, self._added_step_count)

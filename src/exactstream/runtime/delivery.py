@@ -53,6 +53,7 @@ class StepDelivery:
         self._saver = saver
         self._saves_checkpoints = saves_checkpoints
         self._replayed_steps: deque[PrefetchedStep] | None = None  # They precede `step_queue`.
+        self._uncollated_entry: PrefetchedStep | None = None  # Survives an exception in its wait.
         self._create_time = time.monotonic()
         # The finished waits' duration and the current one's start. Other threads read both at once.
         self._waits: tuple[float, float | None] = (0.0, None)
@@ -104,7 +105,7 @@ class StepDelivery:
 
     def take_step(self) -> PrefetchedStep | None:
         """Return the next step to deliver, or None after the last."""
-        if self.boundary_before_step:
+        if self.boundary_before_step and not self._uncollated_entry:
             raise ConfigurationError(
                 f"an exception interrupted next() while it was delivering step {self.next_step}. "
                 "Call save_checkpoint, and resume with a new Loader, which delivers that step. "
@@ -113,13 +114,17 @@ class StepDelivery:
         stall_seconds, start_time = self._waits = self._waits[0], time.monotonic()
         entry = self.training_start_time = None
         try:
-            if self._lifecycle.is_running and self.skip_filter.is_unused:
+            if self._uncollated_entry:
+                self.check_usable()
+                entry = self._uncollated_entry
+            elif self._lifecycle.is_running and self.skip_filter.is_unused:
                 while (entry := self._take_prefetched_step()) and not entry.step.global_item_count:
                     pass
             else:
                 self.check_usable()
                 entry = self.skip_filter.take_step(self._take_prefetched_step, self.boundary)
             if entry:
+                entry = self._wait_for_collation(entry)
                 self.row_count += entry.item_count
             else:
                 self.boundary_before_step = None
@@ -182,6 +187,17 @@ class StepDelivery:
                     self.step_queue.remove_step(entry)
                 self._consume_step(entry)
             return entry
+
+    def _wait_for_collation(self, entry: PrefetchedStep) -> PrefetchedStep:
+        self._uncollated_entry = entry
+        while True:
+            try:
+                entry = self.step_queue.wait_for_collation(entry, _POLL_SECONDS)
+            except Empty:
+                self.check_usable()
+            else:
+                self._uncollated_entry = None
+                return entry
 
     def _consume_step(self, entry: PrefetchedStep) -> None:
         """Record the bad and dropped rows of a step, whether it is delivered or skipped."""

@@ -13,12 +13,12 @@ from exactstream.ipc.child_process import ChildProcess
 from exactstream.options import LoaderOptions, Source
 from exactstream.order.defaults import choose_split_count
 from exactstream.order.state import JobSettings
+from exactstream.pipeline.collation import Collator
 from exactstream.pipeline.launcher import PipelineLauncher
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.runtime import configuration
 from exactstream.runtime.corpora import describe_corpora
 from exactstream.storage import Location, open_store
-from exactstream.transform.isolation import isolate_collate
 from exactstream.validation import check_integer
 
 
@@ -96,7 +96,7 @@ class LoaderResources:
                 caller is not None,
                 options.lists_as_numpy,
             )
-            self.collate_step = isolate_collate(collate) if collate else None
+            self.collator = Collator(collate) if collate else None
             self.close = cleanup.pop_all().close
 
     def take_coordinator_process(self) -> ChildProcess | None:

@@ -234,9 +234,9 @@ class Run:
             self.delivery.original_check = OriginalCheck(
                 pipeline.job, pipeline.indexes, state, self._fail_run
             )
-        collate_step = None if job else self._resources.collate_step
+        collator = None if job else self._resources.collator
         step_queue, self.call_monitors = self._resources.launcher.start_pipeline(
-            pipeline, state, collate_step, token, send_event, self._fail_run
+            pipeline, state, collator, token, send_event, self._fail_run
         )
         self.delivery.set_step_queue(step_queue)
         self.split_count, self._start_state = state.split_count, state

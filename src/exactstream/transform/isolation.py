@@ -12,14 +12,11 @@ import copy
 import gc
 import sys
 from collections import defaultdict
-from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, TypeVar, cast
 
-from exactstream.batch import collate_step
-from exactstream.order.steps import Step
 from exactstream.transform.caller import TransformCaller
 from exactstream.transform.native_attributes import (
     read_native_attributes,
@@ -176,18 +173,6 @@ def copy_tokenizers(value: T) -> T:
     if (tokenizer_type := getattr(module, "PreTrainedTokenizerBase", None)) is None:
         return value
     return cast(T, _PathCopier(value, tokenizer_type).copy_value(value))
-
-
-def isolate_collate(collate: Callable[[list[Any]], Any]) -> Callable[[Step], Any]:
-    """Return a function with which a background thread can collate a step."""
-    install_tokenizer_locks()
-    collate = copy_tokenizers(collate)
-
-    def collate_with_locks(step: Step) -> Any:
-        install_tokenizer_locks()
-        return collate_step(collate, step)
-
-    return collate_with_locks
 
 
 def isolate_tokenizers(caller: TransformCaller) -> TransformCaller:

@@ -1,0 +1,230 @@
+"""Decides when `collate` runs, so that no call overwrites a batch that is still in use.
+
+Steps are collated ahead while each result is private. After one that may be shared, the next call
+waits until `next()` requests its step. See journal/collate-reused-its-buffer.md.
+"""
+
+import logging
+import threading
+import weakref
+from collections import deque
+from collections.abc import Callable
+from typing import Any
+
+from exactstream.batch import MicrobatchCollator, SharedResult, collate_step
+from exactstream.errors import TransformError
+from exactstream.order.steps import Step
+from exactstream.packed_collator import PackedCollator
+from exactstream.transform.collate_check import (
+    ResultSharing,
+    collect_row_parts,
+    compute_result_digest,
+    get_address,
+    inspect_result,
+)
+from exactstream.transform.isolation import copy_tokenizers
+from exactstream.transform.tokenizer_locks import install_tokenizer_locks
+
+# So many steps with foreign arrays are collated on request and kept, to see if an address recurs.
+_TRIAL_STEP_COUNT = 8
+_FOREIGN_SAMPLE_SIZE = 1024  # The elements of each foreign array that are hashed at every step.
+
+logger = logging.getLogger(__name__)
+_open_queues: weakref.WeakValueDictionary[int, "CollationQueue"] = weakref.WeakValueDictionary()
+
+
+def _create_overwrite_error(step: int, overwritten_result: str) -> TransformError:
+    return TransformError(
+        f"collate has overwritten an array or another part of {overwritten_result}, at step "
+        f"{step}. Return a new object or a copy from each call"
+    )
+
+
+class Collator:
+    """A loader's `collate`, and what its results have shown so far.
+
+    Attributes:
+        lock: Held during `collate_step`. The thread of a replaced pipeline can still be in a call.
+        delivered_step: The last step that the consumer has received.
+        error: Set if a queued or delivered result may be overwritten.
+    """
+
+    def __init__(self, collate: Callable[[list[Any]], Any]) -> None:
+        install_tokenizer_locks()
+        self.lock = threading.Lock()
+        self.delivered_step = -1
+        self.error: TransformError | None = None
+        self._collate = copy_tokenizers(collate)
+        function = collate.collate if type(collate) is MicrobatchCollator else collate
+        self._is_trusted = type(function) is PackedCollator
+        self._shares_data = self._has_result = False
+        self._trial_step_count = 0
+        self._trial_arrays: list[list[Any]] = []  # By step. No allocator can reuse their addresses.
+        # By address: a foreign array, its step and its digest.
+        self._foreign_arrays: dict[int, tuple[weakref.ref[Any], int, int]] = {}
+        self._max_foreign_array_count = 0
+
+    def collate_step(self, step: Step) -> tuple[Any, bool]:
+        """Return `Batch.collated`, and whether the next call may overwrite it."""
+        install_tokenizer_locks()
+        results: list[Any] = []  # One for each microbatch.
+        digests: dict[int, int] = {}  # By index in `results`.
+        foreign_arrays: list[Any] = []
+
+        def call_collate(rows: list[Any]) -> Any:
+            if results and self._shares_data:
+                digests[len(results) - 1] = compute_result_digest(results[-1])
+            if self._shares_data or self._is_trusted:
+                results.append(self._collate(rows))
+            else:
+                result, sharing = self._inspect_call(rows)
+                results.append(result)
+                foreign_arrays.extend(sharing.foreign_arrays.values())
+                self._record_sharing(sharing, step.step)
+            return results[-1]
+
+        collated = collate_step(self._collate, step, call_collate)
+        if any(compute_result_digest(results[i]) != digest for i, digest in digests.items()):
+            raise _create_overwrite_error(step.step, "an earlier microbatch of the same step")
+        if self.error:
+            raise self.error
+        is_trial = bool(foreign_arrays) and self._trial_step_count < _TRIAL_STEP_COUNT
+        if self._shares_data:
+            self._trial_arrays.clear()
+        elif is_trial:
+            self._trial_step_count += 1
+            self._trial_arrays.append(foreign_arrays)
+        elif foreign_arrays:
+            del self._trial_arrays[1:]  # A longer ring of buffers returns to its first one.
+        return collated, self._shares_data or is_trial
+
+    def _inspect_call(self, rows: list[Any]) -> tuple[Any, ResultSharing]:
+        # `collate` can store its buffer in a row. Only the first call pays for ruling that out.
+        is_first, self._has_result = not self._has_result, True
+        row_parts = collect_row_parts(rows) if is_first else {id(row): row for row in rows}
+        row_parts[id(rows)] = rows
+        holder = [self._collate(rows)]
+        try:
+            sharing = inspect_result(holder, row_parts, searches_rows=is_first)
+            if sharing.shared_type_name and not is_first:
+                del sharing  # Its references would count.
+                row_parts |= collect_row_parts([r for r in row_parts.values() if r is not rows])
+                sharing = inspect_result(holder, row_parts)
+        except Exception:  # Raised by a subclass of a tensor or an array.
+            sharing = ResultSharing(type(holder[0]).__name__, {})
+        return holder[0], sharing
+
+    def _record_sharing(self, sharing: ResultSharing, step: int) -> None:
+        type_name, arrays = sharing.shared_type_name, self._foreign_arrays
+        for address, array in sharing.foreign_arrays.items():
+            if (record := arrays.get(address)) and get_address(earlier := record[0]()) == address:
+                type_name = type(array).__name__
+                is_in_use = record[1] >= self.delivered_step
+                if is_in_use and compute_result_digest(earlier, _FOREIGN_SAMPLE_SIZE) != record[2]:
+                    self.error = _create_overwrite_error(step, f"the batch of step {record[1]}")
+            digest = compute_result_digest(array, _FOREIGN_SAMPLE_SIZE)
+            arrays[address] = weakref.ref(array), step, digest
+        if len(arrays) > self._max_foreign_array_count:
+            self._foreign_arrays = {k: v for k, v in arrays.items() if v[0]() is not None}
+            self._max_foreign_array_count = 2 * len(self._foreign_arrays)
+        if type_name:
+            self._shares_data = True
+            logger.warning(
+                "The result of collate has an object of type %s that a later call could "
+                "overwrite, so each step after step %d is collated only when next() requests it. "
+                "To have steps collated ahead, return only new objects, arrays and tensors",
+                type_name,
+                step,
+            )
+
+
+class PendingResult:
+    """Replaces the `collated` of a queued step that could not be collated yet."""
+
+    def __init__(self, step: Step) -> None:
+        self.step = step
+        self.is_done = False
+        self.value: Any = None
+        self.error: BaseException | None = None
+
+
+class CollationQueue:
+    """Collates one pipeline's steps in order, all in the thread that adds them."""
+
+    def __init__(self, collator: Collator, wake_consumer: Callable[[], None]) -> None:
+        self.collator = collator
+        self._wake_consumer = wake_consumer
+        self._pending: deque[weakref.ref[PendingResult]] = deque()  # Skipped steps are freed.
+        self._shared_results: list[weakref.ref[SharedResult]] = []
+        self._requested_step = -1
+        self._is_blocked = self._has_started = self._is_closed = False
+        _open_queues[id(self)] = self
+
+    def add_step(self, step: Step) -> Any:
+        """Return the step's result, a `SharedResult` or a `PendingResult`."""
+        self.collate_pending_steps()
+        # Another loader can have a batch in the same buffer, so even the first call must wait.
+        self._is_blocked |= not self._has_started and len(_open_queues) > 1
+        if not self._is_blocked:
+            return self._collate_step(step)
+        self._pending.append(weakref.ref(pending := PendingResult(step)))
+        return pending
+
+    def request_step(self, step: int) -> None:
+        """Declare, in the consumer's thread, that it has finished all earlier batches."""
+        self._requested_step = step
+
+    def collate_pending_steps(self) -> None:
+        while self._pending:
+            pending, requested_step = self._pending[0](), self._requested_step
+            if pending and pending.step.step >= requested_step:
+                is_requested = pending.step.step == requested_step
+                if self._is_blocked and not is_requested:
+                    return
+                try:
+                    collate = self._collate_on_request if is_requested else self._collate_step
+                    pending.value = collate(pending.step)
+                except BaseException as error:
+                    pending.error, self._is_blocked = error, True
+                pending.is_done = not self._is_closed
+                self._wake_consumer()
+            self._pending.popleft()
+
+    def close(self) -> None:
+        self._is_closed = True
+        _open_queues.pop(id(self), None)
+
+    def _collate_step(self, step: Step) -> Any:
+        with self.collator.lock:
+            if self._is_closed:
+                return PendingResult(step)
+            value, self._is_blocked = self.collator.collate_step(step)
+        self._has_started |= value is not None
+        if self._is_blocked:
+            self._shared_results.append(weakref.ref(value := SharedResult(value)))
+        return value
+
+    def _collate_on_request(self, step: Step) -> Any:
+        """Also invalidate the unread batches that the call changes, as in a loop that reads ahead.
+
+        The consumer is waiting, so it cannot have caused the change.
+        """
+        self._shared_results = list(map(weakref.ref, self._list_unread_results()))
+        queues = filter(None, (reference() for reference in _open_queues.valuerefs()))
+        groups = [results for queue in queues if (results := queue._list_unread_results())]
+        digests = list(map(_compute_group_digest, groups))
+        value = self._collate_step(step)
+        for results, digest in zip(groups, digests, strict=True):
+            if _compute_group_digest(results) != digest:
+                for result in results:
+                    result.error = _create_overwrite_error(step.step, "a batch that was read ahead")
+        return value
+
+    def _list_unread_results(self) -> list[SharedResult]:
+        results = (reference() for reference in self._shared_results)
+        return [result for result in results if result and not result.is_read]
+
+
+def _compute_group_digest(results: list[SharedResult]) -> list[int]:
+    """A reused buffer is in the newest result, and the next one of a ring in the oldest."""
+    return [compute_result_digest(result.value) for result in results[:1] + results[1:][-1:]]

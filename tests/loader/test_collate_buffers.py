@@ -1,0 +1,215 @@
+"""A `collate` that reuses its buffers gives the right batches, or else an error."""
+
+import array
+import itertools
+import threading
+from collections import deque
+from functools import cache
+from itertools import islice
+from types import SimpleNamespace
+
+import numpy as np
+import pyarrow
+import pytest
+
+from exactstream import Loader, MicrobatchCollator, roll_back_to_checkpoint
+from exactstream.errors import TransformError
+from tests.support.loader_jobs import create_corpus, wait_until
+
+torch = pytest.importorskip("torch")
+
+STEP_COUNT = 60
+VIEWS = {
+    "array": lambda buffer: buffer,
+    "view": lambda buffer: buffer[:],
+    "memoryview": memoryview,
+    "from_numpy": torch.from_numpy,
+    "from_dlpack": np.from_dlpack,
+    "arrow": pyarrow.array,
+    "generator": lambda buffer: (buffer[index] for index in range(8)),
+}
+BUFFERS = {
+    "list": lambda: [0] * 8,
+    "strided": lambda: np.zeros((8, 2), int)[:, 0],
+    "array.array": lambda: array.array("q", [0] * 8),
+    "deque": lambda: deque([0] * 8),
+    "tensor": lambda: torch.zeros(8),
+}
+
+
+@pytest.fixture(scope="module")
+def arguments(tmp_path_factory):
+    index_location = create_corpus(tmp_path_factory.mktemp("corpus"), 8 * STEP_COUNT)
+    return {"index_location": index_location, "global_batch_size": 8}
+
+
+def fill_buffer(buffer, rows):
+    for index, row in enumerate(rows):
+        buffer[index] = row["id"]
+    return buffer
+
+
+def check_batches(loader, get_ids=lambda collated: collated):
+    """Read each batch after the pipeline has built later steps. Return the step numbers."""
+    steps = []
+    for batch in loader:
+        if batch.step < STEP_COUNT - 2:
+            wait_until(lambda: loader._run.delivery.step_queue._entries)
+        assert list(map(int, get_ids(batch.collated))) == batch.row_ids
+        steps.append(batch.step)
+    return steps
+
+
+@pytest.mark.parametrize("buffer_count", [1, 2, 12])
+@pytest.mark.parametrize("view_name", VIEWS)
+def test_collate_may_return_views_of_reused_arrays(arguments, view_name, buffer_count):
+    buffers = itertools.cycle([np.zeros(8, int) for _ in range(buffer_count)])
+
+    def collate(rows):
+        return {"ids": VIEWS[view_name](fill_buffer(next(buffers), rows))}
+
+    with Loader(**arguments, collate=collate) as loader:
+        assert len(check_batches(loader, lambda collated: collated["ids"])) == STEP_COUNT
+
+
+@pytest.mark.parametrize("transform", [None, dict])
+@pytest.mark.parametrize("buffer_name", BUFFERS)
+def test_collate_may_start_to_reuse_a_buffer_at_a_later_step(arguments, buffer_name, transform):
+    create_buffer, thread_ids = BUFFERS[buffer_name], []
+    buffer = create_buffer()
+
+    def collate(rows):
+        thread_ids.append(threading.get_ident())
+        return SimpleNamespace(
+            ids=fill_buffer(buffer if thread_ids[20:] else create_buffer(), rows)
+        )
+
+    with Loader(**arguments, transform=transform, collate=collate) as loader:
+        check_batches(loader, lambda collated: collated.ids)
+    assert thread_ids == thread_ids[:1] * STEP_COUNT
+
+
+@pytest.mark.parametrize("method_name", ["detach", "numpy", "squeeze"])
+def test_collate_may_return_an_alias_of_a_reused_tensor(arguments, method_name):
+    buffer = torch.zeros(8)
+
+    def collate(rows):
+        return getattr(fill_buffer(buffer, rows), method_name)()
+
+    with Loader(**arguments, collate=collate) as loader:
+        check_batches(loader)
+
+
+def test_collate_may_store_its_buffer_in_a_row(arguments):
+    buffer = [0] * 8
+
+    def collate(rows):
+        rows[0]["ids"] = fill_buffer(buffer, rows)
+        return rows
+
+    with Loader(**arguments, collate=collate) as loader:
+        check_batches(loader, lambda collated: collated[0]["ids"])
+
+
+def test_new_results_are_collated_ahead(arguments, caplog):
+    calls = []
+
+    def collate(rows):
+        calls.append(None)
+        ids = fill_buffer(np.zeros(8, int), rows)
+        tensor = torch.tensor(ids)
+        views = [tensor[1:], tensor[:-1], tensor.expand(4, 8), tensor.detach(), ids[1:], ids.T]
+        parts = [rows, [row["tags"] for row in rows], rows[0]["array"][1:]]
+        return torch.from_numpy(ids.copy()), views, parts, torch.float32, fill_buffer, (1, 2)
+
+    def transform(row):
+        return row | {"tags": ["a"], "array": np.zeros(4)}
+
+    with Loader(**arguments, transform=transform, collate=collate) as loader:
+        assert len(list(islice(loader, 10))) == 10
+        wait_until(lambda: len(calls) > 11)
+    assert "could overwrite" not in caplog.text
+
+
+def test_two_loaders_may_share_a_buffer(arguments):
+    buffer = [0] * 8
+    arguments = arguments | {"collate": lambda rows: fill_buffer(buffer, rows)}
+    with Loader(**arguments) as training_loader:
+        batch = next(training_loader)
+        with Loader(**arguments, seed=5) as validation_loader:
+            wait_until(lambda: validation_loader._run.delivery.step_queue._entries)
+            assert batch.collated == batch.row_ids
+            check_batches(validation_loader)
+        check_batches(training_loader)
+
+
+def test_skipped_steps_do_not_overwrite_the_batch_before_them(arguments, tmp_path):
+    buffer, arguments = [0] * 8, arguments | {"checkpoint_location": tmp_path}
+    with Loader(**arguments) as loader:
+        checkpoint = loader.save_checkpoint().result()
+    roll_back_to_checkpoint(tmp_path, checkpoint.checkpoint_id, skip_steps=range(3, 6))
+    for _ in range(2):  # Only the first run replays the skip.
+        with Loader(**arguments, collate=lambda rows: fill_buffer(buffer, rows)) as loader:
+            assert check_batches(loader)[:4] == [0, 1, 2, 6]
+
+
+def test_error_of_a_deferred_call_consumes_no_step(arguments, tmp_path):
+    buffer, call_indices = [0] * 8, itertools.count()
+
+    def collate(rows):
+        assert next(call_indices) != 3
+        return fill_buffer(buffer, rows)
+
+    with Loader(**arguments, checkpoint_location=tmp_path, collate=collate) as loader:
+        assert len(list(islice(loader, 3))) == 3
+        for _ in range(2):
+            with pytest.raises(TransformError, match=r"collate raised AssertionError.* at step 3"):
+                next(loader)
+        assert loader.save_checkpoint().result().step == 3
+
+
+@pytest.mark.parametrize("view_name", ["array", "from_numpy"])
+def test_batch_that_is_overwritten_before_its_first_use_raises(arguments, view_name):
+    buffer, create_view = np.zeros(8, int), VIEWS[view_name]
+    with Loader(**arguments, collate=lambda rows: create_view(fill_buffer(buffer, rows))) as loader:
+        first_batch, second_batch = islice(loader, 2)
+    assert second_batch.collated.tolist() == second_batch.row_ids
+    with pytest.raises(TransformError, match="a batch that was read ahead"):
+        _ = first_batch.collated
+    with Loader(**arguments, collate=lambda rows: [create_view(buffer), *rows]) as loader:
+        assert all(batch.collated[1:] == batch.rows for batch in list(loader))
+
+
+@pytest.mark.parametrize("buffer_name", [*BUFFERS, "from_numpy"])
+def test_microbatches_of_one_step_cannot_share_a_buffer(arguments, buffer_name):
+    buffer, constant = BUFFERS.get(buffer_name, BUFFERS["strided"])(), torch.ones(8)
+
+    def read_batches(convert_buffer):
+        def collate(rows):
+            return convert_buffer(fill_buffer(buffer, rows)), constant[:4]
+
+        collator = MicrobatchCollator(collate, microbatch_size=4, padding_row={"id": 0})
+        with Loader(**arguments, collate=collator) as loader:
+            yield from loader
+
+    with pytest.raises(TransformError, match="collate has overwritten an array"):
+        next(read_batches(VIEWS.get(buffer_name, VIEWS["array"])))
+    for batch in read_batches(lambda buffer: list(map(int, buffer))):
+        assert all(part.collated[0][:4] == part.row_ids for part in batch.iterate_microbatches())
+
+
+def test_late_reuse_of_foreign_memory_raises(arguments):
+    get_buffer, calls, may_continue = cache(lambda _: np.zeros(8, int)), [], threading.Event()
+
+    def collate(rows):
+        calls.append(None)
+        assert len(calls) < 10 or may_continue.wait(60)
+        return torch.from_numpy(fill_buffer(get_buffer(min(len(calls), 12)), rows))
+
+    with Loader(**arguments, collate=collate) as loader:
+        batches = list(islice(loader, 9))
+        may_continue.set()
+        wait_until(lambda: loader._resources.collator.error)
+        with pytest.raises(TransformError, match="the batch of step 11, at step 12"):
+            next(loader)
+    assert all(batch.collated.tolist() == batch.row_ids for batch in batches)
