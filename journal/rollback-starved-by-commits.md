@@ -16,6 +16,11 @@ A request whose writer is killed ends the run, as a fence without its rollback d
 **Tests.** `test_rollback_ends_a_run_that_commits_within_each_round_trip` and `test_launch_ends_a_run_that_commits_within_each_round_trip`
 in `tests/coordination/test_fence_races.py`.
 
-**Still open.** A model that tested the fix ran a job with 18 commits a second against a rollback with 0.25 s per request. The rollback never
-got to its fence: `_list_last_record` follows the log by one record per request, and never reaches its end. 4c9f779 has the same loop.
-No fix has been attempted. `test_rollback_ends_a_run_that_commits_faster_than_it_reads` is expected to fail.
+**Second cause.** A model that tested the fix ran a job with 18 commits a second against a rollback with 0.25 s per request. The rollback never
+got to its fence: `_list_last_record` followed the log by one record per request, and never reached its end. 4c9f779 has the same loop.
+It now probes with doubling strides, and then bisects. That also serves `status`, `list_checkpoints`, `fork` and every launch.
+`read_entry` no longer reads each commit after an unexpired checkpoint.
+
+With a small `retained_checkpoint_count`, such a run also deletes each manifest before a launch has read it. After three such reads, one with
+`supersede=True` fences the run first, although its arguments may then be refused. A `read_only` launch retries until `join_seconds`: no checkpoint exists long enough for it.
+The tests are the two `test_*_ends_a_run_that_commits_faster_than_it_reads`.

@@ -12,9 +12,11 @@ from exactstream.order.state import BadRow, JobSettings, SourceCursors, SourceSe
 JOB = JobSettings((SourceSettings("default", "fingerprint", 1000),), 4, 4)
 
 
-def create_run_log(store, *, launch_time=0.0, world_size=1, retained_count=None):
+def create_run_log(store, *, launch_time=0.0, world_size=1, retained_count=None, supersede=False):
     writer_id = secrets.token_hex(16)
-    log_settings = RunLogSettings(JOB, world_size, writer_id, launch_time, None, retained_count)
+    log_settings = RunLogSettings(
+        JOB, world_size, writer_id, launch_time, None, retained_count, supersede=supersede
+    )
     return RunLog(store, log_settings)
 
 

@@ -42,7 +42,6 @@ def test_rollback_ends_a_run_that_commits_within_each_round_trip(
     assert commit_step(start_run(store), 2).parent_id == target.checkpoint_id
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads one record per request")
 def test_rollback_ends_a_run_that_commits_faster_than_it_reads(store, monkeypatch):
     def commit_and_read(name):
         with lock, suppress(RunSupersededError):
@@ -55,6 +54,30 @@ def test_rollback_ends_a_run_that_commits_faster_than_it_reads(store, monkeypatc
     monkeypatch.setattr(slow_store := open_store(store.location), "read_object", commit_and_read)
     history.append_rollback(slow_store, target.checkpoint_id, None)
     assert list(steps), "the rollback waited for the run's last commit"
+
+
+@pytest.mark.parametrize("retained_count", [None, 2])
+def test_launch_ends_a_run_that_commits_faster_than_it_reads(store, monkeypatch, retained_count):
+    def commit_and_read(name):
+        with lock, suppress(RunSupersededError):
+            for step in islice(steps, 2):
+                commit_step(run_log, step)
+        return store.read_object(name)
+
+    run_log = start_run(store, retained_count=retained_count)
+    steps, lock = iter(range(1, 240)), Lock()
+    monkeypatch.setattr(slow_store := open_store(store.location), "read_object", commit_and_read)
+    start_run(slow_store, supersede=True)
+    assert list(steps), "the launch waited for the run's last commit"
+
+
+def test_last_record_is_found_behind_any_stale_listing(store, monkeypatch):
+    run_log = start_run(store)
+    monkeypatch.setattr(stale_store := open_store(store.location), "list_objects", lambda _: [])
+    for step in range(1, 40):
+        entry = commit_step(run_log, step)
+        log.write_hint(store, log.read_record(store, 1))
+        assert log.read_last_record(stale_store).latest == entry
 
 
 def test_launch_ends_a_run_that_commits_within_each_round_trip(store, monkeypatch):

@@ -9,6 +9,7 @@ from exactstream.checkpoint.bad_rows import iterate_segments
 from exactstream.checkpoint.fence import fence_run
 from exactstream.checkpoint.log import (
     append_record,
+    iterate_takeovers,
     read_last_record,
     read_record,
     read_records,
@@ -63,6 +64,12 @@ def read_entry(store: Store, last: LogRecord | None, checkpoint_id: str) -> Chec
     if last and _is_latest_in(last, checkpoint_id) and last.latest:
         return last.latest
     commit_number = _find_commit_number(store, last, checkpoint_id)
+    if last and commit_number and last.snapshot_number < commit_number:  # It has not expired.
+        # Later commits, of which a busy run has many, do not change its entry.
+        takeovers = iterate_takeovers(store, last, commit_number)
+        record = next((r for r in takeovers if _is_latest_in(r, checkpoint_id)), None)
+        if entry := (record or read_record(store, commit_number)).latest:
+            return entry
     if entry := read_retained(store, last, commit_number or 1).retained.get(checkpoint_id):
         return entry
     if commit_number or any(_is_latest_in(r, checkpoint_id) for r in read_records(store)):

@@ -137,8 +137,14 @@ def _list_last_record(store: Store, min_number: int) -> LogRecord | None:
     listed = (info.name.rpartition("/")[2] for info in store.list_objects(names.LOG_DIRECTORY))
     number = max([min_number, *(int(name) for name in listed if name.isdecimal())])
     last = read_record(store, number) if number else None
-    while following := find_record(store, number + 1):  # A listing can be stale.
-        last, number = following, number + 1
+    # A listing can be stale, and a run can append several records during each request. The search
+    # finds a record whose successor was absent during this call, in logarithmic time.
+    stride = 1
+    while following := find_record(store, number + stride):
+        last, number, stride = following, number + stride, 2 * stride
+    while stride := stride // 2:
+        if following := find_record(store, number + stride):
+            last, number = following, number + stride
     return last
 
 

@@ -82,6 +82,8 @@ from exactstream.threads import map_requests
 __all__ = ["NO_CHECKPOINT", "ResumePoint", "RunLog", "RunLogSettings"]
 
 NO_CHECKPOINT = ""  # As `requested_checkpoint_id`: start from step 0.
+# How many checkpoints a live run may expire under a launch's reads before that launch ends it.
+_MAX_EXPIRED_READ_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -95,6 +97,7 @@ class RunLogSettings:
     requested_checkpoint_id: str | None = None  # None selects the latest.
     retained_checkpoint_count: int | None = None
     corpora: Mapping[str, CorpusFiles] = field(default_factory=dict)
+    supersede: bool = False  # Whether `read_resume_point` may end a live run.
 
 
 class RunLog:
@@ -403,6 +406,7 @@ class RunLog:
         self._last = record
 
     def _load_resume_point(self, *, is_starting: bool) -> ResumePoint:
+        expired_count = 0
         while (entry := self._select_entry()) is not None:
             try:
                 manifest = self._read_checkpoint_objects(entry)
@@ -412,6 +416,10 @@ class RunLog:
                 if record is None or record.number < self._next_number:
                     raise
                 self._advance_to_record(record, is_starting=is_starting)
+                expired_count += 1
+                if self._run.supersede and expired_count >= _MAX_EXPIRED_READ_COUNT:
+                    record = fence_run(self.store, record, self._run.writer_id)
+                    self._advance_to_record(record, is_starting=is_starting)
             else:
                 return self._resume_manifest(entry, manifest)
         self._resumption, self._bad_row_name_digest = None, 0

@@ -97,5 +97,6 @@ def create_run_log(resources: LoaderResources, settings: RunSettings) -> RunLog 
         settings.requested_checkpoint_id,
         resources.options.retained_checkpoint_count,
         corpora,
+        resources.supersede and resources.saves_checkpoints and resources.topology.worker == 0,
     )
     return RunLog(resources.checkpoint_store, log_settings)
