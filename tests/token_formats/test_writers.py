@@ -1,12 +1,15 @@
 """The files and directories that tokenization tools write give each token exactly once."""
 
 import base64
+import hashlib
 import json
 import shlex
 import struct
+from functools import partial
 
 import numpy as np
 import pytest
+import xxhash
 import zstandard
 
 from exactstream import TokenFileOptions, build_index
@@ -285,6 +288,60 @@ def test_mds_shard_that_differs_from_its_listing_is_damaged(tmp_path, name, othe
         read_rows(tmp_path)
     assert read_rows(tmp_path, allow_damaged=True) == [{"text": "one"}, {"text": "two"}]
     assert len(read_rows(tmp_path, paths=[name])) == len(other_texts)
+
+
+def set_mds_hashes(directory, hashes):
+    """Set the hashes of the last shard in `index.json`."""
+    listing = json.loads((directory / "index.json").read_text())
+    listing["shards"][-1]["raw_data"]["hashes"] = hashes
+    (directory / "index.json").write_text(json.dumps(listing))
+
+
+@pytest.mark.parametrize("name", ["b.mds", "b.mds.zstd"])
+@pytest.mark.parametrize(("module", "algorithm"), [(hashlib, "sha1"), (xxhash, "xxh64")])
+def test_mds_shard_with_another_hash_is_damaged(tmp_path, name, module, algorithm):
+    write_mds(tmp_path / "a.mds", [b"intact"])
+    write_mds(path := tmp_path / name, [b"one", b"x" * (5 << 20), b"two"])
+    is_compressed = path.suffix == ".zstd"
+    data = zstandard.decompress(path.read_bytes()) if is_compressed else path.read_bytes()
+    set_mds_hashes(tmp_path, {algorithm: getattr(module, algorithm)(data).hexdigest()})
+    assert [row["text"][:3] for row in read_rows(tmp_path)] == ["int", "one", "xxx", "two"]
+    data = data.replace(b"two", b"TWO")
+    path.write_bytes(zstandard.compress(data) if is_compressed else data)
+    with pytest.raises(DataError, match=rf"{name}: its {algorithm} hash"):
+        read_rows(tmp_path)
+    assert read_rows(tmp_path, allow_damaged=True) == [{"text": "intact"}]
+    assert read_rows(tmp_path, paths=[name])[-1] == {"text": "TWO"}
+
+
+@pytest.mark.parametrize("hashes", [None, [], {"sha1": None}, {"sha1": ""}, {"unknown": "00"}])
+def test_mds_shard_without_a_usable_hash_is_read(tmp_path, hashes):
+    write_mds(tmp_path / "a.mds", [b"one"])
+    set_mds_hashes(tmp_path, hashes)
+    assert read_rows(tmp_path) == [{"text": "one"}]
+
+
+@pytest.mark.parametrize("always_copy", [False, True])
+def test_rebuild_compares_an_unchanged_mds_shard_with_a_changed_listing(tmp_path, always_copy):
+    (data := tmp_path / "data").mkdir()
+    for name in ("a.mds", "b.mds"):
+        write_mds(data / name, [name.encode()])
+    digest = xxhash.xxh64_hexdigest((data / "b.mds").read_bytes())
+    build = partial(build_index, data, tmp_path / "index", always_copy=always_copy)
+    set_mds_hashes(data, {"xxh64": "0" * 16})
+    assert build(allow_damaged=True).row_count == 1
+    set_mds_hashes(data, {"xxh64": digest})
+    assert build().row_count == 2
+    set_mds_hashes(data, {"xxh64": "1" * 16})
+    with pytest.raises(DataError, match="its xxh64 hash"):
+        build()
+
+
+def test_truncated_mds_shard_with_a_hash_keeps_its_complete_rows(tmp_path):
+    write_mds(path := tmp_path / "a.mds", [b"one", b"two"])
+    set_mds_hashes(tmp_path, {"xxh64": xxhash.xxh64_hexdigest(path.read_bytes())})
+    path.write_bytes(path.read_bytes()[:-1])
+    assert read_rows(tmp_path, allow_damaged=True) == [{"text": "one"}]
 
 
 @pytest.mark.parametrize("text", ["\ufeff<Error>Gone</Error>", "Accès refusé", "\0" * 64], ids=len)

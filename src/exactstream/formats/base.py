@@ -141,10 +141,18 @@ class CompanionFile(NamedTuple):
 
 
 class ShardListing(NamedTuple):
-    """The uncompressed size and the sample count that `index.json` states for an MDS shard."""
+    """What `index.json` states about an uncompressed MDS shard."""
 
     size: int | None
     sample_count: int | None
+    hashes: tuple[tuple[str, str], ...] = ()  # Each algorithm's name and hexadecimal digest.
+
+    @classmethod
+    def parse_entry(cls, entry: dict[str, Any]) -> ShardListing:
+        file = entry["raw_data"]
+        hashes = msgspec.convert(file.get("hashes") or {}, dict[str, str | None])
+        pairs = tuple((name, digest.lower()) for name, digest in hashes.items() if digest)
+        return cls(file.get("bytes"), entry.get("samples"), pairs)
 
 
 @dataclass

@@ -7,6 +7,7 @@ stream without seek points, so the index gets a seekable copy.
 
 from __future__ import annotations
 
+import hashlib
 import io
 import struct
 from collections.abc import Iterator, Sequence
@@ -16,6 +17,7 @@ from typing import BinaryIO
 import cramjam
 import msgspec
 import numpy as np
+import xxhash
 
 from exactstream.errors import DataError
 from exactstream.formats.base import (
@@ -46,6 +48,9 @@ DECOMPRESSORS = {
 }
 """By the last extension of a shard."""
 
+_HASHLIB_ALGORITHMS = hashlib.algorithms_guaranteed - {"shake_128", "shake_256"}
+_HASHED_CHUNK_BYTES = 4 << 20
+
 
 class _Columns(msgspec.Struct):
     column_names: list[str]
@@ -65,6 +70,8 @@ def scan_file(scan: FileScan) -> Iterator[BlockRecord]:
         stream, size = io.BytesIO(data), len(data)
     offsets, columns = _read_header(stream, size)
     _check_listing(scan, len(offsets) - 1, offsets.item(-1))
+    if scan.shard_listing and size >= offsets.item(-1):  # A truncated shard is reported below.
+        _check_hash(stream, offsets.item(-1), dict(scan.shard_listing.hashes))
     for name, encoding in zip(columns.column_names, columns.column_encodings, strict=True):
         if not find_value_decoder(encoding):
             raise DataError(f"the column {name!r} has the unknown MDS encoding {encoding!r}")
@@ -88,6 +95,26 @@ def _check_listing(scan: FileScan, sample_count: int, size: int) -> None:
             f"it has {sample_count} samples in {size} bytes, but index.json lists "
             f"{listing.sample_count} in {listing.size}, so it was overwritten. Restore it, or "
             "ignore index.json by listing the shards with paths (--paths-from)"
+        )
+
+
+def _check_hash(stream: BinaryIO, size: int, digests: dict[str, str]) -> None:
+    """Compare the first `size` bytes with one of `digests`, and keep the offset of `stream`."""
+    if name := min(digests.keys() & xxhash.algorithms_available, default=""):
+        hasher = getattr(xxhash, name)()
+    elif name := min(digests.keys() & _HASHLIB_ALGORITHMS, default=""):
+        hasher = hashlib.new(name, usedforsecurity=False)
+    else:
+        return
+    offset = stream.tell()
+    stream.seek(0)
+    for start in range(0, size, _HASHED_CHUNK_BYTES):
+        hasher.update(stream.read(min(_HASHED_CHUNK_BYTES, size - start)))
+    stream.seek(offset)
+    if hasher.hexdigest() != digests[name]:
+        raise DamagedFileError(
+            f"its {name} hash is {hasher.hexdigest()}, but index.json lists {digests[name]}. "
+            "Restore it, or ignore index.json by listing the shards with paths (--paths-from)"
         )
 
 

@@ -39,8 +39,9 @@ class DataFile(NamedTuple):
     shard_listing: ShardListing | None = None
 
     def compute_version_key(self, data_location: str) -> int:
-        """Return a hash that changes when the file is rewritten."""
-        values = (data_location, self.size, self.version, self.companion)
+        """Return a hash that changes when the file is rewritten, or its `shard_listing`."""
+        listing = (self.shard_listing,) if self.shard_listing else ()
+        values = (data_location, self.size, self.version, self.companion, *listing)
         return xxh3_64_intdigest(msgspec.msgpack.encode(values))
 
 

@@ -128,7 +128,7 @@ def _read_shard_entries(store: Store, prefix: str) -> list[tuple[list[str], Shar
                     posixpath.normpath(prefix + file["basename"])
                     for file in (shard["raw_data"], shard["zip_data"] or shard["raw_data"])
                 ],
-                ShardListing(shard["raw_data"].get("bytes"), shard.get("samples")),
+                ShardListing.parse_entry(shard),
             )
             for shard in json.loads(data)["shards"]
         ]
