@@ -31,7 +31,5 @@
 have three removed those refusals for chats. But a text that was copied with a new ID and URL then matched nothing: 50 of 50 validation rows
 entered training. A refusal is the smaller harm, so that rule was dropped.
 
-**Open.** A row with under 20 bytes of values, such as a label or an empty text, equals unrelated rows, so a refusal would stop valid
-builds. Decoding a row with millions of elements takes up to 70 times its size. An exclusion does not follow a row with more than 16
-remaining matches: the [first attempt](row-keys-first-attempt.md) showed that a bounded list of matches overflows, and boilerplate would
-make an unbounded one grow with the corpus. No other fix was tried. `tests/index/test_known_issues.py` shows each.
+**Later.** The rules for prompts, `--cleaned-path` and bulk copies with new IDs, and their tests, were [replaced](shared-prompts.md). Exclusions now
+follow [rows with many duplicates](exclusion-misses-frequent-row.md), and builds refuse [short and huge erased rows](short-or-huge-erased-row-returns.md).

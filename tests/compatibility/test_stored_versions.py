@@ -12,6 +12,9 @@ import pytest
 from exactstream import Loader
 from exactstream.formats.columnar.layout import PageColumn, StoredColumn
 from exactstream.formats.json_rows import AT_HEADER, LineLayout
+from exactstream.index import open_index
+from exactstream.index.row_search import iterate_keys, select_rows_after
+from exactstream.index.takedown_search import _compute_missing_keys
 from tests.compatibility import jobs
 from tests.compatibility.corpora import CORPUS_WRITERS
 from tests.compatibility.generate import STATE_PREDICATES, read_state
@@ -62,6 +65,20 @@ def expected(directory):
 def test_rows_are_unchanged(directory, expected, corpus_name):
     rows = read_index(directory / "corpora" / corpus_name / "index").rows
     assert jobs.convert_to_json(rows) == expected["rows"][corpus_name]
+
+
+@parametrize_by_version("corpus_name", {"version_4": READABLE_CORPUS_NAMES})
+def test_row_keys_are_unchanged(directory, corpus_name):
+    def list_keys():
+        chunks = iterate_keys(index.index_store, select_rows_after(files, {}))
+        return [chunk.keys.tolist() for chunk in chunks]
+
+    with open_index(location := directory / "corpora" / corpus_name / "index") as index:
+        files = index.list_files()
+        stored_keys = list_keys()
+        shutil.rmtree(location / "keys")
+        _compute_missing_keys(index.index_store, [index], {file.file_id for file in files})
+        assert list_keys() == stored_keys
 
 
 @pytest.mark.parametrize("world_size", [1, 5])

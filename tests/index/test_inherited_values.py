@@ -236,13 +236,6 @@ def test_duplicates_of_several_rows_favor_no_subset():
     assert 70 < len(read_keys(subset=(0, 0.5), excluded_paths=["a.jsonl", "b.jsonl"])) < 130
 
 
-def test_bulk_copy_with_new_ids_is_edited(monkeypatch):
-    monkeypatch.setattr("exactstream.index.origin_search._MIN_BULK_COPY_ROW_COUNT", 100)
-    rows = [chat | {"tools": chat["prompt"][:-9], "id": -1} for chat in create_chats("b")]
-    index_rows("b.jsonl", rows)
-    assert index_rows("c.jsonl", [row | {"id": i} for i, row in enumerate(rows)]).is_edited
-
-
 def test_token_columns_of_equal_length_match_without_their_texts():
     generator = random.Random(0)
     rows = [{n: generator.sample(range(50_000), 500) for n in ("a", "b", "c", "d")} for _ in B]

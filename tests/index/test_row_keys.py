@@ -334,14 +334,19 @@ def write_rows(name, rows):
 
 @pytest.mark.parametrize(
     "row",
-    [{"name": "Person 5", "phone": "+1 555 010 0005"}, {"text": "long " * 2**20}],
-    ids=["short values", "long row"],
+    [
+        {"name": "Person 5"},
+        {"name": "Person 5", "phone": "+1 555 010 0005"},
+        {"text": "long " * 2**20},
+        {"numbers": [0, 7, 3] * 1_500_000, "words": list(map(str, range(70_000)))},
+    ],
+    ids=["short row", "short values", "long row", "many values"],
 )
 def test_equal_row_of_any_size_is_refused_after_a_takedown(row):
     write_rows("b.jsonl", [row])
     build_copy()
     remove_copies("index", row_ids=[200])
-    write_rows("c.parquet", [dict.fromkeys(row, "other"), row])
+    write_rows("c.parquet", [{name: value[:2] for name, value in row.items()}, row])
     with pytest.raises(DataError, match=r"indices \[1\]"):
         build_copy()
 
@@ -406,17 +411,6 @@ def test_restarted_ranks_agree_on_the_missing_keys(monkeypatch):
     assert len(list(Path("index/keys").iterdir())) == 21
 
 
-def test_cleaned_path_accepts_a_row_that_shares_only_an_erased_prompt():
-    write_keys("b.jsonl", B[:1], prompt="Answer briefly. " * 9)
-    build_copy()
-    remove_copies("index", row_ids=[200])
-    write_keys("c.jsonl", B[1::-1], prompt="Answer briefly. " * 9)
-    with pytest.raises(DataError, match=r"indices \[1\]"):
-        build_copy(cleaned_paths="c.jsonl")
-    write_keys("c.jsonl", B[1:2], prompt="Answer briefly. " * 9)
-    assert build_copy(cleaned_paths="c.jsonl").row_count == 202
-
-
 def test_omitted_file_returns_with_its_duplicate_of_an_erased_row():
     write_keys("b.jsonl", [*B, "a7"])
     build_copy()
@@ -437,10 +431,49 @@ def test_takedown_keeps_a_row_that_may_be_a_duplicate_without_keys():
     assert report.excluded_row_ids == {old: [7]}
 
 
-def test_cleaned_path_refuses_an_erased_text_with_another_id():
-    write_keys("b.jsonl", B, id=1)
+@pytest.mark.parametrize("ids", [(1, 2), ("1" * 36, "2" * 36), ("Title 1 " * 4, "Title 2 " * 4)])
+def test_cleaned_path_refuses_an_erased_text_with_another_id(ids):
+    write_keys("b.jsonl", B[:10], id=ids[0])
     build_copy()
     remove_copies("index", row_ids=[207])
-    write_keys("b.jsonl", B, id=2)
+    write_keys("b.jsonl", B[:10], id=ids[1])
     with pytest.raises(DataError, match=r"indices \[7\]"):
         build_copy(cleaned_paths="b.jsonl")
+
+
+@pytest.mark.parametrize("has_ids", [False, True])
+@pytest.mark.parametrize("duplicate_count", [16, 150])
+def test_exclusion_follows_a_row_with_many_duplicates(duplicate_count, has_ids):
+    def write_file(name, keys):
+        write_keys(name, keys)
+        rows = map(json.loads, Path("data", name).read_text().splitlines())
+        write_rows(name, [r | {"id": f"{name}{i}"} if has_ids else r for i, r in enumerate(rows)])
+
+    write_file("b.jsonl", ["a7"] * duplicate_count + B)
+    build_copy()
+    row_ids = list(range(200, 200 + duplicate_count))
+    read_keys({"old": Source("index", excluded_row_ids=[7, *row_ids])}, "job", 0)
+    read_keys({"old": Source("index", excluded_row_ids=row_ids)}, "deduplicated", 0)
+    write_file("c.jsonl", C + ["a7"] * 20)
+    build_copy()
+    assert "a7" in read_keys({"new": Source("index", allow_repeated_rows=True)}, "deduplicated")
+    row_ids = list(range(600 + duplicate_count, 620 + duplicate_count))
+    with pytest.raises(ConfigurationError, match=f"row_ids instead: {str(row_ids)[1:-1]}$"):
+        read_new_source()
+    assert "a7" not in read_new_source(excluded_row_ids=row_ids)
+
+
+def test_boilerplate_of_an_erased_file_refuses_no_new_file():
+    write_keys("a.jsonl", A + ["placeholder"] * 100)
+    write_keys("b.jsonl", B + ["placeholder"] * 17)
+    write_rows("empty.jsonl", [{"text": ""}])
+    build_copy()
+    read_keys({"old": Source("index", excluded_paths=["a.jsonl", "empty.jsonl"])}, "job", 0)
+    remove_copies("index", paths=["a.jsonl", "empty.jsonl"])
+    Path("data/a.jsonl").unlink()
+    write_keys("c.jsonl", [*C, "placeholder"])
+    write_rows("d.jsonl", [{"text": "other"}, {"text": ""}])
+    with pytest.raises(DataError, match="confirm-deletions") as error:
+        build_copy()
+    build_copy(confirm_deletions=re.findall(r"deletions=(\w+)", str(error.value))[0])
+    assert read_new_source(excluded_paths=["d.jsonl"]) == {*B, *C, "placeholder"}

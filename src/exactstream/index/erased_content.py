@@ -13,7 +13,13 @@ from exactstream.index.file_table import IndexedFile
 from exactstream.index.index_log import read_index_log
 from exactstream.index.recovery import iterate_intact_files
 from exactstream.index.row_digests import ErasedContent
-from exactstream.index.row_keys import FIRST_VALUE_KEY, iterate_file_keys, list_keyed_digests
+from exactstream.index.row_keys import (
+    CONTENT_KEY,
+    FIRST_VALUE_KEY,
+    OWN_KEY,
+    iterate_file_keys,
+    list_keyed_digests,
+)
 from exactstream.index.row_search import select_file_rows, select_longest_versions
 from exactstream.index.tombstone_list import is_file_erased, read_tombstones
 from exactstream.storage import Store
@@ -40,8 +46,10 @@ def read_erased_content(stores: Iterable[Store], files: Sequence[IndexedFile]) -
         for file, rows in select_file_rows(keyed_files, tombstones):
             with suppress(FileNotFoundError, DataError):  # The digest and the path still apply.
                 for _, chunk in iterate_file_keys(store, file.digest, rows):
-                    keys.update(chunk[: _MAX_KEY_COUNT - len(keys), FIRST_VALUE_KEY].tolist())
-            if len(keys) == _MAX_KEY_COUNT:
+                    part = chunk[: max(0, _MAX_KEY_COUNT - len(keys))]
+                    keys.update(part[:, [OWN_KEY, FIRST_VALUE_KEY]].ravel().tolist())
+                    keys.update(part[part[:, FIRST_VALUE_KEY] == 0, CONTENT_KEY].tolist())
+            if len(keys) >= _MAX_KEY_COUNT:
                 break
     return ErasedContent(
         frozenset(digests - {0}), frozenset(map(remove_extension, paths)), frozenset(keys - {0})

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from exactstream.errors import DataError
 from exactstream.index.matched_rows import decode_matched_rows, read_match_object
 from exactstream.index.overlap import BuildFiles, FileMatcher
+from exactstream.index.value_keys import MAX_DUPLICATE_COUNT
 from exactstream.order.shuffle import IntArray
 
 _ContainsRows = Callable[[IntArray], NDArray[np.bool_]]
@@ -76,6 +77,7 @@ def find_excluded_matches(
     was_excluded, old_counts = (old_ids >= 0) & ~was_delivered, count_matches(was_delivered)
     # While the excluded rows stay, a new one is as well a copy of a row that is not excluded.
     has_moved = count_matches(was_excluded & (new_ids < 0)) > 0
+    has_moved &= old_counts <= MAX_DUPLICATE_COUNT
     is_match = (old_ids < 0) & (count_matches(was_excluded) > 0) & (has_moved | (old_counts == 0))
     is_restored = is_match & is_delivered & (count_matches(is_delivered) > old_counts)
     paths = [matcher.new.files[index].path for index in file_indices[is_restored].tolist()]

@@ -11,7 +11,7 @@ from exactstream.index.file_table import IndexedFile, ScanOptions
 from exactstream.index.listing import DataFile
 from exactstream.index.matched_rows import MATCHED_ROW, write_match_object
 from exactstream.index.row_digests import RowHasher
-from exactstream.index.row_keys import MAX_DUPLICATE_COUNT, SCHEMA_KEY
+from exactstream.index.row_keys import SCHEMA_KEY
 from exactstream.index.row_search import FileRows, KeyedRows, KeyTable, create_range, iterate_keys
 from exactstream.index.scan import (
     SCAN_DIRECTORY,
@@ -21,8 +21,9 @@ from exactstream.index.scan import (
     scan_file,
 )
 from exactstream.index.subsets import VALUE_BITS, compute_row_values, encode_inherited_values
+from exactstream.index.value_keys import MAX_DUPLICATE_COUNT
 from exactstream.order.ragged import expand_ranges
-from exactstream.order.shuffle import compute_offsets
+from exactstream.order.shuffle import compute_offsets, derive_keys
 from exactstream.storage import Store
 
 _MAX_UNTRACKED_ORIGIN_COUNT = 64  # Per file. A shuffle would otherwise list every pair of files.
@@ -31,6 +32,7 @@ _MIN_MOVED_ROW_COUNT = 3
 _MIN_MOVED_RUN_LENGTH = 16  # Consecutive rows of an absent file.
 _MIN_MOVED_SHARE = 0.1  # Of an absent file's rows.
 _MIN_BULK_COPY_ROW_COUNT = 4096
+_LISTED_ORIGIN_COUNT = 64  # Of the remaining rows of one label, and of its absent ones.
 _NO_VALUE = np.iinfo(np.int64).max
 # The join compares values in another order, because the minimum would favor the low subsets.
 _VALUE_COUNT = 1 << VALUE_BITS
@@ -209,8 +211,15 @@ class _OriginJoin:
             file, limit = origin.file, _MAX_UNTRACKED_ORIGIN_COUNT
             is_moved = [file.file_id in ids or len(ids) > limit for ids in moved_ids]
             is_covered = np.array([*is_moved, False]) & origin.is_absent
+            counts = self._absent_counts if origin.is_absent else self._present_counts
             for indices, labels in self._iterate_matches(origin):
-                mask = self._is_matched[labels] & ~is_covered[owners[labels]]
+                # Boilerplate has no bound. Its first row, which deduplication keeps, and a sample
+                # show whether a job excludes all of it.
+                hashes = (derive_keys(file.file_id, indices) >> 1).view(np.int64)
+                mask = hashes % counts[labels] < _LISTED_ORIGIN_COUNT
+                first_positions = np.unique(labels, return_index=True)[1]
+                mask[first_positions] |= ~is_listed[labels[first_positions]]
+                mask &= ~is_covered[owners[labels]]
                 is_listed[labels[mask]] = True
                 parts.append(self._encode_rows(file, indices[mask], labels[mask]))
         for span, rows in zip(self._spans, self._slices, strict=True):
@@ -231,8 +240,12 @@ class _OriginJoin:
         equal_labels = self._table.label_numbers[:, :2]
         is_unanimous = self._min_values % (1 << VALUE_BITS) == self._max_values
         has_value[equal_labels] |= is_unanimous[equal_labels]
+        has_one_value = has_value & is_unanimous
         for span, rows in zip(self._spans, self._slices, strict=True):
             numbers, labels = self._table.label_numbers[rows], self._select_labels(has_value, rows)
+            # Another label may tell apart the origins that share a value, such as a prompt.
+            exact_labels = self._select_labels(has_one_value, rows)
+            labels = np.where((exact_labels < 0) | (labels == numbers[:, 0]), labels, exact_labels)
             is_matched = self._is_matched[numbers].any(axis=1) & ~self._is_common[numbers[:, 1]]
             labels = labels[indices := np.flatnonzero(is_matched | (labels >= 0))]
             flags, values = np.divmod(self._min_values[labels], 1 << VALUE_BITS)
@@ -244,8 +257,8 @@ class _OriginJoin:
                 | (labels == numbers[indices, 0])
                 | (self._min_schemas[labels] == schemas) & (self._max_schemas[labels] == schemas)
             )
-            # A row that shares only a value, such as a prompt, with rows that stay is no copy.
-            is_copy = (labels == numbers[indices, 0]) | (labels == numbers[indices, 2])
+            # A row that shares only some values with rows that stay is no copy.
+            is_copy = labels == numbers[indices, 0]
             copy_count = np.count_nonzero(is_copy | (self._absent_counts[labels] > 0))
             is_bulk_copy = copy_count > max(_MIN_BULK_COPY_ROW_COUNT, len(numbers) // 2)
             # Among new rows, one whose origins all stay is an ordinary duplicate of each of them.

@@ -20,7 +20,6 @@ from exactstream.formats.sized_rows import SampleDecoder
 from exactstream.formats.token_blocks import TokenLayout
 from exactstream.index.row_keys import (
     CONTENT_KEY,
-    FIRST_VALUE_KEY,
     KeyWriter,
     compute_value_digests,
 )
@@ -136,7 +135,7 @@ class RowHasher:
                 digests = compute_value_digests(contents, index, decode_row)
             if self._key_writer:
                 self._key_writer.add_row([] if index in unknown_indices else digests)
-                if erased_keys and not erased_keys.isdisjoint(digests[FIRST_VALUE_KEY:]):
+                if erased_keys and not erased_keys.isdisjoint(digests[CONTENT_KEY:]):
                     self._has_erased_value = True
             if is_sampled:
                 self._sample.append(digests[CONTENT_KEY])

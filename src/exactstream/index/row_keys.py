@@ -1,7 +1,7 @@
 """Computes and stores the keys by which a row is found in any other file and format.
 
-The *row key* hashes each value with its column, and the *content key* only the values. A *value
-key* hashes one of the three longest distinctive values, and the *schema key* the column names.
+The *row key* hashes each value with its column, the *content key* only the values, and the *schema
+key* the column names. `value_keys.py` describes the others.
 Changing a result here requires a new index version. See journal/row-keys.md.
 """
 
@@ -14,141 +14,140 @@ from typing import Any
 
 import numpy as np
 import zstandard
-from numpy.typing import NDArray
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64_digest, xxh3_64_intdigest
 
 from exactstream.errors import DataError
 from exactstream.formats.base import IntArray
 from exactstream.index.layout import KEY_DIRECTORY, decode_object, encode_object, get_key_name
+from exactstream.index.value_keys import (
+    CANDIDATE_COUNT,
+    KEY_MASK,
+    VALUE_KEY_COUNT,
+    Value,
+    list_candidates,
+    select_value_keys,
+)
 from exactstream.order.row_ranges import RowRanges
 from exactstream.storage import Store
 from exactstream.threads import map_requests
 
-# The indices of a row's keys. The value keys are sorted by descending length, and padded with 0.
-SCHEMA_KEY, ROW_KEY, CONTENT_KEY, FIRST_VALUE_KEY = range(4)
-KEY_COUNT = FIRST_VALUE_KEY + 3
-MAX_DUPLICATE_COUNT = 16  # What more rows share, such as a license, identifies none of them.
+# The indices of a row's keys. The value keys are padded with 0.
+SCHEMA_KEY, ROW_KEY, CONTENT_KEY, TEXT_KEY, OWN_KEY, FIRST_VALUE_KEY = range(6)
+KEY_COUNT = FIRST_VALUE_KEY + VALUE_KEY_COUNT
 _CHUNK_ROW_COUNT = 1 << 16
-_CANDIDATE_COUNT = 8  # The longest values of a row, among which the distinctive ones are chosen.
-_DIGEST_COUNT = FIRST_VALUE_KEY + _CANDIDATE_COUNT
+_DIGEST_COUNT = OWN_KEY + 2 * CANDIDATE_COUNT
 _MIN_DISTINCTIVE_VALUE_BYTES = 20  # Shorter values, such as counters, recur in unrelated rows.
 _MIN_DISTINCTIVE_STEP_CHANGE_COUNT = 10  # Masks and positions tell little more than their length.
-_MAX_DECODED_ROW_BYTES = 4 << 20  # A decoded JSON row takes up to 70 times its size.
-_MAX_TEXT_ROW_BYTES = 64 << 20  # For a row with no more elements than one of that smaller size.
-_KEY_MASK = (1 << 63) - 1
-
-_Value = tuple[bytes, str, int]
-"""The bytes, the path and type, and the length, which is 0 unless the value can be distinctive."""
+# These bound the memory for a row with millions of values.
+_BATCH_VALUE_COUNT = 1 << 16
+_BATCH_NUMBER_COUNT = 1 << 22
+EMPTY_CONTENT_KEY = xxh3_64_intdigest(b"\0") & KEY_MASK  # Of a row without values, in any format.
 
 
 def compute_value_digests(
     contents: Sequence[bytes], index: int, decode_row: Callable[[int], Any]
 ) -> list[int]:
-    """Return the keys of row `index`, with the digests of its longest values as value keys.
+    """Return the keys of row `index` up to its content key, and the result of `list_candidates`.
 
     None depends on the format or on the order of columns, and only the schema key on nulls. The
-    only value of a bad or very long row is its bytes.
+    only value of a bad row is its bytes.
     """
-    row, values = None, list[_Value]()
     try:
-        if _can_decode(contents[index]):
-            _collect_values([("", row := decode_row(index))], "", values)
-            if not any(value for value, _, _ in values):
-                values.append((b"\0", "", 0))  # An empty row has the same keys in every format.
+        row = decode_row(index)
+        keys = _hash_values(_iterate_values([("", row)], ""))
     except (ValueError, TypeError, ArithmeticError, ImportError):
-        values = []
-    if not values:
-        values = [(contents[index], "", _measure_bytes(contents[index]))]
-    row_key, content_key, candidates, short_byte_count = 0, 0, set(), 0
-    for value, column, length in _limit_number_lists(values):
-        digest = xxh3_64_intdigest(value)
-        row_key += xxh3_64_intdigest(value, xxh3_64_intdigest(column.encode()))
-        if value or len(values) == 1:
-            content_key += digest
-        if length:
-            candidates.add((length, digest & _KEY_MASK))
-        else:
-            short_byte_count += len(value)
-    if short_byte_count >= _MIN_DISTINCTIVE_VALUE_BYTES:  # Together, they identify the row.
-        candidates.add((0, content_key & _KEY_MASK))
+        row, content = None, bytes(contents[index])
+        keys = _hash_values([(content, "", _measure_bytes(content))])
     names = sorted(map(str, row)) if isinstance(row, dict) else []
+    return [xxh3_64_intdigest(repr(names).encode()) & KEY_MASK, *keys]
+
+
+def _hash_values(values: Iterable[Value]) -> list[int]:
+    row_key = content_key = short_text_key = short_string_key = short_byte_count = 0
+    hashed_values: list[tuple[Value, int]] = []
+    for item in values:
+        value, column, length = item
+        row_key += xxh3_64_intdigest(value, xxh3_64_intdigest(column.encode()))
+        if not value:
+            continue
+        content_key += (digest := xxh3_64_intdigest(value))
+        hashed_values.append((item, digest))
+        if len(hashed_values) == _BATCH_VALUE_COUNT:
+            hashed_values.sort(key=lambda pair: (pair[0][2], pair[1] & KEY_MASK))
+            del hashed_values[: _BATCH_VALUE_COUNT // 2]
+        if not length:
+            short_byte_count += len(value)
+            if column.endswith("'"):  # The column of a number ends with its type.
+                short_string_key += digest
+                if b" " in value or not value.isascii():
+                    short_text_key += digest
+    content_key = content_key & KEY_MASK or EMPTY_CONTENT_KEY
+    # Together, short values can identify the row.
+    fallback = content_key if short_byte_count >= _MIN_DISTINCTIVE_VALUE_BYTES else 0
     return [
-        xxh3_64_intdigest(repr(names).encode()) & _KEY_MASK,
-        row_key & _KEY_MASK,
-        content_key & _KEY_MASK,
-        *(digest for _, digest in sorted(candidates, reverse=True)[:_CANDIDATE_COUNT]),
+        row_key & KEY_MASK or EMPTY_CONTENT_KEY,
+        content_key,
+        *list_candidates(hashed_values, short_text_key or short_string_key, fallback),
     ]
-
-
-def _limit_number_lists(values: list[_Value]) -> list[_Value]:
-    """Let one list of numbers be distinctive beside several texts, as a tokenizer adds many."""
-    if len(values) <= KEY_COUNT - FIRST_VALUE_KEY:
-        return values
-    lists = [value for value in values if value[2] and len(value[0]) != value[2]]
-    if len(lists) < 2 or sum(value[2] > 0 for value in values) < len(lists) + 2:
-        return values
-    longest = max(lists, key=lambda value: (value[2], xxh3_64_intdigest(value[0]) & _KEY_MASK))
-    return [v if v is longest or len(v[0]) == v[2] else (v[0], v[1], 0) for v in values]
-
-
-def _can_decode(content: bytes) -> bool:
-    if len(content) <= _MAX_DECODED_ROW_BYTES:
-        return True
-    if len(content) > _MAX_TEXT_ROW_BYTES:
-        return False
-    return 3 * sum(map(bytes(content).count, b",[{")) <= _MAX_DECODED_ROW_BYTES
 
 
 def _measure_bytes(value: bytes) -> int:
     return len(value) if len(value) >= _MIN_DISTINCTIVE_VALUE_BYTES else 0
 
 
-def _measure_numbers(numbers: NDArray[np.float64]) -> int:
+def _encode_numbers(item: Any, column: str) -> Value:
     """Each irregular number counts as one byte, so that a text precedes its tokens."""
-    if numbers.size < _MIN_DISTINCTIVE_STEP_CHANGE_COUNT:
-        return 0
-    with np.errstate(all="ignore"):
-        steps = (flat := numbers.ravel())[1:] - flat[:-1]
-    change_count = int(np.count_nonzero(steps[1:] != steps[:-1]))
-    return change_count if change_count >= _MIN_DISTINCTIVE_STEP_CHANGE_COUNT else 0
+    if (item.size if isinstance(item, np.ndarray) else len(item)) > _BATCH_NUMBER_COUNT:
+        flat, shape = (item.ravel(), item.shape) if hasattr(item, "shape") else (item, (len(item),))
+        data, length = bytearray(), 0
+        for start in range(0, len(flat), _BATCH_NUMBER_COUNT):
+            part = _encode_numbers(flat[start : start + _BATCH_NUMBER_COUNT], column)
+            data += xxh3_64_digest(part[0])
+            column, length = str(xxh3_64_intdigest(part[1].encode())), length + part[2]
+        return bytes(data), f"{column}:{shape}", length
+    numbers, change_count = np.asarray(item, "<f8"), 0
+    is_rounded = np.abs(numbers).max(initial=0) >= 2**53
+    exact_numbers = np.asarray(item, object).tolist() if is_rounded else ""
+    if numbers.size >= _MIN_DISTINCTIVE_STEP_CHANGE_COUNT:
+        with np.errstate(all="ignore"):
+            steps = (flat := numbers.ravel())[1:] - flat[:-1]
+        change_count = int(np.count_nonzero(steps[1:] != steps[:-1]))
+    length = change_count if change_count >= _MIN_DISTINCTIVE_STEP_CHANGE_COUNT else 0
+    return numbers.tobytes(), f"{column}:{numbers.shape}{exact_numbers}", length
 
 
-def _collect_values(items: Iterable[tuple[Any, Any]], prefix: str, values: list[_Value]) -> None:
-    """Add each string, number and list of numbers. Raises `TypeError` for images."""
+def _iterate_values(items: Iterable[tuple[Any, Any]], prefix: str) -> Iterator[Value]:
+    """Yield each string, number and list of numbers. Raises `TypeError` for images."""
     for name, item in items:
         column = f"{prefix}/{name!r}"
         if isinstance(item, str):
             data = item.encode(errors="surrogatepass")
-            values.append((data, column, _measure_bytes(data)))
+            yield data, column, _measure_bytes(data)
         elif isinstance(item, dict):
-            _collect_values(item.items(), column, values)
+            yield from _iterate_values(item.items(), column)
         elif isinstance(item, bytes):
-            values.append((item, column, _measure_bytes(item)))
+            yield item, column, _measure_bytes(item)
         elif isinstance(item, np.ndarray) or (
             isinstance(item, list) and {int, float}.issuperset(map(type, item))
         ):
-            numbers = np.asarray(item, "<f8")
-            is_rounded = np.abs(numbers).max(initial=0) >= 2**53
-            exact_numbers = np.asarray(item, object).tolist() if is_rounded else ""
-            column = f"{column}:{numbers.shape}{exact_numbers}"
-            values.append((numbers.tobytes(), column, _measure_numbers(numbers)))
+            yield _encode_numbers(item, column)
         elif isinstance(item, list | tuple):
-            _collect_values(enumerate(item), column, values)
+            yield from _iterate_values(enumerate(item), column)
         elif isinstance(item, Number | date | time | timedelta):
             # pandas turns integers with nulls to floats.
             data = str(item).removesuffix(".0").encode()
-            values.append((data, f"{column}:scalar", _measure_bytes(data)))
+            yield data, f"{column}:scalar", _measure_bytes(data)
         elif item is not None:
             raise TypeError(f"a value of type {type(item).__name__} has no digest")
 
 
 class KeyWriter:
-    """Stores the keys of one file, with one chunk of rows in memory."""
+    """Stores the keys of one file, with two chunks of rows in memory."""
 
     def __init__(self, store: Store) -> None:
         self._store = store
         self._chunk_hashes: list[int] = []
-        self._digests = array("q")
+        self._previous_digests, self._digests = array("q"), array("q")
 
     def add_row(self, digests: list[int]) -> None:
         """Add a result of `compute_value_digests`."""
@@ -156,7 +155,7 @@ class KeyWriter:
             data = encode_object(([], self._encode_chunk()))
             self._chunk_hashes.append(xxh3_64_intdigest(data))
             self._store.write_object(get_key_name(self._chunk_hashes[-1]), data)
-            self._digests = array("q")
+            self._previous_digests, self._digests = self._digests, array("q")
         self._digests.fromlist(digests + [0] * (_DIGEST_COUNT - len(digests)))
 
     def finish_file(self, file_digest: int) -> None:
@@ -165,16 +164,14 @@ class KeyWriter:
             self._store.write_object(get_key_name(file_digest), data)
 
     def _encode_chunk(self) -> bytes:
-        digests = np.array(self._digests, np.int64).reshape(-1, _DIGEST_COUNT)
-        candidates = digests[:, FIRST_VALUE_KEY:]
-        distinct_rows = np.unique(digests[:, ROW_KEY], return_index=True)[1]
-        values, counts = np.unique(candidates[distinct_rows], return_counts=True)
-        candidates[np.isin(candidates, values[counts > MAX_DUPLICATE_COUNT])] = 0
-        order = (candidates == 0).argsort(axis=1, kind="stable")
-        candidates[:] = np.take_along_axis(candidates, order, axis=1)
-        # The key of a row's short values counts only without a distinctive one.
-        candidates[:, 1:][candidates[:, 1:] == digests[:, [CONTENT_KEY]]] = 0
-        return zstandard.compress(digests[:, :KEY_COUNT].T.astype("<i8").tobytes(), 1)
+        # A short last chunk alone would not show which values its file's rows share.
+        context = self._previous_digests[len(self._digests) :]
+        digests = np.frombuffer(context + self._digests, np.int64).reshape(-1, _DIGEST_COUNT)
+        digests[:, OWN_KEY:KEY_COUNT] = select_value_keys(
+            digests[:, OWN_KEY:], *digests[:, [ROW_KEY, CONTENT_KEY, TEXT_KEY]].T
+        )
+        keys = digests[len(context) // _DIGEST_COUNT :, :KEY_COUNT]
+        return zstandard.compress(keys.T.astype("<i8").tobytes(), 1)
 
 
 def list_keyed_digests(store: Store) -> set[int]:

@@ -1,8 +1,9 @@
 """Joins sets of rows by their keys, in bounded memory.
 
 Two rows are *equal* if their row keys are. They *match* if their content keys are equal, or if
-the first value key of either is a value key of the other, as after a column was added or removed.
-A *pair key*, of the first two value keys, tells apart the rows that share the first.
+the value that identifies either is among the other's value keys, as after a column was added.
+Two keys tell apart the rows that share their longest value: the *detail key* adds all texts to it,
+and the *pair key* the second value.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -15,7 +16,15 @@ from exactstream.errors import DataError
 from exactstream.formats.base import IntArray
 from exactstream.index.file_table import IndexedFile
 from exactstream.index.layout import get_key_name
-from exactstream.index.row_keys import FIRST_VALUE_KEY, ROW_KEY, iterate_file_keys
+from exactstream.index.row_keys import (
+    CONTENT_KEY,
+    FIRST_VALUE_KEY,
+    OWN_KEY,
+    ROW_KEY,
+    TEXT_KEY,
+    iterate_file_keys,
+)
+from exactstream.index.value_keys import VALUE_KEY_COUNT
 from exactstream.order.row_ranges import RowRanges
 from exactstream.storage import Store
 
@@ -25,11 +34,13 @@ _ROW_SALT = 0x2545F4914F6CDD1D
 _CONTENT_SALT = 0x14057B7EF767814F
 _FIRST_VALUE_SALT = 0x5851F42D4C957F2D
 _PAIR_SALT = 0x3C6EF372FE94F82B
-_TABLE_SALTS = np.array([_ROW_SALT, _CONTENT_SALT, _PAIR_SALT, _FIRST_VALUE_SALT, 0, 0])
-_QUERY_SALTS = np.array([_ROW_SALT, _CONTENT_SALT, _PAIR_SALT, 0, *[_FIRST_VALUE_SALT] * 3])
-_QUERY_KEYS = np.array([0, 1, 2, 3, 3, 4, 5])
-EQUAL_STRENGTH = 3
-_LABEL_STRENGTHS = np.array([EQUAL_STRENGTH, 2, 2, 1, 1, 1], np.int8)
+_DETAIL_SALT = 0x1F83D9ABFB41BD6B
+_EXACT_SALTS = [_ROW_SALT, _CONTENT_SALT, _DETAIL_SALT, _PAIR_SALT]
+_TABLE_SALTS = np.array([*_EXACT_SALTS, _FIRST_VALUE_SALT, *[0] * VALUE_KEY_COUNT])
+_QUERY_SALTS = np.array([*_EXACT_SALTS, 0, *[_FIRST_VALUE_SALT] * (1 + VALUE_KEY_COUNT)])
+_QUERY_KEYS = np.array([0, 1, 2, 3, 4, *range(4, 5 + VALUE_KEY_COUNT)])
+EQUAL_STRENGTH = 64
+_LABEL_STRENGTHS = np.array([EQUAL_STRENGTH, 32, 16, 8, *[1] * (1 + VALUE_KEY_COUNT)], np.int8)
 
 
 class FileRows(NamedTuple):
@@ -111,10 +122,20 @@ def batch_keys(chunks: Iterable[KeyedRows]) -> Iterator[KeyedRows]:
 
 
 def _select_match_keys(keys: IntArray) -> IntArray:
-    """Return each row's row key, content key, pair key and value keys."""
+    """Return each row's row, content, detail and pair key, and then its identifying value key.
+
+    Its other value keys follow, without the columns that no row uses.
+    """
     first, second = keys[:, FIRST_VALUE_KEY], keys[:, FIRST_VALUE_KEY + 1]
-    pair_keys = np.where(second, first * _PAIR_SALT + second, 0)
-    return np.column_stack([keys[:, ROW_KEY:FIRST_VALUE_KEY], pair_keys, keys[:, FIRST_VALUE_KEY:]])
+    own_keys, text_keys = keys[:, OWN_KEY], keys[:, TEXT_KEY]
+    has_detail = (first != 0) & (text_keys != 0) & ((text_keys != first) | (own_keys != 0))
+    detail_keys = (first * _PAIR_SALT + text_keys) * has_detail
+    has_pair = (second != 0) & ((own_keys == 0) | (own_keys == second))
+    pair_keys = (first * _PAIR_SALT + second) * has_pair
+    first = np.where(own_keys, own_keys, first)
+    others = (np.where(column == first, 0, column) for column in keys.T[FIRST_VALUE_KEY:])
+    exact_keys = [keys[:, ROW_KEY], keys[:, CONTENT_KEY], detail_keys, pair_keys]
+    return np.column_stack([*exact_keys, first, *filter(np.any, others)])
 
 
 class KeyTable:
@@ -127,7 +148,7 @@ class KeyTable:
 
     def __init__(self, keys: IntArray) -> None:
         keys = _select_match_keys(keys)
-        labels = np.where(keys, keys ^ _TABLE_SALTS, 0)
+        labels = np.where(keys, keys ^ _TABLE_SALTS[: keys.shape[1]], 0)
         self.labels, numbers = np.unique(labels.ravel(), return_inverse=True)
         self.label_numbers = numbers.reshape(keys.shape)
         # This rejects most labels faster than a binary search.
@@ -136,7 +157,8 @@ class KeyTable:
 
     def find_labels(self, keys: IntArray) -> tuple[IntArray, IntArray]:
         """Return the pairs of an index into `keys` and the number of a label that it matches."""
-        rows, columns = (keys := _select_match_keys(keys)[:, _QUERY_KEYS]).nonzero()
+        keys = _select_match_keys(keys)
+        rows, columns = (keys := keys[:, _QUERY_KEYS[: keys.shape[1] + 1]]).nonzero()
         labels = keys[rows, columns] ^ _QUERY_SALTS[columns]
         is_candidate = self._filter[labels & len(self._filter) - 1]
         rows, labels = rows[is_candidate], labels[is_candidate]
@@ -146,13 +168,14 @@ class KeyTable:
 
 
 def compare_rows(store: Store, keys: IntArray, others: Iterable[FileRows]) -> NDArray[np.int8]:
-    """Return the strength of each row's best match in `others`, from 0 to `EQUAL_STRENGTH`."""
+    """Return the total strength of each row's labels in `others`, from 0 to `EQUAL_STRENGTH`."""
     table = KeyTable(keys)
     is_found = np.zeros(len(table.labels), bool)
     for chunk in iterate_keys(store, others):
         is_found[table.find_labels(chunk.keys)[1]] = True
-    strengths: NDArray[np.int8] = (is_found[table.label_numbers] * _LABEL_STRENGTHS).max(axis=1)
-    return strengths
+    is_matched = is_found[table.label_numbers]
+    strengths: NDArray[np.int8] = is_matched @ _LABEL_STRENGTHS[: is_matched.shape[1]]
+    return strengths.clip(max=EQUAL_STRENGTH)
 
 
 def find_rows(

@@ -84,14 +84,7 @@ def check_edited_files(
     restored: dict[str, list[int]] = {}
     for tombstones, checked_files, _ in entries:
         found = find_restored_rows(
-            store,
-            table.files,
-            old_files,
-            checked_files,
-            tombstones,
-            all_origins,
-            cleaned_paths,
-            covered_files,
+            store, table.files, old_files, checked_files, tombstones, all_origins, covered_files
         )
         restored |= {path: sorted({*rows, *restored.get(path, ())}) for path, rows in found.items()}
     reasons = {

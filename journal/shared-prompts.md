@@ -1,0 +1,33 @@
+# New chat shards were refused for their shared prompts
+
+**Found by.** A model that tested [row keys](row-keys.md) with chat data.
+
+**Symptom.** A new shard shared system prompts or tools with earlier, unrelated rows. Exclusions, subsets and builds after a takedown
+refused it. 4c9f779 accepts it.
+
+**Cause.** A row's longest value identified it, unless more than 16 rows of its file had that value. Each caller then got an exception of its own.
+
+**Options.** Two rows that share one long value and differ in a shorter one are a prompt with two answers, or a text with two titles.
+Their bytes do not say which. Only the first and the last option were run.
+
+| Rule | Why not |
+|---|---|
+| Two values must be shared | A text with a new ID and URL [leaked](row-keys-first-test.md). |
+| A share of the bytes must be shared | A 5 KB prompt is 91% of its chat, and a tweet 58% of its row. |
+| One row must have all texts of the other | An erased text returns with another title. |
+| A value that occurs twice in its file identifies no row | A long tail of prompts occurs once per file. |
+| The column decides (adopted) | |
+
+**Fix.** One place chooses the identifying value, and skips prompts: system messages and columns, and columns whose values recur in the file
+beside different texts. Only a text can replace a prompt, since a copy gets new IDs and tokens. The longest values stay among the keys, so a
+copy is found even if its own file is too small to show the prompts. A hash of all texts tells apart the rows of one prompt.
+
+This deletes the exception of `--cleaned-path`, which restored an erased text with another title or UUID, and the refusal of bulk copies
+with new IDs, whose rows now inherit their own subset values. A short last chunk of keys is classified with the rows before it.
+
+**Cost.** A row has up to eleven keys instead of six. Unused ones are zeros, which compress.
+
+**Open.** A prompt in a column of another name, in a file where such values do not recur, still identifies its row. With its columns renamed to
+`text` and `title`, the same file restores an erased text, so the build refuses it: `test_rows_that_share_only_a_prompt_do_not_match`.
+
+**Tests.** `tests/index/test_shared_prompts.py`, `test_cleaned_path_refuses_an_erased_text_with_another_id`.

@@ -1,0 +1,150 @@
+"""Chooses the values by which a row is found. Changing a result requires a new index version.
+
+A row's longest distinctive value *identifies* it, unless that is a *prompt*: a system prompt, or a
+value of a column that rows with different texts share. The *own key*, of another text, then does.
+The *value keys* are those of its longest values and strings, in which other rows are looked up.
+See journal/shared-prompts.md.
+"""
+
+import re
+from collections.abc import Sequence
+from functools import lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
+
+from exactstream.formats.base import IntArray
+
+KEY_MASK = (1 << 63) - 1
+MAX_DUPLICATE_COUNT = 16  # What more rows share, such as a license, identifies none of them.
+CANDIDATE_COUNT = 8
+_LONGEST_VALUE_COUNT = 3
+VALUE_KEY_COUNT = 2 * _LONGEST_VALUE_COUNT
+_MIN_SHARED_FRACTION = 0.1  # Of the distinct values of a column of prompts.
+
+# A tag is the hash of a column, above `_SYSTEM_FLAG` and the kind of the value.
+_TEXT, _IDENTIFIER, _NUMBERS = range(3)
+_KIND_MASK, _SYSTEM_FLAG, _COLUMN_SHIFT = 3, 4, 3
+_OWN_RANK, _SHARED_RANK, _SYSTEM_RANK = range(3)
+
+# An ID or a hash, a path or a URL, or a timestamp. A copy of a row often gets new ones.
+_match_identifier = re.compile(
+    rb"[!-~]{,72}|(?=[^/]{,72}/)[!-~]{,1024}|.{,20}\d:\d\d:\d\d.{,20}"
+).fullmatch
+_find_system_column = re.compile(r"/'(system(_?(prompt|message|instruction))?|tools)'", re.I).search
+_match_role_column = re.compile(r"((.*/)\d+/)'(?:role|from)'").fullmatch
+_SYSTEM_ROLES = (b"system", b"developer")
+
+Value = tuple[bytes, str, int]
+"""The bytes, the path and type, and the length, which is 0 unless the value can be distinctive."""
+
+
+def list_candidates(
+    values: Sequence[tuple[Value, int]], short_key: int, fallback: int
+) -> list[int]:
+    """Return the text key, and the digest and tag of each of the longest values and `fallback`.
+
+    The *text key* is the sum of `short_key` and the digests of the distinctive texts.
+    """
+    candidates, system_prefixes = dict[int, tuple[int, int, int]](), tuple[str, ...]()
+    for (value, column, _), _ in values:
+        if value in _SYSTEM_ROLES and (match := _match_role_column(column)):
+            if not system_prefixes:  # The whole conversation stands in for turns that are short.
+                key = sum(digest for v, digest in values if v[1].startswith(match[2])) & KEY_MASK
+                candidates[key] = (1, key, _compute_column_tag(match[2]) | _TEXT)
+            system_prefixes = (*system_prefixes[:CANDIDATE_COUNT], match[1])
+    for (value, column, length), digest in values:
+        if length:
+            tag, key = _compute_column_tag(column), digest & KEY_MASK
+            if length != len(value):
+                tag |= _NUMBERS
+            elif len(values) > 1 and _match_identifier(value):
+                tag |= _IDENTIFIER
+            if column.startswith(system_prefixes):
+                tag |= _SYSTEM_FLAG
+            candidates[key] = max((length, key, tag), candidates.get(key, (0, 0, 0)))
+    if fallback:
+        candidates.setdefault(fallback, (0, fallback, _NUMBERS))
+    result, system_count = [short_key & KEY_MASK], 0
+    for _, key, tag in sorted(candidates.values(), reverse=True):
+        if tag & _KIND_MASK == _TEXT:
+            result[0] = result[0] + key & KEY_MASK
+        if not tag & _SYSTEM_FLAG or (system_count := system_count + 1) <= _LONGEST_VALUE_COUNT:
+            result += key, tag
+    return result[: 1 + 2 * CANDIDATE_COUNT]
+
+
+@lru_cache(256)
+def _compute_column_tag(column: str) -> int:
+    tag = xxh3_64_intdigest(column.encode()) << _COLUMN_SHIFT & KEY_MASK
+    return tag | _SYSTEM_FLAG if _find_system_column(column) else tag
+
+
+def select_value_keys(
+    candidates: IntArray, row_keys: IntArray, content_keys: IntArray, text_keys: IntArray
+) -> IntArray:
+    """Return each row's own key and value keys, from the padded results of `list_candidates`."""
+    width = 2 * max(1, int(candidates[:, ::2].any(axis=0).sum()))
+    values, tags = candidates[:, :width:2].copy(), candidates[:, 1:width:2]
+    text_sums = (values * (tags & _KIND_MASK == _TEXT)).sum(axis=1)
+    rows = (is_present := values != 0).nonzero()[0]
+    is_boilerplate, is_shared = _classify_values(
+        values[is_present], tags[is_present] >> _COLUMN_SHIFT, row_keys[rows], text_sums[rows]
+    )
+    ranks = np.zeros(values.shape, np.int8)
+    ranks[is_present] = np.where(is_shared, _SHARED_RANK, _OWN_RANK)
+    ranks[tags & _SYSTEM_FLAG != 0] = _SYSTEM_RANK
+    values[is_present] *= ~is_boilerplate
+    order = (values == 0).argsort(axis=1, kind="stable")
+    kinds = (tags & _KIND_MASK).astype(np.int8)
+    values = np.take_along_axis(values, order, axis=1)
+    kinds, ranks = (np.take_along_axis(array, order, axis=1) for array in (kinds, ranks))
+    # The key of a row's short values counts only without a distinctive one.
+    values[:, 1:][values[:, 1:] == content_keys[:, None]] = 0
+
+    is_preferred = (values != 0) & (ranks < ranks[:, :1])
+    has_preferred_text = (is_preferred & (kinds == _TEXT)).any(axis=1)
+    has_prompt = np.isin(values[:, :1], values[has_preferred_text, 0])
+    order = np.lexsort([ranks, kinds != _TEXT, ~is_preferred])[:, :1]
+    own_keys = np.take_along_axis(values * is_preferred, order, axis=1)
+    # Without another distinctive value, the short strings tell apart the rows of one prompt.
+    own_keys = np.where(own_keys, own_keys, ~text_keys[:, None] & KEY_MASK) * has_prompt
+
+    # Prompts and a tokenizer's columns can be longer than all values that identify a copy.
+    is_longest, is_list = np.arange(values.shape[1]) < _LONGEST_VALUE_COUNT, kinds == _NUMBERS
+    values *= is_longest | (kinds == _TEXT) | (~is_list & ((~is_list).cumsum(axis=1) == 1))
+    is_further_list = is_list & (is_list.cumsum(axis=1) > 1)
+    order = np.lexsort([ranks * ~is_longest, is_further_list, values == 0])[:, :VALUE_KEY_COUNT]
+    keys = np.take_along_axis(values, order, axis=1)
+    padding = np.zeros((len(keys), VALUE_KEY_COUNT - keys.shape[1]), np.int64)
+    return np.hstack([own_keys, keys, padding])
+
+
+def _classify_values(
+    values: IntArray, columns: IntArray, row_keys: IntArray, text_sums: IntArray
+) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """Return whether each value is boilerplate, and whether its column holds prompts."""
+    values, columns = (np.unique(array, return_inverse=True)[1] for array in (values, columns))
+
+    def count_in_column(mask: NDArray[np.bool_]) -> IntArray:
+        return np.bincount(columns[mask], minlength=len(columns))[columns]
+
+    def count_distinct(keys: IntArray) -> IntArray:
+        return np.bincount(values[_mark_distinct_pairs(values, keys)])[values]
+
+    text_counts = count_distinct(text_sums)
+    # Rows with the same texts are duplicates, unless the column holds little else.
+    is_frequent = count_distinct(row_keys) > MAX_DUPLICATE_COUNT
+    is_frequent &= count_in_column(is_frequent) > count_in_column(~is_frequent)
+    is_distinct = _mark_distinct_pairs(values, columns)
+    shared_counts = count_in_column(is_distinct & (text_counts > 1))
+    is_shared = shared_counts >= _MIN_SHARED_FRACTION * count_in_column(is_distinct)
+    return is_frequent | (text_counts > MAX_DUPLICATE_COUNT), is_shared
+
+
+def _mark_distinct_pairs(numbers: IntArray, keys: IntArray) -> NDArray[np.bool_]:
+    """Return a mask with one occurrence of each pair."""
+    order, mask = np.lexsort([keys, numbers]), np.ones(len(keys), bool)
+    mask[order[1:]] = (np.diff(numbers[order]) != 0) | (np.diff(keys[order]) != 0)
+    return mask
