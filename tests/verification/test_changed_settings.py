@@ -6,7 +6,7 @@ from exactstream import fork_checkpoint, iterate_bad_rows, list_checkpoints
 from exactstream.errors import ConfigurationError
 from exactstream.testing.verification import verifier
 from tests.cli.test_changed_job import NEW_TRANSFORM
-from tests.support.consume_job import ConsumeJob
+from tests.support.consume_job import ConsumeJob, run_command
 from tests.verification.test_branched_histories import get_checkpoint_id, roll_back_job
 from tests.verification.test_injected_violations import edit_logs, get_violation_kinds, swap_entries
 
@@ -26,9 +26,9 @@ def get_kinds(job):
     return get_violation_kinds(job, other_functions=[FILTER], allow_incomplete=True)
 
 
-def drop_odd_row(logs, run_index):
+def drop_odd_row(log):
     """Shorten a run's last step, which is short anyway, on its only rank."""
-    batch = [event for event in logs.get_log(run_index, 0) if event["type"] == "batch"][-1]
+    batch = [event for event in log if event["type"] == "batch"][-1]
     index = next(index for index, row_id in enumerate(batch["row_ids"]) if row_id % 2)
     for name in ("row_ids", "split_ids", "digests"):
         del batch[name][index]
@@ -123,7 +123,7 @@ def test_logged_skip_excuses_no_row_of_a_partial_epoch(job):
     job.run_threads(1, "--epoch-count 0.7 --global-batch-size 25")
     assert not get_kinds(job)
     with edit_logs(job) as logs:
-        drop_odd_row(logs, 1)
+        drop_odd_row(logs.get_log(1, 0))
     assert get_kinds(job) == {"bad_row_list"}
 
 
@@ -141,7 +141,7 @@ def test_dropped_row_that_another_run_omits(job, first_options, second_options, 
     job.run_threads(1, f"--global-batch-size 25 {second_options.format(row_ids)}")
     assert not get_kinds(job)
     with edit_logs(job) as logs:
-        drop_odd_row(logs, run_index)
+        drop_odd_row(logs.get_log(run_index, 0))
     assert get_kinds(job) == {"gap"}
 
 
@@ -172,7 +172,7 @@ def test_other_epoch_count_after_a_finished_partial_epoch(job, options):
     job.run_threads(1, "--epoch-count 2")
     assert not get_kinds(job)
     with edit_logs(job) as logs:
-        drop_odd_row(logs, 0)
+        drop_odd_row(logs.get_log(0, 0))
     assert get_kinds(job) == {"gap"}
 
 
@@ -203,7 +203,7 @@ def test_skip_of_steps_that_only_a_killed_run_may_have_reached(job):
     job.run_threads(1, "--global-batch-size 40")
     assert not get_kinds(job)
     with edit_logs(job) as logs:
-        drop_odd_row(logs, 2)
+        drop_odd_row(logs.get_log(2, 0))
     assert get_kinds(job) == {"gap"}
 
 
@@ -241,21 +241,44 @@ def test_unlogged_skip_whose_rows_get_other_tokens(job):
     assert not get_violation_kinds(job, other_functions=[NEW_TRANSFORM])
 
 
-@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="logs do not name their job")
-def test_fork_of_a_fork(job):
+def check_with_originals(job, original_locations):
+    """The job is refused without `original_locations`, and is really checked with them."""
+    with pytest.raises(ConfigurationError, match="--original-location"):
+        get_violation_kinds(job)
+    assert not get_violation_kinds(job, original_locations=original_locations)
+    with edit_logs(job) as logs:
+        drop_odd_row(logs.last_log)
+    assert "gap" in get_violation_kinds(job, original_locations=original_locations)
+
+
+@pytest.mark.parametrize("second_step", [5, 10])
+def test_fork_of_a_fork(job, second_step):
+    first_location = job.checkpoint_location
     job.run_threads(1, "--stop-step 3")
-    for step in (5, 10):
-        job.run_threads(1, f"--stop-step {step}")
-        fork_job(job, step, f"fork-{step}")
+    job.run_threads(1, "--stop-step 5")
+    fork_job(job, 5, "fork-1")
+    job.run_threads(1, "--stop-step 10")
+    locations = [job.checkpoint_location, first_location]
+    fork_job(job, second_step, "fork-2")
     job.run_threads(1)
-    assert not get_kinds(job)
+    assert not get_violation_kinds(job, original_locations=locations[:1])
+    with pytest.raises(ConfigurationError, match="--original-location"):
+        get_violation_kinds(job, original_locations=locations[::-1])
+    check_with_originals(job, locations)
 
 
-@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="a fork has no rollback records")
-def test_fork_inherits_a_skip_that_two_orders_reached(job):
+@pytest.mark.parametrize("fork_count", [1, 2])
+def test_fork_inherits_a_skip_that_two_orders_reached(job, fork_count):
     job.run_threads(1, "--stop-step 9 --no-final-checkpoint")
     job.run_threads(1, "--stop-step 9 --no-final-checkpoint --global-batch-size 7")
     roll_back_job(job, 5, skip_steps=range(6, 8))
-    fork_job(job, 5, "fork")
+    locations = []
+    for index in range(fork_count):
+        locations.insert(0, job.checkpoint_location)
+        fork_job(job, 5, f"fork-{index}")
     job.run_threads(1)
-    assert not get_kinds(job)
+    options = ["--data", job.data_locations["default"], "--transform", job.transform]
+    options += ["--checkpoint-location", job.checkpoint_location]
+    options += [f"--original-location={location}" for location in locations]
+    run_command("verify", job.log_directory, *options).check_returncode()
+    check_with_originals(job, locations)

@@ -21,6 +21,7 @@ class EditableLogs:
     def __init__(self, logs):
         self._logs = {(log[1]["run_number"], log[1]["rank"]): log for log in logs.values()}
         self._run_numbers = sorted({run_number for run_number, _ in self._logs})
+        self.last_log = max(logs.values(), key=lambda log: log[1]["time"])  # Forks reuse numbers.
 
     def get_log(self, run_index, rank):
         return self._logs[self._run_numbers[run_index], rank]

@@ -56,6 +56,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         ("--allow-damaged", "INDEX_LOCATION", "expect only the rows that it kept of damaged files"),
         ("--transform", "MODULE:FUNCTION", "once for each transform that any run or source had"),
         ("--filter", "MODULE:FUNCTION", "once for each filter"),
+        ("--original-location", "LOCATION", "that of a fork's original, then of that one's"),
         ("--index", "INDEX_LOCATION", "gives its --columns, and the row counts of deleted files"),
     ]:
         add_list_option(parser, option, metavar, help_text)
@@ -85,6 +86,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         transform=arguments.transform[-1] if arguments.transform else None,
         other_functions=arguments.transform[:-1] + arguments.filter,
         checkpoint_location=arguments.checkpoint_location,
+        original_locations=arguments.original_location,
         storage_options=storage_options,
         reference_directory=arguments.reference,
         allow_incomplete=arguments.allow_incomplete,

@@ -18,22 +18,31 @@ from exactstream.testing.verification.log_reader import WorkerLog
 from exactstream.testing.verification.runs import LoggedRun, select_skip_origin
 
 
-def group_runs(logs: Iterable[WorkerLog], records: Sequence[LogRecord] = ()) -> list[LoggedRun]:
+def group_runs(logs: Iterable[WorkerLog], *commit_logs: Sequence[LogRecord]) -> list[LoggedRun]:
     """Return the runs in start order. A process that never joined a run belongs to none.
 
-    `records` are the job's commit log, if known. A fork's runs follow those of its original.
+    `commit_logs` are those of the job, of its original and so on, as far as they are known. A
+    fork's runs follow those of its original.
     """
-    logs = [log for log in logs if log.get_events(RunJoined)]
-    history, inherited_runs = _RunHistory(records), []
+    return _build_history([log for log in logs if log.get_events(RunJoined)], commit_logs)[0]
+
+
+def _build_history(
+    logs: list[WorkerLog], commit_logs: Sequence[Sequence[LogRecord]]
+) -> tuple[list[LoggedRun], "_RunHistory"]:
+    records = commit_logs[0] if commit_logs else ()
+    history = _RunHistory(records)
+    inherited_runs: list[LoggedRun] = []
     if fork := find_fork_record(records):
         # The original's later runs are no part of the fork's history.
-        inherited_runs = group_runs(
-            log
-            for log in logs
-            if not history.has_run(log, fork) and _get_join(log).time < fork.time
+        earlier_logs = [log for log in logs if _get_join(log).time < fork.time]
+        inherited_runs, original = _build_history(
+            [log for log in earlier_logs if not history.has_run(log, fork)], commit_logs[1:]
         )
-        history.add_original(fork, inherited_runs)
+        history.add_original(fork, inherited_runs, original if commit_logs[1:] else None)
         logs = [log for log in logs if history.has_run(log, fork)]
+    elif commit_logs[1:]:
+        raise ConfigurationError("an --original-location follows a location that holds no fork")
     groups: defaultdict[tuple[int, str], dict[int, WorkerLog]] = defaultdict(dict)
     for log in logs:
         join = _get_join(log)
@@ -51,10 +60,10 @@ def group_runs(logs: Iterable[WorkerLog], records: Sequence[LogRecord] = ()) -> 
             saver = savers.get(resumed.checkpoint_id)
             if saver and saver.number != 1:
                 raise ConfigurationError(
-                    f"{run} continues a fork of checkpoint {resumed.checkpoint_id}; pass that "
-                    "fork's --checkpoint-location. A fork of a fork cannot be verified"
+                    f"{run} continues a fork of checkpoint {resumed.checkpoint_id}; pass the "
+                    "last fork's --checkpoint-location, and each earlier one's --original-location"
                 )
-    return inherited_runs + sorted(runs, key=lambda run: run.number)
+    return inherited_runs + sorted(runs, key=lambda run: run.number), history
 
 
 def _get_join(log: WorkerLog) -> RunJoined:
@@ -71,7 +80,8 @@ class _RunHistory:
     def __init__(self, records: Sequence[LogRecord]) -> None:
         self._starts = {r.number: r for r in records if isinstance(r, StartRecord)}
         self._rollbacks = [r for r in reversed(records) if isinstance(r, RollbackRecord)]
-        self._checkpoint_ids = {record.latest.checkpoint_id for record in records if record.latest}
+        entries = (record.latest for record in records if record.latest)
+        self._saving_run_numbers = {entry.checkpoint_id: entry.run_number for entry in entries}
         self._runs_by_number: dict[int, LoggedRun] = {}
         self._recent_runs: list[LoggedRun] = []  # The most recent last.
         self._previous_run: LoggedRun | None = None
@@ -82,7 +92,7 @@ class _RunHistory:
         if (resumed := (join := _get_join(log)).resumed_checkpoint) is None:
             return False
         if not join.run_number:
-            return resumed.checkpoint_id in self._checkpoint_ids and join.time > fork.time
+            return resumed.checkpoint_id in self._saving_run_numbers and join.time > fork.time
         start = self._starts.get(join.run_number)
         if start is None or (entry := start.latest) is None:
             return False
@@ -91,11 +101,25 @@ class _RunHistory:
         key = resumed.checkpoint_id, resumed.run_number
         return is_later and (entry.checkpoint_id, entry.run_number) == key
 
-    def add_original(self, fork: ForkRecord, runs: list[LoggedRun]) -> None:
+    def add_original(
+        self, fork: ForkRecord, runs: list[LoggedRun], original: "_RunHistory | None"
+    ) -> None:
+        """`original` has created `runs`. It is None if its commit log is unknown."""
         entry = fork.latest
         assert entry is not None
         record_number = parse_record_number(entry.checkpoint_id) or 0
         candidates = [run for run in runs if 0 < run.number <= record_number]
+        if original:
+            if (run_number := original._saving_run_numbers.get(entry.checkpoint_id)) is None:
+                raise ConfigurationError(
+                    f"an --original-location lacks the forked checkpoint {entry.checkpoint_id}; "
+                    "pass the job's own original first, and then that one's original"
+                )
+            saver = original._runs_by_number.get(run_number)
+            candidates = [saver] if saver else []
+            original._apply_rollbacks(sys.maxsize)
+            known_keys = original._skip_origins.keys() & {skip.key for skip in entry.skips}
+            self._skip_origins = {key: original._skip_origins[key] for key in known_keys}
         if not candidates or not candidates[-1].has_requested_checkpoint(entry.step):
             raise ConfigurationError(
                 f"the job is a fork of checkpoint {entry.checkpoint_id}, and the run that saved it "
@@ -106,19 +130,18 @@ class _RunHistory:
         saving_run = self._runs_by_number[fork.number] = candidates[-1]
         self._recent_runs, self._previous_run = [saving_run], runs[-1]
         relatives = [r for r in runs if r.number and r.find_common_step(saving_run) >= entry.step]
-        for skip in entry.skips:
+        for skip in [skip for skip in entry.skips if skip.key not in self._skip_origins]:
             is_known = any(skip.start in steps for steps in saving_run.skipped_steps)
             if not is_known and len({run.settings_changes for run in relatives}) > 1:
                 raise ConfigurationError(
-                    f"the fork cannot be verified: it inherits the skipped steps {skip.start}:"
-                    f"{skip.stop}, to which the original's runs give different rows"
+                    f"the fork inherits the skipped steps {skip.start}:{skip.stop}, to which the "
+                    "original's runs give different rows; pass --original-location"
                 )
             self._skip_origins[skip.key] = saving_run
 
     def add_run(self, logs: dict[int, WorkerLog]) -> LoggedRun:
         join = _get_join(max(logs.values(), key=lambda log: len(log.batches.step)))
-        while self._rollbacks and self._rollbacks[-1].number < (join.run_number or sys.maxsize):
-            self._apply_rollback(self._rollbacks.pop())
+        self._apply_rollbacks(join.run_number or sys.maxsize)
         resumed, start = join.resumed_checkpoint, self._starts.get(join.run_number)
         parent = self._runs_by_number.get(resumed.run_number) if resumed else None
         skip_origins = [
@@ -133,6 +156,10 @@ class _RunHistory:
             self._recent_runs = [*self._recent_runs, run]
             self._runs_by_number[run.number] = self._previous_run = run
         return run
+
+    def _apply_rollbacks(self, stop_number: int) -> None:
+        while self._rollbacks and self._rollbacks[-1].number < stop_number:
+            self._apply_rollback(self._rollbacks.pop())
 
     def _apply_rollback(self, record: RollbackRecord) -> None:
         if not (target := record.latest) or target.run_number not in self._runs_by_number:

@@ -1,13 +1,15 @@
 """Runs every check on the logs of one job."""
 
 from collections.abc import Mapping, Sequence
+from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 
 from exactstream.checkpoint.history import iterate_bad_rows
+from exactstream.checkpoint.log import read_records
 from exactstream.errors import ConfigurationError
 from exactstream.order.state import WHOLE_SUBSET
-from exactstream.storage import Location, StorageOptions
+from exactstream.storage import Location, StorageOptions, open_store
 from exactstream.testing.events import CheckpointFinished, ErrorRaised, ProcessFinished
 from exactstream.testing.verification.bad_row_checks import check_bad_row_list
 from exactstream.testing.verification.checkpoint_checks import (
@@ -48,6 +50,8 @@ class VerificationOptions:
             logs name it, because a log file must not be able to choose code to run.
         other_functions: Likewise, the filters and the transforms of sources and earlier versions.
         checkpoint_location: Enables the checks of the commit log and of the bad-row list.
+        original_locations: For a fork, the checkpoint locations of its original, of that one's
+            original and so on.
         reference_directory: The logs of another job that must have the same steps.
         allow_incomplete: Whether the last run may stop before the end of the data.
         process_count: The most processes that read logs and data files.
@@ -56,6 +60,7 @@ class VerificationOptions:
     transform: str | None = None
     other_functions: Sequence[str] = ()
     checkpoint_location: Location | None = None
+    original_locations: Sequence[Location] = ()
     storage_options: StorageOptions | None = None
     reference_directory: Path | None = None
     allow_incomplete: bool = False
@@ -80,7 +85,11 @@ def verify_logs(
     logs, stored = read_logs(log_directories, options.process_count), None
     if options.checkpoint_location is not None:
         stored = read_stored_checkpoints(options.checkpoint_location, options.storage_options)
-    runs = group_runs(logs, stored.records if stored else ())
+    commit_logs = [stored.records if stored else []]
+    for location in options.original_locations:
+        with closing(open_store(location, options.storage_options)) as store:
+            commit_logs.append(read_records(store))
+    runs = group_runs(logs, *commit_logs)
     report = VerificationReport(runs=[summarize_run(run) for run in runs])
     if runs:
         _Verifier(runs, _read_sources(runs, data, options), stored, options, report).run_checks()
