@@ -6,7 +6,7 @@
 | A listing may have both names of a file that is moved by copy and delete. | `list_objects` on a file system, with the move injected between its two walks. | Reproduced and [fixed](file-moved-during-listing.md). |
 | A gap in the log behind a stale `latest` may fail every build. | Three builds after a record was deleted. | Reproduced and [fixed](gap-in-the-index-log.md). |
 | 925260f and 503a2e6 can overwrite a root of version 4. | Builds of all three releases in such a location. | Reproduced, with erased and leaked rows, and [fixed](root-past-the-log.md). |
-| A stalled repair may delete a published object. | A whole build during the deletion in `repair_block_table`. | Reproduced, and [open](stalled-deletion.md). |
+| A stalled repair may delete a published object. | A whole build during the deletion in `repair_block_table`. | Reproduced and [fixed](stalled-deletion.md). |
 | A moved index may select another corpus with equal names and sizes. | An index was copied beside such a corpus. | It selects it, but no wrong row results. In place, the first block's checksum raises `DataError`. A copy delivers its own rows. |
 | A distributed build repairs no damage. | Three ranks, after a copy object, a sidecar, a file table or the root was deleted. | It repairs only the last two. A single rank repairs all four, as the manual says. Ranks other than 0 raised for the file table, and now read its backup. They also returned at once for an unchanged index of an earlier release, which left it without row keys; that is fixed. |
 | A build or takedown that dies after its upload leaves erased text. | `tests/index/test_withheld_sidecars.py`, `tests/index/test_index_log.py` | [Fixed](withheld-sidecars.md) for a build after the takedown. If the two overlap, the next command erases the text. |

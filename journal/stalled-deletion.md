@@ -7,12 +7,14 @@ names, the deletion continued, and jobs raised `DataError`.
 
 **Cause.** The deletion's record fenced only the builds that had begun before it.
 
-**Fix.** A second record follows the deletion, and fails the builds that are still running. If one was published between the two, the
-deleting command writes that build's sidecars again from the originals. A job that reads one in between still raises.
+**First fix.** A second record followed the deletion, and the deleting command wrote the sidecars of a build in between again. That missed
+a timed-out request that arrived later, a deleting process that was killed, and the deletion of a failed build's damaged copy.
 
-**Open.** A timed-out request can arrive after the second record, and the deleting process can be killed before it. The deletion of a
-failed build's damaged copy has the same window. obstore has no conditional deletion. Waiting for a deletion's end would let a killed
-build block all others. A name that is unique to a build was rejected without a prototype: builds with one fingerprint share their pages,
-so a running job would lose the sidecar that it reads. No wrong row results, and repeating the build repairs the index.
+**Fix.** obstore has no conditional deletion, so a deleted name is never used again. The log records each sidecar name and group key before
+its deletion. A build gives equal content the next name, and publishes no recorded one. A name that is unique to each build would not work:
+builds with one fingerprint share their pages, so a running job would lose the sidecar that it reads.
 
-**Test.** `test_stalled_deletion_removes_no_sidecar_of_the_next_build`. The open cases are in `tests/index/test_known_issues.py`.
+**Cost.** Each deletion stores the list again, with 9 bytes per name. Every scanning process holds it.
+
+**Tests.** `test_stalled_deletion_removes_no_sidecar_of_the_next_build`, `test_late_deletion_removes_no_sidecar_of_the_next_build` and
+`test_stalled_deletion_removes_no_copy_of_the_next_build`.

@@ -260,8 +260,31 @@ def test_stalled_deletion_removes_no_sidecar_of_the_next_build(monkeypatch, is_p
             build_copy()
         finally:
             is_deleted.set()
-    assert isinstance(futures[0].exception(), type(None) if is_published else CoordinationError)
+    futures[0].result()
     assert read_keys() == {*keys, *B}
+
+
+def test_late_deletion_removes_no_sidecar_of_the_next_build():
+    write_keys("a.jsonl", keys := list_keys("a", 2000))
+    write_keys("b.jsonl.gz", B)
+    run_killed_command("upload_file", "sidecars/", "index", "data", "index", "--always-copy")
+    (path,) = Path("index/sidecars").iterdir()
+    rebuild_index(always_copy=True)
+    rebuild_index()
+    path.unlink(missing_ok=True)  # An attempt of the first build's deletion had timed out.
+    assert read_keys() == {*keys, *B}
+
+
+@pytest.mark.parametrize("lost_name", ["0.blocks", "files"])
+def test_stalled_deletion_removes_no_copy_of_the_next_build(monkeypatch, lost_name):
+    write_keys("b.jsonl", B)
+    if lost_name == "files":  # Only a published build then knows the path.
+        rebuild_index(prefer_in_place=True)
+    run_killed_command("upload_file", "copies/", "index", "data", "index", "--always-copy")
+    next(Path("index").glob(f"copies/*/{lost_name}")).unlink()
+    inject_call(monkeypatch, "delete_objects", "copies/", partial(rebuild_index, always_copy=True))
+    remove_copies("index", paths=["a.jsonl"])
+    assert read_keys(excluded_paths=["a.jsonl"]) == set(B)
 
 
 @pytest.mark.parametrize("command", ["build", "takedown"])

@@ -8,11 +8,12 @@ from exactstream.errors import CoordinationError
 from exactstream.index.build_plan import BuildPlan
 from exactstream.index.file_identity import PreviousFiles
 from exactstream.index.file_table import FileTable
-from exactstream.index.layout import CopyLayout
+from exactstream.index.layout import CopyLayout, get_copy_name
 from exactstream.index.recovery import recover_build
+from exactstream.index.retired_names import read_retired_names
 from exactstream.index.scan import ScannedFile
 from exactstream.index.shuffled.objects import list_block_table_names, list_finished_block_tables
-from exactstream.index.sidecars import list_sidecar_names
+from exactstream.index.sidecars import list_usable_sidecars
 from exactstream.index.takedown import inherit_tombstones, list_absent_ids
 from exactstream.index.takedown_check import UncheckedTombstones, check_edited_files, check_sidecars
 from exactstream.index.tombstone_list import (
@@ -69,15 +70,17 @@ class BuildCheck:
             check_sidecars(self.table.files, self.summaries, read_tombstones(self.store))
 
     def check_objects(self, copy: CopyLayout | None) -> None:
-        """Raise `CoordinationError` if an object that jobs would read is missing."""
+        """Raise `CoordinationError` if an object that jobs would read is missing or retired."""
         if copy:
+            is_retired = read_retired_names(self.store).contains_name
             names = {name for group in copy.groups for name in list_block_table_names(group)}
             names -= list_finished_block_tables(self.store)
+            names.update(get_copy_name(g.key, 0) for g in copy.groups if is_retired(g.key))
         else:
             tombstones = read_tombstones(self.store)
             pairs = zip(self.table.files, self.summaries, strict=True)
             names = {s.sidecar_name for file, s in pairs if not is_file_erased(file, tombstones)}
-            names -= {"", *list_sidecar_names(self.store)}
+            names -= {"", *list_usable_sidecars(self.store)}
         if names:
             raise CoordinationError(
                 f"{len(names)} object(s) of this build were deleted from {self.store.location}, "

@@ -23,6 +23,7 @@ from exactstream.index.origin_search import KeyTask, SearchTask
 from exactstream.index.previous_build import read_previous_files
 from exactstream.index.publish import publish_index
 from exactstream.index.recovery import restore_tables
+from exactstream.index.retired_names import read_retired_names
 from exactstream.index.row_digests import ErasedContent, RowHasher
 from exactstream.index.row_keys import copy_file_keys
 from exactstream.index.scan import (
@@ -130,7 +131,9 @@ class RankBuilder:
             row_counts = previous_files.map_digests_to_row_counts()
             erased = self._read_erased_content(previous_files)
             self.inputs = self.inputs._replace(
-                previous_row_counts=row_counts, erased_content=erased
+                previous_row_counts=row_counts,
+                erased_content=erased,
+                retired_names=read_retired_names(store),
             )
         self._run_own_tasks(plan.tasks)
         if self.rank == 0:
@@ -160,7 +163,12 @@ class RankBuilder:
             names = {s.sidecar_name for file, s in pairs if not is_file_erased(file, tombstones)}
             for name in names.intersection(withheld_files):
                 scan_file(
-                    withheld_files[name], self.plan.options, RowHasher({}), self.data_store, store
+                    withheld_files[name],
+                    self.plan.options,
+                    RowHasher({}),
+                    self.data_store,
+                    store,
+                    select_sidecar_name=self.inputs.retired_names.select_name,
                 )
 
     def _copy_and_publish(self, previous_files: PreviousFiles) -> None:
@@ -183,7 +191,7 @@ class RankBuilder:
 
         try:
             if has_copy:
-                layout, groups = plan_copy(plan, table.files, summaries)
+                layout, groups = plan_copy(plan, table.files, summaries, read_retired_names(store))
                 write_group_manifests([GroupManifest(g.group, g.files) for g in groups], store)
                 self._send_work("groups", groups)
                 self._run_own_tasks(tasks := _list_copy_tasks(groups))

@@ -33,7 +33,7 @@ class IndexState(Struct, frozen=True):
         backup_name: The immutable object with that build's root and file table.
         plan_key: `Root.plan_key` of that build.
         fingerprints: Those of all builds that a record has published or replaced.
-        deletion_count: Grows before and after each deletion of sidecars.
+        retired_checksum: Identifies the list of `index/retired_names.py`, if it is not empty.
         tombstone_checksum: Identifies the list of all erased rows, if there are any.
         erased_paths: The erased files that had no ID, because no build had finished their scan.
         takedown: The one that has started and not ended.
@@ -43,7 +43,7 @@ class IndexState(Struct, frozen=True):
     backup_name: str = ""
     plan_key: str = ""
     fingerprints: tuple[str, ...] = ()
-    deletion_count: int = 0
+    retired_checksum: str = ""
     tombstone_checksum: str = ""
     erased_paths: tuple[str, ...] = ()
     takedown: Takedown | None = None

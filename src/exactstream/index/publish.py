@@ -10,7 +10,7 @@ import zstandard
 from msgspec.structs import replace
 from xxhash import xxh3_64_hexdigest
 
-from exactstream.errors import ConfigurationError, CoordinationError, DataError
+from exactstream.errors import ConfigurationError, DataError
 from exactstream.formats.base import FileRecord, IntArray
 from exactstream.formats.registry import TOKEN_FORMATS
 from exactstream.index import layout
@@ -111,12 +111,6 @@ def _append_publication(
         state = log.state
         if state.generation != plan.log_state.generation:
             raise create_conflict_error(store)
-        has_sidecars = root.sidecar_byte_count and not root.copy
-        if has_sidecars and state.deletion_count != plan.log_state.deletion_count:
-            raise CoordinationError(
-                f"a concurrent build or takedown has deleted sidecars in {store.location}, which "
-                "may include this build's; run this build again"
-            )
         check_build()
         if create_backup(generation)[0] == state.backup_name:
             if log.read_state() == state:

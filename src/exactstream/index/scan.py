@@ -38,6 +38,7 @@ from exactstream.index.layout import (
 )
 from exactstream.index.listing import DataFile
 from exactstream.index.pages import COLUMN_COUNT, describe_block
+from exactstream.index.retired_names import RetiredNames
 from exactstream.index.row_digests import ErasedContent, RowHasher
 from exactstream.index.scan_reads import DataReader, ProgressReader
 from exactstream.index.scan_reads import ReportBytes as ReportBytes
@@ -75,6 +76,7 @@ class TaskInputs(NamedTuple):
     previous_row_counts: Mapping[int, int]
     previous_index: Location | None = None  # With the credentials that a plan's locations lack.
     erased_content: ErasedContent = ErasedContent()
+    retired_names: RetiredNames = RetiredNames()
 
 
 class TaskContext(NamedTuple):
@@ -119,7 +121,7 @@ class ScanTask(NamedTuple):
         for file in self.files:
             hasher = RowHasher(inputs.previous_row_counts, index_store, inputs.erased_content)
             arguments = (self.options, hasher, data_store, index_store, report_bytes)
-            results.append(scan_file(file, *arguments))
+            results.append(scan_file(file, *arguments, inputs.retired_names.select_name))
             hasher.write_keys()
         return results
 
@@ -292,10 +294,10 @@ class _Sidecar:
         """Return the hashes of the path and the content, or "" for an unused sidecar."""
         return self._name_prefix + self._hash.hexdigest() if self._file else ""
 
-    def upload_content(self, store: Store) -> None:
+    def upload_content(self, store: Store, name: str) -> None:
         assert self._file
         self._file.flush()
-        store.upload_file(self.get_name(), self._file.name)
+        store.upload_file(name, self._file.name)
 
 
 def scan_file(
@@ -305,6 +307,7 @@ def scan_file(
     data_store: Store,
     index_store: Store | None = None,
     report_bytes: ReportBytes = lambda _: None,
+    select_sidecar_name: Callable[[str], str] = str,
 ) -> ScannedFile:
     """Cut `file` into blocks and hash its rows. Without `index_store`, nothing is stored."""
     if file.size == 0 and not file.companion:
@@ -344,10 +347,10 @@ def scan_file(
         except DataError as error:
             raise DataError(f"cannot index {data_store.location}/{file.path}: {error}") from error
         if index_store and (name := sidecar.get_name()):
-            result.sidecar_name = name
+            result.sidecar_name = select_sidecar_name(name)
             result.is_sidecar_withheld = hasher.may_have_erased_rows(file.path)
             if not result.is_sidecar_withheld:
-                sidecar.upload_content(index_store)
+                sidecar.upload_content(index_store, result.sidecar_name)
         result.sidecar_byte_count = sidecar.size
     report_bytes(stream.unreported_byte_count)
     return result

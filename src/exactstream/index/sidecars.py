@@ -4,18 +4,12 @@ import re
 from collections.abc import Collection, Iterator
 from contextlib import suppress
 
-from msgspec.structs import replace
-
 from exactstream.index.distributed import list_scan_results
-from exactstream.index.file_table import compute_file_offsets, read_file_table
-from exactstream.index.index_log import IndexState, read_index_log
+from exactstream.index.file_table import compute_file_offsets
 from exactstream.index.layout import SIDECAR_DIRECTORY, get_sidecar_prefix
-from exactstream.index.listing import DataFile
 from exactstream.index.reader import Index
 from exactstream.index.recovery import open_builds
-from exactstream.index.row_digests import RowHasher
-from exactstream.index.scan import scan_file
-from exactstream.index.selection.companions import look_up_companions
+from exactstream.index.retired_names import read_retired_names, remove_counter, retire_names
 from exactstream.index.tombstone_list import Tombstones, is_file_erased, read_tombstones
 from exactstream.storage import StorageOptions, Store
 from exactstream.threads import map_requests
@@ -42,11 +36,11 @@ def list_sidecars(store: Store, paths: Collection[str]) -> dict[str, str]:
     return {name: prefixes[name[:length]] for name in names if name[:length] in prefixes}
 
 
-def delete_incomplete_results(store: Store, deleted_names: Collection[str] = ()) -> None:
-    """Delete the scan results whose sidecars are missing or in `deleted_names`."""
+def delete_incomplete_results(store: Store) -> None:
+    """Delete the scan results whose sidecars are missing or retired."""
     if not (result_names := sorted(list_scan_results(store))):
         return
-    kept_names = list_sidecar_names(store).difference(deleted_names)
+    kept_names = list_usable_sidecars(store)
 
     def delete_if_incomplete(result_name: str) -> None:
         with suppress(FileNotFoundError):  # A concurrent build has deleted it.
@@ -62,51 +56,33 @@ def list_sidecar_names(store: Store) -> set[str]:
     return {info.name for info in infos if _SIDECAR_NAME.fullmatch(info.name)}
 
 
+def list_usable_sidecars(store: Store) -> set[str]:
+    """Return the names that a build may publish."""
+    retired_names = read_retired_names(store)
+    return {name for name in list_sidecar_names(store) if not retired_names.contains_name(name)}
+
+
 def delete_unused_sidecars(store: Store, options: StorageOptions | None) -> list[str]:
     """Delete the sidecars from which no published build reads a row, and return their names.
-
-    Log records precede and follow that, so that no running build publishes one of them. Those of a
-    build that began and ended between the two are written again.
 
     Raises:
         DataError: A build is too damaged to tell which sidecars it reads.
     """
-    log = read_index_log(store)
-    while names := list_sidecar_names(store):
-        tombstones = read_tombstones(store, log.state)
+
+    def list_unused_names() -> list[str]:
+        if not (names := list_sidecar_names(store)):
+            return []
+        tombstones, prefixes = read_tombstones(store), set(map(remove_counter, names))
         with open_builds(store, options) as builds:
             for build in builds:
-                names.difference_update(_iterate_used_names(build, tombstones) if names else ())
-        if not names or log.append_state(_count_deletion(log.state)):
-            break
-    if names:
-        generation = log.state.generation
-        delete_incomplete_results(store, names)
-        store.delete_objects(sorted(names))
-        log.update_state(_count_deletion)
-        if log.state.generation != generation:
-            names -= _restore_sidecars(store, options, names)
-    return sorted(names)
+                used_names = _iterate_used_names(build, tombstones) if prefixes else ()
+                prefixes.difference_update(map(remove_counter, used_names))
+        return [name for name in names if remove_counter(name) in prefixes]
 
-
-def _count_deletion(state: IndexState) -> IndexState:
-    return replace(state, deletion_count=state.deletion_count + 1)
-
-
-def _restore_sidecars(store: Store, options: StorageOptions | None, names: set[str]) -> set[str]:
-    """Scan the originals of those of `names` that a build reads, and return these names."""
-    restored_names, tombstones = set[str](), read_tombstones(store)
-    with open_builds(store, options) as builds:
-        for build in builds:
-            table = read_file_table(store, build.fingerprint)
-            files = {f.path: f for f in table.files if not is_file_erased(f, tombstones)}
-            for path, name in find_sidecar_names(build, files).items():
-                if name in names and name not in restored_names:
-                    companion = look_up_companions(build.data_store, [path]).get(path)
-                    original = DataFile(path, files[path].size, "", path, companion)
-                    scan_file(original, table.options, RowHasher({}), build.data_store, store)
-                    restored_names.add(name)
-    return restored_names
+    if names := sorted(retire_names(store, list_unused_names)):
+        delete_incomplete_results(store)
+        store.delete_objects(names)
+    return names
 
 
 def _iterate_used_names(build: Index, tombstones: Tombstones) -> Iterator[str]:

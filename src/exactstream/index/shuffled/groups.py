@@ -11,6 +11,7 @@ from exactstream.index.file_table import IndexedFile, ScanOptions
 from exactstream.index.layout import CopyGroup, CopyLayout, pack_integers, unpack_integers
 from exactstream.index.listing import DataFile
 from exactstream.index.previous_build import PreviousBuild
+from exactstream.index.retired_names import RetiredNames
 from exactstream.index.scan import ScannedFile, compute_key
 from exactstream.index.shuffled.objects import list_block_table_names
 from exactstream.index.shuffled.partitions import ROW_OVERHEAD_BYTES
@@ -98,9 +99,12 @@ def _group_paths(plan: BuildPlan) -> list[list[str]]:
 
 
 def plan_copy(
-    plan: BuildPlan, files: Sequence[IndexedFile], summaries: Sequence[ScannedFile]
+    plan: BuildPlan,
+    files: Sequence[IndexedFile],
+    summaries: Sequence[ScannedFile],
+    retired_names: RetiredNames,
 ) -> CopyPlan:
-    """Lay out the copy of a scanned corpus. The other arguments come from `collect_files`."""
+    """Lay out the copy of a scanned corpus. `files` and `summaries` come from `collect_files`."""
     file_indices = {file.path: index for index, file in enumerate(files)}
     previous_groups = {
         file.path: group
@@ -124,7 +128,9 @@ def plan_copy(
             n: withheld[n] for i in indices if (n := summaries[i].sidecar_name) in withheld
         }
         inputs.append(
-            _plan_group(members, scan_results, decoded_bytes, plan.options, withheld_files)
+            _plan_group(
+                members, scan_results, decoded_bytes, plan.options, withheld_files, retired_names
+            )
         )
         groups.append(inputs[-1].group)
     layout = _create_layout(files, summaries, groups, file_groups)
@@ -138,6 +144,7 @@ def _plan_group(
     decoded_bytes: int,
     options: ScanOptions,
     withheld_files: dict[str, DataFile],
+    retired_names: RetiredNames,
 ) -> GroupInput:
     row_count = sum(file.row_count for file in files)
     byte_count = decoded_bytes + ROW_OVERHEAD_BYTES * row_count
@@ -151,7 +158,7 @@ def _plan_group(
     counts = counts or [min_count + -min_count % _BUCKET_COUNTS[-1]]
     bucket_count = max((count for count in counts if count <= max_count), default=counts[0])
     contents = [(f.path, f.row_count, f.checksum, f.file_id, f.subset_parts) for f in files]
-    key = compute_key(options, contents)
+    key = retired_names.select_name(compute_key(options, contents))
     group = CopyGroup(key, bucket_count, min(min_count, _MAX_OBJECT_COUNT))
     return GroupInput(group, files, scan_results, byte_count, block_bytes, options, withheld_files)
 

@@ -11,6 +11,7 @@ import numpy as np
 from exactstream.index import layout, pages
 from exactstream.index.reader import Index
 from exactstream.index.recovery import open_builds
+from exactstream.index.retired_names import retire_names
 from exactstream.index.shuffled.objects import (
     BLOCK_TABLE_SUFFIX,
     GroupManifest,
@@ -37,15 +38,17 @@ def load_group_manifests(
                 name = get_manifest_name(manifest.group.key)
                 store.write_object(name, layout.encode_object(manifest))
                 manifests.append(manifest)
-        _delete_groups(store, damaged_keys - {manifest.group.key for manifest in manifests})
+        damaged_keys -= {manifest.group.key for manifest in manifests}
+        if damaged_keys.difference(_delete_groups(store, options, damaged_keys)):
+            return load_group_manifests(store, options, manifests)  # A build has published one.
     return manifests
 
 
 def repair_block_table(store: Store, options: StorageOptions | None, object_name: str) -> None:
     """Write the block table of an object that a build reads, and delete any other object."""
-    values = []
+    values, key = [], object_name.split("/")[1]
     with open_builds(store, options) as builds:
-        for build, reader, number in _iterate_published_groups(builds, [object_name.split("/")[1]]):
+        for build, reader, number in _iterate_published_groups(builds, [key]):
             position, stop_position = reader.row_map.group_positions[number : number + 2].tolist()
             while position < stop_position:
                 block = build.find_stored_block(position)
@@ -57,7 +60,7 @@ def repair_block_table(store: Store, options: StorageOptions | None, object_name
     if values:
         columns = pages.pack_columns(np.array(values, np.int64))
         store.write_object(object_name + BLOCK_TABLE_SUFFIX, layout.encode_object(columns))
-    else:
+    elif _retire_unpublished_groups(store, options, [key]):
         store.delete_objects([object_name])
 
 
@@ -66,10 +69,8 @@ def delete_unpublished_groups(
 ) -> None:
     """Delete the groups that have one of `file_ids`, unless a build reads them."""
     manifests = load_group_manifests(store, options)
-    if keys := {group.key for group, files in manifests for f in files if f.file_id in file_ids}:
-        with open_builds(store, options) as builds:
-            published = _iterate_published_groups(builds, keys)
-            _delete_groups(store, keys - {reader.groups[n].key for _, reader, n in published})
+    keys = {group.key for group, files in manifests for f in files if f.file_id in file_ids}
+    _delete_groups(store, options, keys)
 
 
 def _iterate_published_groups(
@@ -85,7 +86,22 @@ def _iterate_published_groups(
                     yield build, reader, number
 
 
-def _delete_groups(store: Store, keys: Collection[str]) -> None:
-    for key in keys:
+def _retire_unpublished_groups(
+    store: Store, options: StorageOptions | None, keys: Collection[str]
+) -> Collection[str]:
+    def list_unpublished_keys() -> set[str]:
+        with open_builds(store, options) as builds:
+            published = _iterate_published_groups(builds, keys)
+            return set(keys) - {reader.groups[number].key for _, reader, number in published}
+
+    return retire_names(store, list_unpublished_keys) if keys else ()
+
+
+def _delete_groups(
+    store: Store, options: StorageOptions | None, keys: Collection[str]
+) -> Collection[str]:
+    """Delete and return those of `keys` that no build reads."""
+    for key in (keys := _retire_unpublished_groups(store, options, keys)):
         infos = store.list_objects(f"{layout.COPY_DIRECTORY}/{key}")
         store.delete_objects(name for name, _ in infos if layout.INDEX_OBJECT_PATH.match(name))
+    return keys

@@ -19,6 +19,7 @@ from exactstream.index.file_table import IndexedFile, ScanOptions
 from exactstream.index.layout import CopyGroup, IndexPage, encode_object, get_copy_name
 from exactstream.index.listing import DataFile
 from exactstream.index.pages import LoadedPage
+from exactstream.index.retired_names import remove_counter
 from exactstream.index.row_digests import RowHasher
 from exactstream.index.scan import ScannedFile, TaskContext, read_task_results, scan_file
 from exactstream.index.shuffled.blocks import (
@@ -145,12 +146,13 @@ class _LocalSidecars:
         self._files: dict[str, IO[bytes]] = {}
 
     def upload_file(self, name: str, source_path: str) -> None:
-        self._files[name] = self._resources.enter_context(Path(source_path).open("rb"))  # noqa: SIM115
+        file = self._resources.enter_context(Path(source_path).open("rb"))  # noqa: SIM115
+        self._files[remove_counter(name)] = file
 
     def read_range(self, name: str, start: int, stop: int) -> bytes:
-        if name not in self._files:  # The file has changed since its first scan.
+        if remove_counter(name) not in self._files:  # The file has changed since its first scan.
             raise FileNotFoundError(name)
-        return os.pread(self._files[name].fileno(), stop - start, start)
+        return os.pread(self._files[remove_counter(name)].fileno(), stop - start, start)
 
 
 class _ScannedRowReader:
