@@ -19,5 +19,5 @@ batch, as it did before. And a fetch between the save and `scheduler.step()` ref
 only if the scheduler is known to step before fetches; otherwise the next optimizer step or the close decides.
 `test_scheduler_of_a_loop_that_reads_ahead` shows both.
 A later test found four more loops that resume a step off after a save within their first optimizer steps: with a periodic scheduler, one that
-steps before the optimizer, or accumulation whose first two steps overflow. No fix has been attempted.
-`test_scheduler_after_a_save_in_the_first_optimizer_steps` is expected to fail.
+steps before the optimizer, or accumulation whose first two steps overflow.
+See [checkpointer-scheduler-predictions.md](checkpointer-scheduler-predictions.md).

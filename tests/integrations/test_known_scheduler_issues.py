@@ -1,4 +1,4 @@
-"""Open bugs of `DistributedCheckpointer`, which infers from a loop when its scheduler steps."""
+"""Loops whose earlier iterations do not show whether the scheduler steps after a save."""
 
 import pytest
 import torch
@@ -7,18 +7,28 @@ from exactstream import Loader
 from exactstream.integrations.distributed_checkpoint import DistributedCheckpointer
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="too few optimizer steps show the loop's period"
+AMBIGUOUS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a loop that needs another step makes equal calls"
 )
+
+
 @pytest.mark.parametrize(
     ("order", "accumulation_count", "overflow_steps", "saved_steps"),
     [
-        pytest.param("optimize schedule_every_third save", 1, set(), [0], id="periodic"),
+        pytest.param(
+            "optimize schedule_every_third save", 1, set(), [0], id="periodic", marks=AMBIGUOUS
+        ),
         pytest.param("optimize schedule_every_third save", 1, {0, 2, 4}, [4], id="periodic_skips"),
         pytest.param("schedule_if_applied optimize save", 2, {0, 1, 4}, [3, 4], id="before"),
         pytest.param("optimize save schedule", 2, {0, 1}, [1], id="accumulation"),
+        pytest.param("schedule_if_applied optimize save", 1, {0}, [5], id="before_first_skipped"),
+        pytest.param("optimize save schedule_after_warm_up", 1, set(), [7], id="after_warm_up"),
+        pytest.param(
+            "optimize save schedule_after_warm_up", 1, set(), [3], id="start", marks=AMBIGUOUS
+        ),
+        pytest.param("optimize schedule_in_warm_up save", 1, set(), [3], id="end", marks=AMBIGUOUS),
+        pytest.param("optimize schedule_in_warm_up save continue", 1, set(), [3], id="end_seen"),
+        pytest.param("optimize save schedule_in_warm_up continue", 2, set(), [3], id="end_after"),
     ],
 )
 def test_scheduler_after_a_save_in_the_first_optimizer_steps(
@@ -49,6 +59,8 @@ def test_scheduler_after_a_save_in_the_first_optimizer_steps(
                         "schedule": True,
                         "schedule_if_applied": is_applied,
                         "schedule_every_third": step % 3 == 2,
+                        "schedule_in_warm_up": step < 3,
+                        "schedule_after_warm_up": step >= 3,
                     }
                     for action in order.split():
                         if action == "save" and step == checkpoint_step:
@@ -56,6 +68,8 @@ def test_scheduler_after_a_save_in_the_first_optimizer_steps(
                         elif action == "optimize" and is_applied:
                             learning_rates[step] = optimizer.param_groups[0]["lr"]
                             optimizer.step()
+                        elif action == "continue" and step == checkpoint_step:
+                            next(loader)  # The run ends in the next iteration.
                         elif is_scheduled.get(action):
                             scheduler.step()
                     if step in (checkpoint_step, 8):

@@ -28,7 +28,7 @@ from exactstream.storage import Location, Store, open_store
 _SPARE_DESCRIPTOR_COUNT = 1024
 # Added to a checkpoint of the first step if the second shows that no scheduler step was pending.
 _SCHEDULER_MARKER = "scheduler-{}-is-current"
-# Added to a checkpoint after a first skipped optimizer step, if the loop refutes its guess.
+# Added to a checkpoint if the rest of its iteration refutes the tracker's prediction.
 _GUESS_MARKER = "scheduler-{}-guess-is-wrong"
 
 logger = logging.getLogger(__name__)
@@ -98,7 +98,6 @@ class DistributedCheckpointer:
         can_skip_steps = not check_optimizer_step or any(
             isinstance(value, torch.amp.GradScaler) for value in extra_state.values()
         )
-        self._can_skip_steps = can_skip_steps
         self._trackers = {
             f"scheduler_tracker/{name}": tracker
             for name, value in extra_state.items()
@@ -122,7 +121,7 @@ class DistributedCheckpointer:
             inner_optimizer = unwrap_optimizer(observed_optimizer) or observed_optimizer
             hook = partial(self._record_optimizer_step, observed_optimizer)
             inner_optimizer.register_step_post_hook(hook)
-        if can_skip_steps and self._trackers:
+        if self._trackers:
             loader._batch_end_hooks.append(self._finish_batch)
 
     def save_checkpoint(self, batch: Batch) -> Future[Checkpoint]:
@@ -217,7 +216,7 @@ class DistributedCheckpointer:
                 f"got {checkpoint.metadata!r}"
             )
         storage = self._location.create_reader(name)
-        for index, tracker in enumerate(self._trackers.values() if self._can_skip_steps else ()):
+        for index, tracker in enumerate(self._trackers.values()):
             tracker.inverts_saved_guess = self._location.has_file(name, _GUESS_MARKER.format(index))
         restore_model_state(self._state, storage, self._processes, allow_state_loss)
         for index, tracker in enumerate(self._trackers.values()):

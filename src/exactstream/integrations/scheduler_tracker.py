@@ -2,6 +2,7 @@
 
 import copy
 import inspect
+import threading
 import traceback
 from collections import Counter
 from typing import Any
@@ -12,12 +13,16 @@ from torch.utils._pytree import tree_leaves
 
 from exactstream.integrations.model_state import get_hyperparameters
 
+# A scheduler that was idle, as during a warm-up, follows the optimizer after this many steps.
+_MIN_FOLLOWED_STEP_COUNT = 3
+
 
 class SchedulerTracker:
     """Observes whether a scheduler steps after every optimizer step, and after skipped ones.
 
     A checkpoint before the scheduler's step is marked, and `load_state_dict` then steps the
-    scheduler. Load the scheduler and its optimizer first. A `batch_count` is that of this run.
+    scheduler. Load the scheduler and its optimizer first. The mark is a prediction, which the
+    rest of the iteration can refute. A `batch_count` is that of this run.
 
     Args:
         can_skip_steps: Whether the loop may skip optimizer steps, as `GradScaler` does.
@@ -40,10 +45,17 @@ class SchedulerTracker:
         self._read_ahead_count = 0  # The batches that the loop takes before it trains on them.
         self._steps_optimizer = False  # Its `step` calls the optimizer's, so none is ever pending.
         self._was_behind = False  # At the previous checkpoint.
-        self._epoch_at_guess: list[int | str] | None = None  # Of a `_was_behind` without evidence.
+        self._is_guess = False  # No earlier iteration supports `_was_behind`.
+        self._epoch_at_checkpoint: list[int | str] | None = None  # Until `check_guess`.
+        self._checkpoint_thread: int | None = None
+        self._is_next_step_ambiguous = False  # It may belong to the batch after the checkpoint's.
+        self._precedes_optimizer = False  # It stepped between a fetch and the first optimizer step.
+        self._fetch_sites: list[tuple[int, ...]] = []  # The call stacks of the first two fetches.
+        self._followed_step_count = 0  # The latest consecutive optimizer steps that it followed.
+        self._steps_without_batch = False  # It has stepped before the run's first fetch.
         self._epoch_at_fetch: list[int | str] | None = None
-        # Whether it has stepped between the last optimizer step and the fetch that followed it.
-        self._steps_before_fetch: bool | None = None
+        # Whether it has stepped between an optimizer step and the fetch that followed it.
+        self._steps_before_fetch = False
         self._has_fetched = True  # Since the last optimizer step.
         self.inverts_saved_guess = False
         self._state_before_assumed_step: tuple[dict[str, Any], list[dict[str, Any]]] | None = None
@@ -59,12 +71,19 @@ class SchedulerTracker:
         self._has_fetched = False
         if not self._observed_batch_count:
             self._first_step = batch_count, step_count
+            # After a separate first fetch, the others can lie anywhere in an iteration.
+            has_one_fetch_site = len(set(self._fetch_sites)) == 1
+            self._precedes_optimizer = has_one_fetch_site and self._has_stepped_since_fetch()
             self._steps_optimizer = _is_executing(self._scheduler.step)
         elif batch_count > self._observed_batch_count:
             self._gaps[batch_count - self._observed_batch_count, step_count] += 1
             if is_refuted := self.is_undecided and not step_count:
                 self.undo_assumed_step()
-            self._follows_optimizer = step_count > 0 and self._follows_optimizer is not False
+            self._followed_step_count = self._followed_step_count + 1 if step_count else 0
+            if self._follows_optimizer is not False:
+                self._follows_optimizer = step_count > 0
+            elif self._followed_step_count >= _MIN_FOLLOWED_STEP_COUNT:
+                self._follows_optimizer = self._steps_before_fetch
         self._observed_epoch, self._observed_batch_count = self._get_epoch(), batch_count
         return is_refuted
 
@@ -82,26 +101,45 @@ class SchedulerTracker:
                 read_ahead_count, min(surplus_count, fetched_count - batch_count)
             )
         self._read_ahead_count = max(self._read_ahead_count, read_ahead_count)
-        is_behind = not self._steps_optimizer and self._is_behind(batch_count)
-        self._epoch_at_guess = self._get_epoch() if is_behind is None else None
+        has_stepped, has_next_batch = self._has_stepped_since_fetch(), fetched_count > batch_count
+        is_current = self._precedes_optimizer and has_stepped and not has_next_batch
+        is_behind = not (self._steps_optimizer or is_current) and self._is_behind(batch_count)
+        self._epoch_at_checkpoint = None if self._follows_optimizer is False else self._get_epoch()
+        self._is_guess, self._checkpoint_thread = is_behind is None, threading.get_ident()
+        self._is_next_step_ambiguous = has_stepped or has_next_batch or self._steps_without_batch
         if is_behind is not None:
             self._was_behind = is_behind
 
     def finish_batch(self, is_closing: bool, is_interrupted: bool) -> bool:
         """Call this before each fetch and at the end. Return whether it refutes the checkpoint."""
-        self._epoch_at_fetch = self._get_epoch()
-        if not self._has_fetched:
-            self._steps_before_fetch = self._epoch_at_fetch != self._observed_epoch
-            self._has_fetched = True
-        is_finished = not is_interrupted and (is_closing or self._steps_before_fetch)
-        if not is_finished and self._epoch_at_fetch == self._epoch_at_guess:
-            return False  # The step may still follow.
-        return self.check_guess()
+        epoch = self._get_epoch()
+        has_stepped = epoch != self._observed_epoch
+        self._steps_without_batch |= self._epoch_at_fetch is None and has_stepped
+        self._epoch_at_fetch = epoch
+        if len(self._fetch_sites) < 2:
+            stack = traceback.walk_stack(inspect.currentframe())
+            self._fetch_sites.append(tuple(line_number for _, line_number in stack))
+        if not self._has_fetched and has_stepped:
+            self._steps_before_fetch = True
+        self._has_fetched = True
+        if is_closing:
+            is_finished = self._is_guess and not is_interrupted
+        else:  # A prefetch thread can fetch at any point of an iteration.
+            is_loop_thread = threading.get_ident() == self._checkpoint_thread
+            is_finished = is_loop_thread and self._steps_before_fetch
+        is_refuted = (is_finished or epoch != self._epoch_at_checkpoint) and self.check_guess()
+        self._is_next_step_ambiguous = True
+        return is_refuted
 
     def check_guess(self) -> bool:
-        """Return whether a guess was wrong. Call this once the saved iteration has finished."""
-        epoch, self._epoch_at_guess = self._epoch_at_guess, None
-        return epoch is not None and (self._get_epoch() != epoch) != self._was_behind
+        """Return whether the checkpoint was wrong. Call this once its iteration has finished."""
+        epoch, self._epoch_at_checkpoint = self._epoch_at_checkpoint, None
+        if epoch is None:
+            return False
+        has_stepped, was_behind = self._get_epoch() != epoch, self._was_behind
+        if self._is_guess or not (has_stepped and self._is_next_step_ambiguous):
+            self._was_behind = has_stepped
+        return self._was_behind != was_behind
 
     def state_dict(self) -> dict[str, Any]:
         return {
@@ -151,7 +189,7 @@ class SchedulerTracker:
             return False  # The scheduler steps before the optimizer.
         applied_count = min(self._observed_batch_count, 1)
         if applied_count and not step_count:
-            return True
+            return batch_count <= self._observed_batch_count
         trained_count = max(0, self._observed_batch_count - self._read_ahead_count)
         skipped_count = (batch_count - trained_count) // interval
         if not can_count_skips or skipped_count < 1:
