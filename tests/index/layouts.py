@@ -205,7 +205,7 @@ def write_delta_table_with_v2_checkpoint(corpus):
     corpus.write_file(f"_delta_log/{1:020}.checkpoint.{create_uuid(0)}.json", actions)
 
 
-def write_iceberg_table(corpus, delete_file_count=0):
+def write_iceberg_table(corpus, delete_file_count=0, **fields):
     paths = [corpus.write_shard(f"data/00000-0-{create_uuid(n)}.parquet") for n in range(2)]
     summary = {
         "total-data-files": "2",
@@ -213,6 +213,7 @@ def write_iceberg_table(corpus, delete_file_count=0):
         "total-files-size": str(sum((corpus.directory / path).stat().st_size for path in paths)),
     }
     metadata = {"current-snapshot-id": 7, "snapshots": [{"snapshot-id": 7, "summary": summary}]}
+    metadata |= fields
     corpus.write_json(f"metadata/00000-{create_uuid(2)}.metadata.json", {"snapshots": []}, None)
     corpus.write_json(f"metadata/00001-{create_uuid(3)}.metadata.json", metadata, None)
     corpus.write_file(f"metadata/{create_uuid(0)}-m0.avro", b"Obj\x01")

@@ -255,6 +255,31 @@ def test_iceberg_table_with_replaced_files_needs_a_file_list(corpus, tmp_path, s
     assert read_ids(tmp_path / "index") == corpus.expected_ids
 
 
+@pytest.mark.parametrize("names", [{1: "id"}, {1: "text", 2: "id"}, {1: "id", 2: "text", 3: "new"}])
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_iceberg_table_may_only_gain_columns(corpus, index_directory, names, is_nested):
+    def create_schema(schema_id, names):
+        fields = [{"id": i, "name": name, "type": "string"} for i, name in names.items()]
+        parent = {"id": 9, "name": "parent", "type": {"type": "struct", "fields": fields}}
+        return {"schema-id": schema_id, "fields": [parent] if is_nested else fields}
+
+    schemas = [create_schema(0, {1: "id", 2: "text"}), create_schema(1, names)]
+    layouts.write_iceberg_table(corpus, schemas=schemas, **{"current-schema-id": 1})
+    if 3 in names:
+        assert build_index(corpus.directory, index_directory).file_count == 2
+    else:
+        with pytest.raises(ConfigurationError, match=r"dropped or renamed.*'text'.*Export"):
+            build_index(corpus.directory, index_directory)
+
+
+def test_iceberg_command_names_the_table_that_replaced_a_dropped_one(corpus, index_directory):
+    layouts.write_iceberg_table(corpus, **{"table-uuid": "old", "last-updated-ms": 1})
+    name = f"00000-{layouts.create_uuid(4)}.metadata.json"
+    corpus.write_json(f"metadata/{name}", {"table-uuid": "new", "last-updated-ms": 2}, None)
+    with pytest.raises(ConfigurationError, match=name):
+        build_index(corpus.directory, index_directory)
+
+
 def test_iceberg_table_with_delete_files_is_refused(corpus, index_directory):
     layouts.write_iceberg_table(corpus, delete_file_count=1)
     with pytest.raises(ConfigurationError, match=r"delete files.*Export"):

@@ -7,9 +7,11 @@ import gzip
 import json
 import re
 import shlex
-from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from functools import cache
+from typing import Any
 from urllib.parse import unquote
 
 from exactstream.errors import ConfigurationError, DataError, ExactStreamError
@@ -110,12 +112,62 @@ def _read_spark_sink(table: _Table) -> set[str]:
     return table.subtract_current_paths(current_paths)
 
 
+def _read_iceberg_metadata(table: _Table) -> tuple[str, Any]:
+    """Return the name and the content of the latest metadata file."""
+
+    @cache
+    def read_header(name: str) -> tuple[int, str]:
+        metadata = read_metadata(name)
+        return metadata.get("last-updated-ms", 0), metadata.get("table-uuid", "")
+
+    def read_metadata(name: str) -> Any:
+        data = table.read_file(f"metadata/{name}")
+        return json.loads(gzip.decompress(data) if name.endswith(".gz.metadata.json") else data)
+
+    versions = {
+        name: int(match[1])
+        for name in table.list_names("metadata/")
+        if (match := re.fullmatch(r"v?(\d+)\b.*\.metadata\.json", name))
+    }
+    names, counts = sorted(versions, key=versions.__getitem__), Counter(versions.values())
+    # A table that is dropped and created again restarts its version numbers beside the old files.
+    repeated_names = (name for name in names if counts[versions[name]] > 1)
+    if len({read_header(name)[1] for name in [names[0], names[-1], *repeated_names]}) == 1:
+        names = names[-counts[versions[names[-1]]] :]
+    return (name := max(reversed(names), key=read_header)), read_metadata(name)
+
+
+def _iterate_iceberg_fields(field_type: Any) -> Iterator[tuple[int, str]]:
+    """Yield the ID and the name of each field, at any depth."""
+    if isinstance(field_type, dict):
+        for field in field_type.get("fields", []):
+            yield field["id"], field["name"]
+            yield from _iterate_iceberg_fields(field["type"])
+        for key in ("element", "key", "value"):
+            yield from _iterate_iceberg_fields(field_type.get(key))
+
+
+def _list_stale_iceberg_columns(metadata: Any) -> list[str]:
+    """Return the dropped or renamed columns that the latest snapshot's files can still have."""
+    schemas = {s["schema-id"]: set(_iterate_iceberg_fields(s)) for s in metadata.get("schemas", [])}
+    snapshots = {item["snapshot-id"]: item for item in metadata.get("snapshots", [])}
+    snapshot_id, recent_ids, schema_ids = metadata.get("current-snapshot-id"), set(), set(schemas)
+    while snapshot := snapshots.pop(snapshot_id, None):
+        recent_ids.add(snapshot.get("schema-id"))
+        summary, snapshot_id = snapshot.get("summary") or {}, snapshot.get("parent-snapshot-id")
+        if summary.get("total-data-files") == summary.get("added-data-files", "0"):
+            schema_ids = recent_ids if recent_ids <= schema_ids else schema_ids
+            break  # No earlier file remains.
+    current_fields = schemas.get(metadata.get("current-schema-id"), set())
+    return sorted({name for i in schema_ids for _, name in schemas[i] - current_fields})
+
+
 def _read_iceberg_table(table: _Table) -> set[str]:
     """Accept a table whose latest snapshot has as many files and bytes as the directory."""
-    names = [name for name in table.list_names("metadata/") if name.endswith(".metadata.json")]
-    name = max(names, key=lambda name: [int(number) for number in re.findall(r"\d+", name)])
-    data = table.read_file(f"metadata/{name}")
-    metadata = json.loads(gzip.decompress(data) if name.endswith(".gz.metadata.json") else data)
+    name, metadata = _read_iceberg_metadata(table)
+    if columns := _list_stale_iceberg_columns(metadata):
+        description = f"an Iceberg table with the dropped or renamed columns {columns}"
+        raise table.create_export_error(description, "iceberg")
     summaries = {item["snapshot-id"]: item.get("summary") for item in metadata.get("snapshots", [])}
     summary = summaries.get(metadata.get("current-snapshot-id")) or {}
     if int(summary.get("total-delete-files", 0)):

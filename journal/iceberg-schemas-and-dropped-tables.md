@@ -1,0 +1,14 @@
+# Iceberg tables gave dropped columns, and the rows of a dropped table
+
+**Found by.** A model that tested tables written by pyiceberg.
+
+**Symptom.** After `text` was dropped and another column took its name, rows had the dropped text. After `drop_table` and `create_table`,
+the printed command indexed the old rows and none of the new ones.
+
+**Cause.** Iceberg resolves columns by ID, and the files keep their old names. The highest version number chose the metadata, but a new
+table restarts at 0.
+
+**Fix.** A table is refused if a schema since its last complete overwrite has a field that the current one lacks or names differently.
+If the metadata files have several table UUIDs, the latest `last-updated-ms` decides.
+
+**Tests.** `test_iceberg_table_may_only_gain_columns`, `test_iceberg_command_names_the_table_that_replaced_a_dropped_one`.
