@@ -477,3 +477,39 @@ def test_boilerplate_of_an_erased_file_refuses_no_new_file():
         build_copy()
     build_copy(confirm_deletions=re.findall(r"deletions=(\w+)", str(error.value))[0])
     assert read_new_source(excluded_paths=["d.jsonl"]) == {*B, *C, "placeholder"}
+
+
+def kill_build():
+    run_killed_command("upload_file", "copies/", "index", "data", "index", "--always-copy")
+
+
+def test_takedown_finds_a_moved_row_of_one_killed_build_in_another():
+    kill_build()
+    Path("data/a.jsonl").unlink()
+    write_keys("merged.jsonl", B + A)
+    kill_build()
+    with pytest.raises(IncompleteTakedownError, match=r"merged\.jsonl' in an unfinished"):
+        remove_copies("index", paths=["a.jsonl"])
+    remove_copies("index", paths=["a.jsonl", "merged.jsonl"])
+    assert not find_markers("index")
+
+
+def test_takedown_reports_a_rewritten_version_after_two_killed_builds():
+    build_copy()
+    write_keys("a.jsonl", A[1:])
+    kill_build()
+    edit_lines("a.jsonl", ">> ", ">>")
+    kill_build()
+    with pytest.raises(IncompleteTakedownError, match=r"a\.jsonl' in an unfinished"):
+        remove_copies("index", row_ids=[7])
+
+
+def test_keys_that_are_lost_after_a_failed_build_are_computed_again():
+    rebuild_index()
+    remove_copies("index", row_ids=[7])
+    write_keys("b.jsonl", [*B, "a7"])
+    (path,) = Path("index/keys").iterdir()
+    for _ in range(2):
+        path.write_bytes(b"damaged")
+        with pytest.raises(DataError, match=r"indices \[200\]"):
+            rebuild_index()

@@ -251,22 +251,17 @@ class RankBuilder:
         return search.record_matches(tasks, table)
 
     def _compute_missing_keys(self, search: MoveSearch) -> None:
-        if self.world_size > 1:
-            try:
-                tasks = read_task_results(
-                    self._get_work_name("keys"), self.index_store, list[KeyTask]
-                )
-            except (CoordinationError, DataError):
-                pass
-            else:  # Other ranks may have read these tasks of an interrupted run already.
-                self._distribute_tasks("keys", tasks)
-                context = TaskContext(
-                    self.inputs, self.data_store, self.index_store, lambda _: None
-                )
-                for task in search.plan_key_tasks():
-                    task.compute_results(context)
-                return
-        self._distribute_tasks("keys", search.plan_key_tasks())
+        tasks = None
+        if self.world_size > 1:  # Other ranks may have read the tasks of an interrupted run.
+            with suppress(CoordinationError, DataError):
+                name = self._get_work_name("keys")
+                tasks = read_task_results(name, self.index_store, list[KeyTask])
+        is_resumed, tasks = tasks is not None, search.plan_key_tasks() if tasks is None else tasks
+        self._distribute_tasks("keys", tasks)
+        if is_resumed or not self.finished_names.isdisjoint(task.name for task in tasks):
+            context = TaskContext(self.inputs, self.data_store, self.index_store, lambda _: None)
+            for task in search.plan_key_tasks():  # Their keys were lost since that run.
+                task.compute_results(context)
 
     def _distribute_tasks(self, phase: str, tasks: Sequence[Task]) -> None:
         self._send_work(phase, tasks)

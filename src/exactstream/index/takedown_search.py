@@ -49,7 +49,7 @@ _MAX_LISTED_ROW_COUNT = 100
 
 
 class _Build(NamedTuple):
-    """The fingerprint is "" for the copies of all unpublished builds."""
+    """The fingerprint is "" for copies that may belong to one unfinished build."""
 
     fingerprint: str
     files: list[IndexedFile]
@@ -92,8 +92,10 @@ class VersionSearch:
         self._store, self._options, self._manifests = store, options, manifests
         self._builds = [_Build(build.fingerprint, build.list_files()) for build in builds]
         published = {(f.file_id, f.row_count) for build in self._builds for f in build.files}
-        files = (f for m in manifests for f in m.files if (f.file_id, f.row_count) not in published)
-        self._builds.append(_Build("", select_longest_versions(files)))
+        groups = [
+            [f for f in m.files if (f.file_id, f.row_count) not in published] for m in manifests
+        ]
+        self._builds += _list_unfinished_builds(groups, named_rows)
         self._moves = read_file_table(store, builds[0].fingerprint).moves if builds else []
         self._equivalent_ids = set(map(frozenset, equivalent_ids))
         _compute_missing_keys(store, builds, named_rows)
@@ -269,6 +271,25 @@ class VersionSearch:
             missing_count -= sum(part.rows.row_count for part in parts)
         self.equal_rows = merge_tombstones(self.equal_rows, rows)
         return equal_counts.keys() == named_counts.keys() and not ambiguous and missing_count <= 0
+
+
+def _list_unfinished_builds(groups: list[list[IndexedFile]], rows: Tombstones) -> list[_Build]:
+    """No object says which groups belong together, so all that may hold versions stay apart.
+
+    Those are the groups with a file of `rows`, and groups with a common path.
+    """
+    builds, merged_groups = [], list[tuple[set[str], list[IndexedFile]]]()
+    for files in filter(None, groups):
+        paths = {remove_extension(file.path) for file in files}
+        if any(file.file_id in rows for file in files):
+            builds.append(files)
+        elif merged := next((pair for pair in merged_groups if paths.isdisjoint(pair[0])), None):
+            merged[0].update(paths)
+            merged[1].extend(files)
+        else:
+            merged_groups.append((paths, files))
+    builds += (files for _, files in merged_groups)
+    return [_Build("", select_longest_versions(files)) for files in builds]
 
 
 def _compute_missing_keys(store: Store, builds: Sequence[Index], file_ids: Collection[int]) -> None:
