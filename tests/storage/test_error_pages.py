@@ -198,6 +198,20 @@ def test_object_with_the_type_of_a_page_is_read(bucket, data):
         store.read_range("a", 0, 1, object_size=100)
 
 
+@pytest.mark.parametrize("name", ["a", "data/a", "data/.a", "data/index.json"])
+def test_proxy_may_replace_the_body_of_status_416(bucket, name):
+    def intercept_request(request):
+        return (416, {}, PAGE) if "bytes=101-" in request.headers.get("Range", "") else None
+
+    with closing(open_store(bucket.url).s3_settings.create_botocore_client()) as client:
+        client.put_object(Bucket=bucket.name, Key=name, Body=DATA, ContentType="application/json")
+    with run_gateway(bucket, intercept_request) as options:
+        options = bucket.get_options(config=dict(options.config), retry_timeout_seconds=0)
+        store = open_store(bucket.url, options)
+        assert store.read_object(name) == store.read_range(name, 0, 100) == DATA
+        assert store.get_object_size(name) == 100
+
+
 def test_page_with_an_etag_confirms_no_gcs_deletion():
     page_response = (200, OBJECT_HEADERS | {"Content-Type": "text/html"}, PAGE)
     with run_scripted_server((200, OBJECT_HEADERS, DATA), *[page_response] * 3) as endpoint:

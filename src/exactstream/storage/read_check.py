@@ -37,7 +37,8 @@ def confirm_object(
     """Raise `TransientError` unless the store has an object with the ETag of `metadata`.
 
     The request is for a range after the object's end. Only the store rejects it with the code
-    `InvalidRange`, and only if `If-Match` holds.
+    `InvalidRange`, and only if `If-Match` holds. A proxy that caches objects or has its own error
+    pages sends no such code. A listing must then have the object.
     """
     size, etag = metadata["size"], metadata["e_tag"]
     if not 0 < size <= MAX_PAGE_BYTES:
@@ -53,4 +54,23 @@ def confirm_object(
             return
         if client_errors.get_http_status(error) not in (None, 412, 416):
             raise
-    raise TransientError("the response may be a gateway's page, and the store did not confirm it")
+    count_request()
+    if not _is_listed(backend, key, metadata):
+        raise TransientError(
+            "the response may be a gateway's page, and the store did not confirm it"
+        )
+
+
+def _is_listed(backend: Backend, key: str, metadata: "ObjectMeta") -> bool:
+    """Return whether a listing has `key` with the size of `metadata`, and its ETag if any."""
+    try:
+        pages = backend.list(key.rpartition("/")[0] or None, offset=key[:-1].rstrip("./") or None)
+        entry = next((entry for page in pages for entry in page if entry["path"] == key), None)
+    except Exception:  # The caller retries the read, which may not need this permission then.
+        return False
+    if entry is None or entry["size"] != metadata["size"]:
+        return False
+    etag, listed_etag = (
+        (m["e_tag"] or "").removeprefix("W/").strip('"') for m in (metadata, entry)
+    )
+    return etag in ("", listed_etag)
