@@ -230,8 +230,7 @@ def test_dropped_row_that_a_later_run_of_its_epoch_excludes(job):
     assert get_kinds(job) == {"gap"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="dropped rests count as gaps")
-def test_unlogged_skip_whose_rows_get_other_tokens(job):
+def test_unlogged_skip_whose_rows_get_other_tokens(job, monkeypatch):
     options = "--sequence-length 256"
     job.run_threads(1, f"{options} --stop-step 5")
     roll_back_job(job, 5, skip_steps=range(8, 9))
@@ -239,6 +238,9 @@ def test_unlogged_skip_whose_rows_get_other_tokens(job):
     options += f" --transform {NEW_TRANSFORM} --transform-version 2 --accepted-transform-version"
     job.run_threads(1, options)
     assert not get_violation_kinds(job, other_functions=[NEW_TRANSFORM])
+    listed = [row for row in iterate_bad_rows(job.checkpoint_location) if row.stage != "dropped"]
+    monkeypatch.setattr(verifier, "iterate_bad_rows", lambda *_, **__: listed)
+    assert get_violation_kinds(job, other_functions=[NEW_TRANSFORM]) == {"gap"}
 
 
 def check_with_originals(job, original_locations):

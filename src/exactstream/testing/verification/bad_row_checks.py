@@ -23,12 +23,14 @@ def check_bad_row_list(
     expected_rows: RowVariants,
     epochs: Iterable[DeliveryCounter],
     max_filtered_counts: Mapping[str, int],
+    max_skipped_unit_count: int,
 ) -> tuple[list[Violation], int]:
     """Return the violations and the length of the list.
 
     Every entry must be right and unique. The list must be complete for those of `epochs` that are
     finished; in other epochs, only the loader's order determines which bad rows were passed.
     Of the absent rows that some run filters, only a source's `max_filtered_counts` may be unlisted.
+    The unlisted rows of unlogged skips may lack only `max_skipped_unit_count` units.
     """
     list_variants = cache(expected_rows.list_variants)
     list_offsets = cache(lambda source: list_variants(source)[0].file_offsets.tolist())
@@ -47,6 +49,7 @@ def check_bad_row_list(
     violations = create_violations(kind, description, wrong_row_ids)
     finished = {(c.summary.source, c.summary.epoch): c for c in epochs if c.summary.is_finished}
     filtered_counts: Counter[str] = Counter()
+    skipped_unit_count = 0
     for source, epoch in sorted(finished.keys() | listed.keys()):
         subject = f"source {source!r}, epoch {epoch}: bad rows"
         row_ids = np.sort(np.array(listed[source, epoch], np.int64))
@@ -56,6 +59,8 @@ def check_bad_row_list(
             continue
         if (summary := counter.summary).partial_row_count is None:
             filtered_counts[source] += len(np.setdiff1d(counter.filtered_row_ids, row_ids))
+            skipped_row_ids = np.setdiff1d(counter.unlogged_row_ids, row_ids)
+            skipped_unit_count += counter.count_missing_units(skipped_row_ids)
             unlisted = np.setdiff1d(counter.bad_row_ids, row_ids)
             violations += create_violations(kind, f"{subject} not listed", unlisted)
         elif (count := summary.min_bad_row_count - len(row_ids)) > 0:
@@ -68,6 +73,9 @@ def check_bad_row_list(
         if (count := filtered_counts[source] - max_count) > 0:
             message = f"source {source!r}: rows neither delivered, listed nor counted as filtered"
             violations.append(Violation(ViolationKind.GAP, f"{message}: {count}"))
+    if (count := skipped_unit_count - max_skipped_unit_count) > 0:
+        message = f"tokens neither delivered, skipped nor listed as dropped: {count}"
+        violations.append(Violation(ViolationKind.GAP, message))
     return violations, sum(map(len, listed.values()))
 
 

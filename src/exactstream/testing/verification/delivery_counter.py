@@ -37,6 +37,7 @@ class DeliveryCounter:
         self.bad_row_ids: Column = np.empty(0, np.int64)  # They fail in every run of the epoch.
         # Undelivered rows that some run of the epoch filters, and that none omits otherwise.
         self.filtered_row_ids: Column = np.empty(0, np.int64)
+        self.unlogged_row_ids: Column = np.empty(0, np.int64)  # Attributed to unlogged skips.
         self.foreign_entry_count = 0  # Skipped with another `epoch_count`, so maybe not selected.
         self.stop_step: int | None = None  # The step after the batch with `is_last_in_epoch`.
         self._forbidden_row_ids: list[Column] = [np.empty(0, np.int64)]
@@ -173,6 +174,14 @@ class DeliveryCounter:
     def count_missing_units(self, row_ids: Column) -> int:
         """Return the total of undelivered units in `row_ids`, a subset of the missing rows."""
         return int((self.expected.unit_counts[row_ids] - self._unit_counts[row_ids]).sum())
+
+    def count_droppable_units(self, row_ids: Column, max_row_count: int) -> int:
+        """Return the most units that `max_row_count` of these missing rows can lose by a change.
+
+        If a row's tokens change after its first ones were skipped, the loader drops the others.
+        """
+        changed = row_ids[~self._is_constant[row_ids]]
+        return int((np.sort(self.expected.unit_counts[changed])[::-1][:max_row_count] - 1).sum())
 
     def check_delivered_rows(self) -> Iterator[Violation]:
         """Yield the violations other than gaps."""

@@ -213,8 +213,11 @@ class _LineageChecker:
             if (excess_count := self._remove_dropped_rows(report, missing) - report.max_unit_count)
             > 0
         }
+        run = self._lineage.last_run
+        divided_count = run.split_count * len(run.skipped_steps)  # Rows in which a skip ends.
         unit_count = sum(
-            counter.count_missing_units(row_ids) for counter, row_ids in missing.items()
+            counter.count_missing_units(ids) - counter.count_droppable_units(ids, divided_count)
+            for counter, ids in missing.items()
         )
         # In a mixture, a skipped row can have the ID of another source's dropped row.
         unit_count += sum(excess_counts.values())
@@ -225,6 +228,7 @@ class _LineageChecker:
         for counter, row_ids in missing.items():
             if unit_count <= skipped_count:
                 counter.summary.skipped_row_count += len(row_ids)
+                counter.unlogged_row_ids = row_ids
                 # The other skipped rows may be in a partial epoch, in place of bad ones.
                 bad_row_count = counter.summary.min_bad_row_count - (skipped_count - unit_count)
                 counter.summary.min_bad_row_count = max(0, bad_row_count - len(row_ids))

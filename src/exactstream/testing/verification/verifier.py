@@ -262,7 +262,8 @@ class _Verifier:
         epochs, max_filtered_counts = [], {}
         for run in self.runs:
             if stored.latest and stored.latest.run_number == run.number and not run.is_inherited:
-                if any(stored.latest.step in steps for steps in run.skipped_steps):
+                has_ended = (entry := stored.records[-1].latest) and entry.has_ended
+                if not has_ended and any(stored.latest.step in s for s in run.skipped_steps):
                     break  # The run may have finished the epoch in steps after the checkpoint.
                 epochs = counters
                 if (run, stored.latest.step) != (self.runs[-1], run.stop_step):
@@ -279,7 +280,11 @@ class _Verifier:
                     }
         bad_rows = iterate_bad_rows(location, storage_options=storage_options)
         violations, listed_count = check_bad_row_list(
-            bad_rows, self.expected_rows, epochs, max_filtered_counts
+            bad_rows,
+            self.expected_rows,
+            epochs,
+            max_filtered_counts,
+            lineage.unlogged_skipped_unit_count,
         )
         self.report.violations += violations
         self.report.listed_bad_row_count = listed_count
