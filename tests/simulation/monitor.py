@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from exactstream.checkpoint.bad_rows import iterate_segments
 from exactstream.checkpoint.encoding import read_object
+from exactstream.checkpoint.fence import find_fence_request
 from exactstream.checkpoint.history import CheckpointHistory, read_retained
 from exactstream.checkpoint.log import read_record, read_records
 from exactstream.checkpoint.manifest import read_manifest
@@ -156,7 +157,13 @@ class Monitor:
             check_equal(int(base_name), self._record_count, "the number of a new log record")
             self._apply_record(read_record(self, self._record_count), creator)
         elif directory == "fence-requests" and self._owner:
-            self._owner.launch.may_be_superseded |= self._owner.record.writer_id == base_name
+            # A run must ignore the request of a rollback whose target has expired.
+            is_valid = find_fence_request(self, base_name).target_id in (
+                None,
+                *self.list_retained_ids(),
+            )
+            is_addressed = self._owner.record.writer_id == base_name
+            self._owner.launch.may_be_superseded |= is_valid and is_addressed
 
     def delete_object(self, name):
         directory, _, checkpoint_id = name.partition("/")
