@@ -139,7 +139,7 @@ class SimulatedConsumer:
             return
         if (fault := self._enter_state("save checkpoint", "save")) == "skipped_save":
             return
-        step, _, slot, snapshot, phase_index, filtered_counts = self._boundary
+        step, _, slot, snapshot, phase_index, filtered_counts, *_ = self._boundary
         key = self._last_key = (step, self._last_key[1] + 1 if step == self._last_key[0] else 0)
         refusal = f"injected {fault}" if fault == "failed_commit_after" else None
         cursors, chunks = snapshot.list_cursors(), encode_bad_rows(self._bad_rows)

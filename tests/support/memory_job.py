@@ -123,7 +123,7 @@ class MemoryJob:
 
     def save_state(self):
         """Return the merged state after the last step taken, as a manifest would restore it."""
-        for rank, (step, _, slot, cursors, phase_index, _) in enumerate(self.boundaries):
+        for rank, (step, _, slot, cursors, phase_index, *_) in enumerate(self.boundaries):
             chunks = encode_bad_rows(self.bad_rows[rank])
             report = CursorReport((step, 0), slot, phase_index, cursors.list_cursors(), chunks)
             self.collector.add_report(rank, report, 0)

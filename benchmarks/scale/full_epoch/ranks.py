@@ -63,7 +63,7 @@ class Rank:
         return steps
 
     def create_report(self) -> CursorReport:
-        step, _, slot, cursors, phase_index, _ = self.boundary
+        step, _, slot, cursors, phase_index, *_ = self.boundary
         chunks, self._bad_rows = encode_bad_rows(self._bad_rows), []
         return CursorReport((step, 0), slot, phase_index, cursors.list_cursors(), chunks)
 
