@@ -11,10 +11,18 @@ regrouped the steps after a skip in every MDS job.
 
 **Cost.** Such a job still delivers a truncated image undecoded, as its release did.
 
-**Still open:** any other row that changes its verdict before a pending skip, through the user's environment or the changelog's other
-corrections. No fix covers that. Take a run that delivers the skipped steps and is killed before its next checkpoint. Whether it accepted
-a row outside the sample is stored nowhere, so two histories with different skipped rows leave equal locations. If a later checkpoint exists,
-its bad rows could reveal the change. The replay does not read them.
+**Other rows** can change their verdict too, through the user's environment or the changelog's other corrections. Two checks refuse that:
+
+- The rollback stores the IDs of the bad rows that the branch's checkpoints list, up to the first after the skip. Each worker compares its replay with them.
+  Comparing cursors instead would extend the replay to that checkpoint, and would refuse a harmless change after the skipped steps.
+- A run after the replay gets the stored rows of its splits. It raises if one appears before its step, or is missing from it.
+
+They cost the rollback two reads for each of those checkpoints, and `next()` a lookup of each row while a skip is pending.
+
+**Still open:** take a run that delivers the skipped steps and is killed before its next checkpoint. Whether it accepted
+a row after its last checkpoint is stored nowhere, so two histories with different skipped rows leave equal locations. A skip that
+4c9f779 defined has no list either, and does not name the run whose checkpoints would supply one.
 
 **Tests** in `tests/loader/test_images.py`: `test_a_job_of_an_earlier_release_keeps_its_truncated_images`, and the expected failure
 `test_a_skip_covers_its_rows_if_an_earlier_image_has_become_bad`.
+The checks are tested in `tests/loader/test_skip_bad_rows.py`.

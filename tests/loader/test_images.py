@@ -130,7 +130,7 @@ def test_a_result_may_hold_an_image_without_its_file(tmp_path, method_name, proc
     assert run_epoch(tmp_path, location, transform_row, process_count=process_count)[1] == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="steps are omitted by their number")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no checkpoint lists the bad rows")
 def test_a_skip_covers_its_rows_if_an_earlier_image_has_become_bad(tmp_path, values, monkeypatch):
     location, job_location = index_images(tmp_path, values), tmp_path / "job"
     arguments = {"global_batch_size": 4, "split_count": 1, "shuffle": False}
@@ -140,7 +140,6 @@ def test_a_skip_covers_its_rows_if_an_earlier_image_has_become_bad(tmp_path, val
             next(loader)
             checkpoint_id = loader.save_checkpoint().result().checkpoint_id
             steps = {batch.step: batch.row_ids for batch in loader}
-            loader.save_checkpoint()
     command = ["rollback", job_location, str(checkpoint_id), "--skip-steps", "12:13"]
     subprocess.run([sys.executable, "-m", "exactstream", *command], check=True)
     with Loader(location, checkpoint_location=job_location, **arguments) as loader:

@@ -42,7 +42,7 @@ class Branch:
         run_number: int,
         read_samples: Callable[[int, set[str]], Samples],
     ) -> None:
-        self.run_number = run_number
+        self.entries, self.run_number = entries, run_number
         self._skip_store, self._manifest = skip_store, manifest
         self._entry, *self._resumed_entries = entries
         self.runs: list[RunOrder] = []

@@ -70,6 +70,8 @@ class Resumption:
         for skip in self._skips:  # Until it withholds the rows, the run relies on their order.
             if skip.withheld_step is None or skip.withheld_step > entry.step:
                 state = skip_store.read_definition(skip).add_samples(state, settings)
+                rows = (*state.pending_skip_rows, *skip_store.iterate_pending_rows(skip))
+                state = replace(state, pending_skip_rows=rows)
         state = replace(state, earlier_samples=self._list_earlier_samples(state))
         return ResumePoint(entry, state, unsampled_names=unsampled_names)
 

@@ -11,6 +11,7 @@ from exactstream.checkpoint.branch import Branch
 from exactstream.checkpoint.branch_selection import BranchSelector
 from exactstream.checkpoint.manifest import Manifest
 from exactstream.checkpoint.records import CheckpointEntry, LogRecord, Skip
+from exactstream.checkpoint.skip_bad_rows import define_checked_skip
 from exactstream.checkpoint.skips import SkipStore
 from exactstream.errors import ConfigurationError
 from exactstream.order.row_ranges import RowRanges
@@ -38,7 +39,10 @@ def upgrade_skips(
         for steps in starmap(range, bounds):
             numbers = [run.record.number for run in selector.list_candidates(steps)]
             branch = selector.select_branch(steps, run_number if run_number in numbers else None)
-            skips.append(skip_store.add_definition(branch.define_skip(steps.start, steps.stop)))
+            definition = define_checked_skip(
+                skip_store.store, last, branch, steps.start, steps.stop
+            )
+            skips.append(skip_store.add_definition(definition))
     return replace(entry, skips=tuple(skips), skip_settings=None)
 
 
@@ -79,7 +83,7 @@ def add_skipped_steps(
         if skip.stop > steps.start and branch.has_rows_of_skip(skip, steps.stop)
     ]
     for bounds in _list_undefined_steps(entry.step, branch_skips, [(steps.start, steps.stop)]):
-        skips.append(skip_store.add_definition(branch.define_skip(*bounds)))
+        skips.append(skip_store.add_definition(define_checked_skip(store, last, branch, *bounds)))
     skip_store.write_objects()
     skipped_steps = sorted({*entry.skipped_steps, (steps.start, steps.stop)})
     entry = replace(entry, skipped_steps=tuple(skipped_steps), skips=_align_bounds(skips))

@@ -7,7 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from exactstream.checkpoint.records import Skip
-from exactstream.checkpoint.skips import SkippedSource, SkipResolution, SkipStore
+from exactstream.checkpoint.skips import ListedBadRows, SkippedSource, SkipResolution, SkipStore
 from exactstream.errors import ConfigurationError
 from exactstream.order.changes import find_weight_step
 from exactstream.order.schedule_base import compute_shares
@@ -26,6 +26,7 @@ class ReplayTask(Struct, frozen=True):
     start_step: int
     stop_step: int
     stop_epoch: int = 0
+    bad_rows: ListedBadRows = ListedBadRows()  # The workers raise if they find others.
 
     def is_complete_at(self, step: int, epoch: int) -> bool:
         return (step, epoch) >= (self.stop_step, self.stop_epoch)
@@ -68,6 +69,7 @@ class SkipResolver:
         fraction = max(run.settings.max_bad_row_fraction, settings.max_bad_row_fraction)
         replayed = replace(run.settings, max_bad_row_fraction=fraction)
         task = ReplayTask(None if replayed == settings else replayed, start, stop)
+        task = replace(task, bad_rows=self._definition.bad_rows)
         if later_runs:
             next_run = later_runs[0]
             task = replace(task, stop_step=next_run.step, stop_epoch=next_run.previous_stop_epoch)

@@ -25,6 +25,7 @@ from exactstream.order.state import (
     JobSettings,
     JobState,
     OmittedSteps,
+    PendingSkipRows,
     Phase,
     Samples,
     SourcePhase,
@@ -44,6 +45,13 @@ class RunOrder(Struct, frozen=True):
     previous_stop_epoch: int = 0  # The `stop_epoch` of its checkpoint.
     # The previous run's scheduled values from this step on had no effect. None if unknown.
     previous_stop_step: int | None = None
+
+
+class ListedBadRows(Struct, frozen=True):
+    """The bad rows that a branch's checkpoints list for the steps before `stop_step`."""
+
+    stop_step: int = 0
+    row_ids: tuple[tuple[str, int, bytes], ...] = ()  # The source, epoch and `encode_ascending`.
 
 
 class SkipDefinition(Struct, frozen=True):
@@ -68,6 +76,7 @@ class SkipDefinition(Struct, frozen=True):
     added_names: tuple[str, ...] = ()
     row_key: str | None = None
     samples: tuple[Samples, ...] = ()
+    bad_rows: ListedBadRows = ListedBadRows()
 
     def add_samples(self, state: JobState, settings: JobSettings, first_index: int = 0) -> JobState:
         """Make a run with `settings` prove that it has the functions of `runs[first_index:]`.
@@ -228,6 +237,14 @@ class SkipStore:
         state = create_resumed_state(run.settings, saved, state)  # It removes the due skips.
         withheld_rows = tuple(_merge_withheld_rows(fragments, state.phase.deferred_skips))
         return replace(state, exclusions=run.exclusions, withheld_rows=withheld_rows)
+
+    def iterate_pending_rows(self, skip: Skip) -> Iterator[PendingSkipRows]:
+        for name, matrix in self.iterate_fragments(skip, self.read_resolution(skip).sources):
+            ordered = matrix[np.argsort(matrix[:, step_rows.SPLIT_ID], kind="stable")]
+            split_ids, offsets = np.unique(ordered[:, step_rows.SPLIT_ID], return_index=True)
+            parts = (step_rows.encode_fragments([part]) for part in np.split(ordered, offsets)[1:])
+            fragments = dict(zip(split_ids.tolist(), parts, strict=True))
+            yield PendingSkipRows(name, skip.withheld_step, fragments)
 
     def iterate_fragments(
         self, skip: Skip, source_names: Iterable[str]

@@ -430,7 +430,8 @@ class Coordinator:
             return
         point, self._replay_collector = future.result(), None
         self._unsampled_names = point.unsampled_names
-        keeps_steps = has_kept_steps and not point.replay and point.state == self._planner.start
+        state = replace(point.state, pending_skip_rows=())
+        keeps_steps = has_kept_steps and not point.replay and state == self._planner.start
         if not keeps_steps:
             self._reassigned_workers = set(self.membership.members)
             self._start_planner(point)

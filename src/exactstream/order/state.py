@@ -341,6 +341,18 @@ class WithheldRows(Struct, frozen=True):
     withheld_step: int = 0
 
 
+class PendingSkipRows(Struct, frozen=True):
+    """One source's rows of a skip that a run consumes, or withholds from `withheld_step` on."""
+
+    source: str
+    withheld_step: int | None
+    fragments: dict[int, bytes]  # By split ID. See `order.step_rows`.
+
+    def select_rank(self, split_count: int, rank: int, world_size: int) -> "PendingSkipRows":
+        owned = select_owned_entries({0: self.fragments}, split_count, rank, world_size)
+        return replace(self, fragments=owned[0])
+
+
 def get_next_step(omitted_steps: tuple[OmittedSteps, ...], step: int) -> int:
     """Return the first step from `step` on that is not in the ascending `omitted_steps`."""
     for steps in omitted_steps:
@@ -373,6 +385,7 @@ class JobState(Struct, frozen=True):
     earlier_samples: Samples = {}
     # With packing, a step and the sum of `Step.compute_checksum` since then. None before format 4.
     sequence_checksum: tuple[int, int] | None = None
+    pending_skip_rows: tuple[PendingSkipRows, ...] = ()  # Only for a check. No manifest has them.
 
     @property
     def is_at_epoch_start(self) -> bool:
@@ -413,6 +426,10 @@ class JobState(Struct, frozen=True):
             select_owned_entries(self.resume_blocks, self.split_count, rank, world_size),
             self.omitted_steps,
             self.withheld_rows,
+            pending_skip_rows=tuple(
+                rows.select_rank(self.split_count, rank, world_size)
+                for rows in self.pending_skip_rows
+            ),
         )
 
 

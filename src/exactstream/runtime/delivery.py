@@ -179,6 +179,8 @@ class StepDelivery:
                 if not self.delivery_event.wait(_POLL_SECONDS):
                     continue
                 self.delivery_event = None
+            if entry and not self.skip_filter.is_unused:
+                self.skip_filter.check_step(entry.step)
             self.boundary_before_step = self.boundary
             if entry:
                 if steps:

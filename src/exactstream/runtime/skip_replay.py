@@ -14,6 +14,7 @@ from exactstream.order.step_rows import describe_step, encode_fragments
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import PrefetchedStep
+from exactstream.runtime.skip_checks import ReplayedBadRowCheck
 from exactstream.storage import StorageOptions
 
 _MISSING_DATA_PREFIX = (
@@ -57,6 +58,7 @@ class SkipReplay:
     def __init__(self, task: ReplayTask, start: StepBoundary, max_byte_count: float) -> None:
         self.kept_steps: deque[PrefetchedStep] | None = None if task.settings else deque()
         self._task = task
+        self._bad_row_check = ReplayedBadRowCheck(task.bad_rows)
         self._boundary = start
         self._free_byte_count = max_byte_count
         self._fragments: defaultdict[str, list[IntArray]] = defaultdict(list)
@@ -66,6 +68,7 @@ class SkipReplay:
         return not self._task.is_complete_at(self._boundary.step, self._boundary.epoch)
 
     def add_step(self, entry: PrefetchedStep) -> None:
+        self._bad_row_check.check_step(entry.step)
         self._boundary = entry.step.boundary
         if entry.step.step >= self._task.start_step:
             for name, matrix in describe_step(entry.step):

@@ -1,0 +1,55 @@
+"""Collects the bad rows that a skip's replay must find again, from the branch's checkpoints."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+
+import numpy as np
+from msgspec.structs import replace
+
+from exactstream.checkpoint.bad_rows import iterate_segments
+from exactstream.checkpoint.branch import Branch
+from exactstream.checkpoint.log import read_record
+from exactstream.checkpoint.names import parse_record_number
+from exactstream.checkpoint.records import CheckpointEntry, CommitRecord, LogRecord, TakeoverRecord
+from exactstream.checkpoint.skips import ListedBadRows, SkipDefinition
+from exactstream.errors import DamagedCheckpointError
+from exactstream.order.row_ranges import encode_ascending
+from exactstream.order.state import DROPPED_STAGE
+from exactstream.storage import Store
+
+
+def define_checked_skip(
+    store: Store, last: LogRecord, branch: Branch, start: int, stop: int
+) -> SkipDefinition:
+    """Return `branch.define_skip` with `bad_rows`, up to the first checkpoint after the steps."""
+    row_ids: defaultdict[tuple[str, int], list[int]] = defaultdict(list)
+    stop_step = 0
+    with suppress(DamagedCheckpointError):  # A rollback must be able to abandon damaged objects.
+        for entry in _iterate_checkpoints(store, last, branch):
+            for row in iterate_segments(store, [entry]):
+                if row.stage != DROPPED_STAGE:
+                    row_ids[row.source, row.epoch].append(row.row_id)
+            if (stop_step := entry.step) >= stop:
+                break
+    groups = tuple((*key, encode_ascending(np.unique(row_ids[key]))) for key in sorted(row_ids))
+    return replace(branch.define_skip(start, stop), bad_rows=ListedBadRows(stop_step, groups))
+
+
+def _iterate_checkpoints(
+    store: Store, last: LogRecord, branch: Branch
+) -> Iterator[CheckpointEntry]:
+    """Yield the checkpoints of `branch` after its first, oldest first."""
+    entry, *resumed_entries = branch.entries
+    for target in (*resumed_entries, None):
+        number = target.run_number if target else branch.run_number
+        if number == entry.run_number:
+            number = max(number, parse_record_number(entry.checkpoint_id) or 0)
+        while number < last.number and not (target and target.checkpoint_id == entry.checkpoint_id):
+            if isinstance(record := read_record(store, number := number + 1), TakeoverRecord):
+                break
+            child = record.latest if isinstance(record, CommitRecord) else None
+            if child and child.parent_id == entry.checkpoint_id:
+                yield (entry := child)
+        if target and target.checkpoint_id != entry.checkpoint_id:
+            return

@@ -1,0 +1,84 @@
+"""A row outside the sample becomes good or bad while a later skip is pending."""
+
+from itertools import islice
+
+import pytest
+
+from exactstream import Loader, LoaderOptions, PackingOptions, TransformOptions
+from exactstream.errors import TransformError
+from tests.support.loader_jobs import create_corpus
+from tests.support.skip_jobs import list_row_ids, run_steps, skip_steps
+
+SKIPPED_STEPS = range(12, 14)
+CHANGES = pytest.mark.parametrize(("old_ids", "new_ids"), [([9], [9, 41]), ([9, 41], [9])])
+
+
+@pytest.fixture(params=[None, PackingOptions(2, separator_token_id=None)], ids=["rows", "packed"])
+def arguments(tmp_path, request):
+    return {
+        "index_location": create_corpus(tmp_path, 2000),
+        "checkpoint_location": tmp_path / "job",
+        "global_batch_size": 4,
+        "split_count": 1,
+        "shuffle": False,
+        "packing": request.param,
+        "options": LoaderOptions(transform=TransformOptions(process_count=0)),
+    }
+
+
+def reject_rows(row_ids):
+    return lambda row: [1, 1 // (row["id"] not in row_ids)]
+
+
+def roll_back_job(arguments, bad_ids, step_counts=(20,)):
+    """Run and save after each of `step_counts`. Return the rollback's checkpoint and the steps."""
+    with Loader(**arguments, transform=reject_rows(bad_ids)) as loader:
+        next(loader)
+        checkpoint = loader.save_checkpoint().result()
+        steps = {batch.step: batch.row_ids for batch in islice(loader, step_counts[0])}
+        loader.save_checkpoint()
+    for step_count in step_counts[1:]:
+        steps |= run_steps(arguments, step_count, transform=reject_rows(bad_ids))[0]
+    skip_steps(arguments, checkpoint, SKIPPED_STEPS)
+    return checkpoint, steps
+
+
+@CHANGES
+@pytest.mark.parametrize("step_counts", [(20,), (10,), (2, 8, 10)], ids=str)
+def test_replay_refuses_other_bad_rows(arguments, old_ids, new_ids, step_counts):
+    _, original = roll_back_job(arguments, old_ids, step_counts)
+    with pytest.raises(TransformError, match="cannot find the rows of skip_steps: row 41 "):
+        run_steps(arguments, 20, transform=reject_rows(new_ids))
+    steps, _ = run_steps(arguments, 20, transform=reject_rows(old_ids))
+    assert all(steps.get(n) == (None if n in SKIPPED_STEPS else original[n]) for n in original)
+
+
+def test_refused_replay_can_be_replaced_by_a_wider_skip(arguments):
+    checkpoint, original = roll_back_job(arguments, [])
+    arguments["transform"] = reject_rows([41])
+    skip_steps(arguments, checkpoint, range(0))
+    with Loader(**arguments) as loader:
+        run_number = loader.run_number
+    skip_steps(arguments, checkpoint, range(11, 15), run_number=run_number)
+    assert not {*list_row_ids(run_steps(arguments, 20)[0])} & {*original[12], *original[13]}
+
+
+def test_rows_after_the_skip_may_become_good_or_bad(arguments):
+    _, original = roll_back_job(arguments, [9, 66])
+    steps, _ = run_steps(arguments, 20, transform=reject_rows([9, 70]))
+    assert not {*list_row_ids(steps)} & {*original[12], *original[13]}
+
+
+@CHANGES
+def test_later_run_refuses_moved_rows_of_a_replayed_skip(arguments, old_ids, new_ids):
+    _, original = roll_back_job(arguments, old_ids)
+    steps, _ = run_steps(arguments, 2, transform=reject_rows(old_ids))
+    arguments["transform"] = reject_rows(new_ids)
+    with Loader(**arguments) as loader:
+        for _ in range(2):
+            with pytest.raises(TransformError, match="belongs to skip_steps"):
+                steps.update((batch.step, batch.row_ids) for batch in islice(loader, 20))
+        loader.save_checkpoint().result()
+    steps |= run_steps(arguments, 9, transform_version="2", accepted_transform_versions=[None])[0]
+    row_ids, omitted_ids = list_row_ids(steps), {*original[12], *original[13], *new_ids}
+    assert row_ids == [i for i in range(4, row_ids[-1] + 1) if i not in omitted_ids]
