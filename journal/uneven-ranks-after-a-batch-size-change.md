@@ -1,4 +1,4 @@
-# Ranks can differ by two rows after a change of the batch size
+# Ranks differed by two rows after a change of the batch size
 
 **Found by** a model acting as the tester of the order.
 
@@ -8,13 +8,12 @@ Every row still arrives once.
 **Cause.** Steps no longer start at multiples of their size, so one spans two rounds. If the worker count does not
 divide `split_count`, a rank can have an extra split in both parts.
 
-**Fix.** None; this is open, and no fix was built. Splits belong to ranks in round-robin, so the only way is to leave
-slots empty until steps are aligned again. That needs a new phase at each change of the size, and a pending phase makes
-every round wait for the coordinator's confirmation.
-That would slow every step before the change, to save one row per round after it.
-It would also be a new order, so existing jobs would keep the fault. To avoid it, change the size after a row count that the new size divides.
+**Fix.** In order version 4, a step whose size divides `split_count` starts at a multiple of that size. `compute_gap` gives the unused item numbers
+before it. A gap starts a phase, as a new weight does. The splits in a gap fall one row behind, until the next rebalance.
+Exempting steps of a whole round failed: the epoch's short last step then spans two.
+Jobs of earlier order versions must keep their steps, and so keep the fault.
 
-**Cost.** One more row on one rank, once per round, until the epoch ends.
+**Cost.** While a scheduled size that needs a gap is pending, each round waits for the coordinator's confirmation, as it always does in a mixture.
+A change after a row count that the new size divides costs nothing.
 
-**Test.** `tests/loader/test_order_version_4.py::test_ranks_differ_by_one_row_after_a_change_of_the_batch_size`, an
-expected failure
+**Tests.** `tests/loader/test_order_version_4.py::test_ranks_differ_by_one_row_after_a_change_of_the_batch_size` and `tests/order/test_gaps.py`.

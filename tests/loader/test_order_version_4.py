@@ -94,11 +94,6 @@ def test_future_batch_sizes_leave_the_lanes_of_an_added_source_unchanged():
     assert len(lane_counts) == 1
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a step that starts inside one round and ends in the next can favor a rank twice",
-)
 def test_ranks_differ_by_one_row_after_a_change_of_the_batch_size(indexes, tmp_path):
     def list_row_counts(loader):
         return [len(batch.rows) for batch in islice(loader, 12)]
