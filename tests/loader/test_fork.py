@@ -16,6 +16,7 @@ from exactstream import (
 )
 from exactstream.cli import main
 from exactstream.errors import ConfigurationError, DamagedCheckpointError
+from tests.support.skip_jobs import list_row_ids, run_steps, skip_steps
 
 
 def save_every_step(arguments, step_count=None, **changes):
@@ -157,3 +158,25 @@ def test_repeated_fork_copies_a_later_change_until_its_first_run(arguments, tmp_
     assert read_files(tmp_path) == files
     steps = save_every_step(arguments, 4, checkpoint_location=fork)
     assert {row_id for row_ids, _ in steps for row_id in row_ids}.isdisjoint(omitted_ids)
+
+
+@pytest.mark.parametrize("remedy", ["original", "run number"])
+def test_skip_on_a_fork_of_steps_that_the_original_delivered_in_another_order(
+    arguments, tmp_path, remedy
+):
+    location, fork = arguments["checkpoint_location"], tmp_path / "fork"
+    fork_arguments = arguments | {"checkpoint_location": fork}
+    _, checkpoint = run_steps(arguments, 2)
+    steps, _ = run_steps(arguments, 10, global_batch_size={0: 16, 5: 8})
+    fork_checkpoint(location, checkpoint.checkpoint_id, fork)
+    with pytest.raises(ConfigurationError, match=r"no run of this fork.*--run-number 1"):
+        skip_steps(fork_arguments, checkpoint, range(8, 10))
+    if remedy == "original":
+        skip_steps(arguments, checkpoint, range(8, 10))
+        fork_checkpoint(location, checkpoint.checkpoint_id, fork)
+        assert {*steps[8], *steps[9]}.isdisjoint(list_row_ids(run_steps(fork_arguments)[0]))
+        return
+    skip_steps(fork_arguments, checkpoint, range(8, 10), run_number=1)
+    skip_steps(fork_arguments, checkpoint, range(3, 5))  # These precede the change.
+    skip_steps(fork_arguments, checkpoint, range(12, 13))  # The original has not reached it.
+    assert list(run_steps(fork_arguments, 7)[0]) == [2, 5, 6, 7, 10, 11, 13]

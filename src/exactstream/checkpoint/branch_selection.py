@@ -1,9 +1,12 @@
 """Selects the run whose order gives skipped steps their rows: the last one that reached them."""
 
+import sys
 from datetime import UTC, datetime
 from functools import cache, partial
+from itertools import count, takewhile
 
 from exactstream.checkpoint.branch import Branch
+from exactstream.checkpoint.log import find_record
 from exactstream.checkpoint.manifest import Manifest
 from exactstream.checkpoint.past_runs import (
     PastRun,
@@ -13,10 +16,11 @@ from exactstream.checkpoint.past_runs import (
     list_recent_runs,
     read_progress,
 )
-from exactstream.checkpoint.records import CheckpointEntry, LogRecord
+from exactstream.checkpoint.records import CheckpointEntry, LogRecord, find_fork_record
 from exactstream.checkpoint.run_orders import RunOrderReader
 from exactstream.checkpoint.skips import SkipStore
-from exactstream.errors import ConfigurationError
+from exactstream.errors import ConfigurationError, DamagedCheckpointError
+from exactstream.order.comparison import find_differing_step
 from exactstream.order.state import JobSettings
 
 
@@ -48,7 +52,7 @@ class BranchSelector:
         """
         if run_number is not None:
             return self._create_branch(self._get_run(run_number), steps)
-        runs = self.list_candidates(steps) or [self._select_default_run()]
+        runs = self.list_candidates(steps) or [self._select_default_run(steps)]
         branches = {run: self._create_branch(run, steps) for run in runs}
         # The replay needs the selected run's arguments, so prefer the newest that have worked.
         trained = (run for run in runs if self._read_progress(run).consumed_step > run.resumed.step)
@@ -72,6 +76,36 @@ class BranchSelector:
         orders = (list_recent_runs(self._past_runs, steps.start), self._runs)
         return list({run: None for runs in orders for run in self._filter_candidates(runs, steps)})
 
+    def find_changed_steps(self) -> tuple[int, int] | None:
+        """Return the `ForkRecord.changed_steps` for a fork of `entry`."""
+        bounds = [inherited] if (inherited := self._read_original_steps()) else []
+        stop_step = max(self._read_progress(run).stop_step for run in self._runs)
+        for run in self._runs:
+            steps = range(run.resumed.step, stop_step)
+            if run.parent and steps and (step := self._find_changed_step(run, steps)) is not None:
+                bounds.append((step, stop_step))
+        return (min(bounds)[0], max(stop for _, stop in bounds)) if bounds else None
+
+    def _find_changed_step(self, run: PastRun, steps: range) -> int | None:
+        try:
+            saved, order = (
+                self._orders.read_order(other, steps.stop) for other in (self._past_runs[0], run)
+            )
+        except (ConfigurationError, DamagedCheckpointError):  # A fork needs no later run's order.
+            return steps.start
+        if {s.key for s in saved.withheld_skips} != {s.key for s in order.withheld_skips}:
+            return steps.start
+        state = self._manifest.state
+        return find_differing_step(saved.settings, order.settings, state, steps, sys.maxsize)
+
+    def _read_original_steps(self) -> tuple[int, int] | None:
+        records = takewhile(bool, map(partial(find_record, self._skip_store.store), count(1)))
+        try:
+            fork = find_fork_record(filter(None, records))
+        except DamagedCheckpointError:  # Neither a rollback nor a fork needs the oldest records.
+            return None
+        return fork.changed_steps if fork else None
+
     def _filter_candidates(self, runs: list[PastRun], steps: range) -> list[PastRun]:
         candidates: list[PastRun] = []
         first_step = steps.start  # The first that no candidate is known to have.
@@ -91,13 +125,23 @@ class BranchSelector:
                 first_step = known_step
         return candidates
 
-    def _select_default_run(self) -> PastRun:
-        """For steps that no run has reached, return the last run that delivered any step."""
-        return next(
+    def _select_default_run(self, steps: range) -> PastRun:
+        """For `steps` that no run has reached, return the last run that delivered any step."""
+        run = next(
             run
             for run in self._runs
             if not run.parent or self._read_progress(run).stop_step > run.resumed.step
         )
+        start, stop = self._read_original_steps() or (0, 0)
+        # An inherited skip of format 2 describes its own run.
+        if max(start, steps.start) < min(stop, steps.stop) and not self._entry.skip_settings:
+            raise ConfigurationError(
+                f"skip_steps {steps.start}:{steps.stop} is ambiguous: no run of this fork has "
+                "reached those steps, and its original may have delivered them with other "
+                "settings. To skip the original's rows, skip them there and fork again. To "
+                f"skip the rows of this fork's order, add `--run-number {run.record.number}`"
+            )
+        return run
 
     def _get_run(self, run_number: int) -> PastRun:
         for run in self._runs:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from exactstream.checkpoint import names
 from exactstream.checkpoint.bad_row_check import compute_name_digest
 from exactstream.checkpoint.bad_rows import iterate_chunks
+from exactstream.checkpoint.branch_selection import BranchSelector
 from exactstream.checkpoint.encoding import PendingObjects
 from exactstream.checkpoint.exclusions import (
     list_format_2_exclusions,
@@ -162,6 +163,7 @@ def _update_fork(
         exclusions=write_exclusions(target, fork, exclusions),
         previous_writer_id=fork.writer_id,
         later_builds=read_later_builds(source, history.last_record, entry.run_number),
+        changed_steps=fork.changed_steps,
     )
 
 
@@ -200,6 +202,8 @@ def _copy_checkpoint(
     entry, manifest = read_checkpoint(source, last, checkpoint_id)
     later_builds = read_later_builds(source, last, entry.run_number)
     skip_store = SkipStore(source)
+    assert last
+    changed_steps = BranchSelector(skip_store, last, entry, manifest).find_changed_steps()
     entry = _define_skips(skip_store, entry, manifest, last)
     writer_id = secrets.token_hex(16)
     object_id = names.create_checkpoint_id(entry.step, 0, 0, writer_id)
@@ -238,4 +242,5 @@ def _copy_checkpoint(
         exclusions=exclusion_reference,
         previous_writer_id=previous.writer_id if previous else None,
         later_builds=later_builds,
+        changed_steps=changed_steps,
     )

@@ -179,6 +179,8 @@ class ForkRecord(_Record, frozen=True, tag="fork"):
 
     previous_writer_id: str | None = None
     later_builds: dict[str, str] = {}  # The original's `read_later_builds` for that checkpoint.
+    # The start and stop of the steps that the original may have delivered in another order.
+    changed_steps: tuple[int, int] | None = None
 
 
 # These end the run that appended the record before them.
