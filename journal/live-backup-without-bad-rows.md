@@ -12,8 +12,8 @@ For the older ones, each checkpoint has a digest of the names of all bad-row obj
 The digest includes abandoned branches, because only the whole log tells them from the ancestry. On a mismatch the resume reads
 that log, and raises only if an ancestor's object is missing. A list of names in each manifest was rejected, because it grows.
 
-The rows of later steps do not depend on these objects, and the checkpoint before a lost one may have expired. An empty object with
-that name therefore lets the job continue. For the same reason, the check ignores the content of older objects, and damaged older records.
+The rows of later steps do not depend on these objects, and the checkpoint before a lost one may have expired. The word `lost` under
+that name therefore lets the job continue. The first remedy was an empty object, on which a tester saw `bad-rows` and `fork` fail. The check ignores the content of older objects, and damaged older records.
 
 **Cost.** One listing per resume of a job with bad rows, beside the manifest's read: a request per 1,000 checkpoints. The first
 resume after an upgrade reads the whole log.

@@ -14,6 +14,7 @@ from exactstream import (
     roll_back_to_checkpoint,
 )
 from exactstream.checkpoint import bad_row_check, log
+from exactstream.checkpoint.redaction import redact_location
 from exactstream.errors import CheckpointLocationLostError, DamagedCheckpointError
 from exactstream.storage import open_store
 from tests.coordination.commit_log import commit_step, create_state, start_run
@@ -120,16 +121,22 @@ def test_commit_during_a_restore_leaves_no_record(tmp_path, monkeypatch):
     assert [commit_step(run_log, step).step for step in (2, 3, 4)] == [2, 3, 4]
 
 
-@pytest.mark.parametrize("remedy", ["restore", "rollback", "empty object"])
+@pytest.mark.parametrize("remedy", ["restore", "rollback", "loss"])
 def test_copy_without_older_bad_rows_is_refused(arguments, tmp_path, remedy):
     location = arguments["checkpoint_location"]
     first, second, third = (train_steps(arguments, 10) for _ in range(3))
     (path := location / "bad-rows" / second.checkpoint_id).rename(tmp_path / "removed")
-    with pytest.raises(DamagedCheckpointError, match=f"{second.checkpoint_id}.*an empty object"):
+    with pytest.raises(DamagedCheckpointError, match=f"{second.checkpoint_id}.*the word `lost`"):
         train_steps(arguments, 1)
-    if remedy == "empty object":
-        path.touch()
+    if remedy == "loss":
+        path.write_text("lost\n")
         assert train_steps(arguments, 1).step == third.step + 1
+        fork_checkpoint(location, third.checkpoint_id, tmp_path / "fork")
+        lost_count = second.bad_row_count - first.bad_row_count
+        assert len(list(iterate_bad_rows(tmp_path / "fork"))) == third.bad_row_count - lost_count
+        redact_location(open_store(location), lambda _: True)
+        roll_back_to_checkpoint(location, first.checkpoint_id, skip_steps=range(25, 27))
+        assert train_steps(arguments, 1).step == first.step + 1
         return
     if remedy == "restore":
         (tmp_path / "removed").rename(path)
@@ -152,3 +159,14 @@ def test_only_an_unknown_bad_row_object_makes_a_resume_read_the_whole_log(tmp_pa
     assert [count_log_reads(step) for step in (2, 3)] == [0, 0]
     store.write_object("bad-rows/00000002-2-2-paused", b"")
     assert [count_log_reads(step) for step in (4, 5)] == [1, 0]
+
+
+def test_backup_with_a_newer_hint_resumes_after_its_deletion(arguments, tmp_path):
+    checkpoint, location = train_steps(arguments, 2), arguments["checkpoint_location"]
+    backup = shutil.copytree(location, tmp_path / "backup")
+    train_steps(arguments, 2)
+    shutil.copy(location / "log-hint", backup)  # As `rsync` does, some time after its listing.
+    with pytest.raises(DamagedCheckpointError, match="delete log-hint"):
+        train_steps(arguments, 1, checkpoint_location=backup)
+    (backup / "log-hint").unlink()
+    assert train_steps(arguments, 1, checkpoint_location=backup).step == checkpoint.step + 1

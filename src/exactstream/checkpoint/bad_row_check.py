@@ -7,14 +7,14 @@ from operator import xor
 import xxhash
 
 from exactstream.checkpoint import names
-from exactstream.checkpoint.bad_rows import read_segment
+from exactstream.checkpoint.bad_rows import LOSS_REMEDY, read_segment
 from exactstream.checkpoint.history import CheckpointHistory
 from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.errors import DamagedCheckpointError
 from exactstream.storage import Store
 
-_REMEDY = "Restore it, or roll back to a checkpoint before the one in its name"
+_REMEDY = f"Restore it, or roll back to a checkpoint before the one in its name. {LOSS_REMEDY}"
 
 
 def compute_name_digest(segment_names: Iterable[str]) -> int:
@@ -56,9 +56,6 @@ def check_segment_names(store: Store, entry: CheckpointEntry) -> int:
             try:
                 read_segment(store, segment)  # A listing can be stale.
             except DamagedCheckpointError as error:
-                raise DamagedCheckpointError(
-                    f"{error}. {_REMEDY}. To continue without its list of bad rows, create an "
-                    "empty object with that name"
-                ) from None
+                raise DamagedCheckpointError(f"{error}. {_REMEDY}") from None
             stored_names.add(segment.name)
     return compute_name_digest(stored_names)

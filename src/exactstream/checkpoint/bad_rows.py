@@ -1,5 +1,6 @@
 """Bad-row segments. Each worker encodes its own chunks, and the coordinator only joins them."""
 
+import logging
 import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -16,6 +17,12 @@ from exactstream.errors import DamagedCheckpointError
 from exactstream.order.state import DROPPED_STAGE, BadRow
 from exactstream.storage import Store
 from exactstream.threads import iterate_requests
+
+# An empty object cannot serve: an interrupted copy or a power loss can leave one.
+_LOSS_MARKER = b"lost"
+LOSS_REMEDY = "To continue without its list of bad rows, store the word `lost` under that name"
+
+logger = logging.getLogger(__name__)
 
 
 class BadRowChunk(msgspec.Struct, frozen=True):
@@ -63,7 +70,18 @@ def read_segment(store: Store, segment: ObjectReference) -> list[BadRowChunk]:
             redacted = read_object(store, REDACTED_PREFIX + segment.name, RedactedSegment)
             if redacted.original_checksum == segment.checksum:
                 return redacted.chunks
-        raise
+        if not is_marked_as_lost(store, segment.name):
+            raise
+    logger.warning("The bad rows of %s/%s are lost, and not listed", store.location, segment.name)
+    return []
+
+
+def is_marked_as_lost(store: Store, segment_name: str) -> bool:
+    """Return whether an operator has applied `LOSS_REMEDY`."""
+    try:
+        return store.read_object(segment_name).strip() == _LOSS_MARKER
+    except FileNotFoundError:
+        return False
 
 
 def iterate_chunks(store: Store, entries: Iterable[CheckpointEntry]) -> Iterator[BadRowChunk]:

@@ -110,7 +110,13 @@ def _probe_last_record(store: Store, hint: int) -> LogRecord | None:
     """Find the last record in one round of requests. Return None if it is too far from `hint`."""
 
     def probe_record(number: int) -> LogRecord | None:
-        return read_record(store, number) if number == hint else find_record(store, number)
+        if (record := find_record(store, number)) is None and number == hint:
+            raise DamagedCheckpointError(
+                f"the commit log record {store.location}/{get_record_name(number)} is missing, "
+                f"although {names.HINT_NAME} names it. Restore it. If this is a copy of a job that "
+                f"was running, delete {names.HINT_NAME} to resume from the last copied record"
+            )
+        return record
 
     numbers = range(hint, hint + _PROBED_RECORD_COUNT + 1)
     records = map_requests(probe_record, numbers, is_concurrent=store.has_high_latency)

@@ -11,10 +11,12 @@ from msgspec.structs import replace
 
 from exactstream.checkpoint import names
 from exactstream.checkpoint.bad_rows import (
+    LOSS_REMEDY,
     BadRowChunk,
     RedactedSegment,
     decode_bad_rows,
     encode_bad_rows,
+    is_marked_as_lost,
 )
 from exactstream.checkpoint.encoding import compute_checksum, encode_object, read_object
 from exactstream.checkpoint.status import RunStatus
@@ -53,6 +55,8 @@ def redact_location(store: Store, is_erased: Callable[[BadRow], bool]) -> Redact
         try:
             return _redact_segment(store, name, is_erased, stored_names)
         except DamagedCheckpointError as error:
+            if is_marked_as_lost(store, name) and names.REDACTED_PREFIX + name not in stored_names:
+                return Redaction([], [name])  # An earlier version may have its text.
             errors.append(str(error))
             return Redaction([], [])
 
@@ -65,8 +69,8 @@ def redact_location(store: Store, is_erased: Callable[[BadRow], bool]) -> Redact
     results = map_requests(redact_object, own_names, is_concurrent=store.has_high_latency)
     if errors:
         raise DamagedCheckpointError(
-            f"{'; '.join(sorted(errors))}. A damaged object can quote an erased row. Restore it, "
-            "or delete it and lose its list of bad rows. Then repeat the takedown"
+            f"{'; '.join(sorted(errors))}. A damaged object can quote an erased row. Restore or "
+            f"delete it, and repeat the takedown. {LOSS_REMEDY}, without `{names.REDACTED_PREFIX}`"
         )
     return Redaction(
         [*cache_names, *(name for result in results for name in result.changed_names)],

@@ -27,7 +27,10 @@ def define_checked_skip(
     stop_step = 0
     with suppress(DamagedCheckpointError):  # A rollback must be able to abandon damaged objects.
         for entry in _iterate_checkpoints(store, last, branch):
-            for row in iterate_segments(store, [entry]):
+            rows = list(iterate_segments(store, [entry]))
+            if entry.bad_row_segment and not rows:  # It is marked as lost.
+                break
+            for row in rows:
                 if row.stage != DROPPED_STAGE:
                     row_ids[row.source, row.epoch].append(row.row_id)
             if (stop_step := entry.step) >= stop:
