@@ -1,15 +1,19 @@
 """A gateway's page with status 200 is neither an object nor the answer to a write or a listing."""
 
-from contextlib import closing, suppress
+import json
+from contextlib import closing, nullcontext, suppress
 from functools import partial
 from itertools import count
 from urllib.parse import parse_qs, unquote, urlsplit
 
 import pytest
 
+from exactstream import StorageOptions, build_index
 from exactstream.errors import StorageError
 from exactstream.storage import ObjectChangedError, open_store
+from tests.index import layouts
 from tests.storage.test_error_text import OBJECT_HEADERS, create_options, run_scripted_server
+from tests.storage.test_moved_corpus import copy_objects
 from tests.storage.test_redirects import PAGE, create_redirector, run_gateway
 from tests.support.credential_server import run_http_server
 
@@ -135,6 +139,34 @@ def test_gcs_location_with_a_known_object_is_not_empty(prefix, name):
         store.read_object(name)
         with pytest.raises(StorageError, match="not the store's answer"):
             store.list_objects(prefix)
+
+
+@pytest.mark.parametrize("has_outage", [False, True])
+def test_page_does_not_hide_the_table_of_a_gcs_partition(bucket, tmp_path, has_outage):
+    """MinIO serves the XML API of GCS. The outage starts after the partition has been listed."""
+
+    def intercept_request(request):
+        nonlocal is_failing
+        request.path = request.path.replace("%2D", "-")  # MinIO does not decode a bucket name.
+        is_failing |= has_outage and "list-type" in request.path and "lang" not in request.path
+        return (200, {}, PAGE) if is_failing and "list-type" in request.path else None
+
+    layouts.write_delta_table(corpus := layouts.Corpus(tmp_path / "corpus"))
+    copy_objects(corpus.directory, f"{bucket.url}/table")
+    resources = [f"arn:aws:s3:::{bucket.name}{suffix}" for suffix in ("", "/*")]
+    rule = {"Effect": "Allow", "Principal": "*", "Action": "s3:*", "Resource": resources}
+    policy, is_failing = json.dumps({"Version": "2012-10-17", "Statement": [rule]}), False
+    with closing(open_store(bucket.url).s3_settings.create_botocore_client()) as client:
+        client.put_bucket_policy(Bucket=bucket.name, Policy=policy)
+    with run_gateway(bucket, intercept_request) as options:
+        config = {"base_url": options.config["endpoint"], "skip_signature": True}
+        with pytest.raises(StorageError, match="store's answer") if has_outage else nullcontext():
+            summary = build_index(
+                f"gs://{bucket.name}/table/lang=a%20b",
+                tmp_path / "index",
+                storage_options=StorageOptions(config=config, retry_timeout_seconds=0),
+            )
+            assert summary.row_count == len(corpus.expected_ids)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="obstore hides a listing's body")

@@ -59,7 +59,7 @@ class RemoteStore(RetryingStore):
         self._client = get_client(self.url, options)
         self.s3_settings = self._client.s3_settings
         self._multipart_timeout_multiplier = 1
-        self._known_key = ""  # The last key that `read_object` has found.
+        self._known_key = ""  # The last key that `read_object` has found, or else any found key.
         self._runner = RequestRunner(
             self._client.thread_pool,
             self._client.hedge_policy,
@@ -95,7 +95,9 @@ class RemoteStore(RetryingStore):
 
     def get_object_version(self, name: str) -> ObjectVersion:
         request_version = partial(self._request_version, self._get_key(name))
-        return self._run_request("read", name, request_version, hedge_bytes=0)._replace(name=name)
+        version = self._run_request("read", name, request_version, hedge_bytes=0)
+        self._known_key = self._known_key or version.name
+        return version._replace(name=name)
 
     def write_object(self, name: str, data: bytes) -> None:
         self._upload_object(name, data, len(data))

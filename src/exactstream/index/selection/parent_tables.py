@@ -83,6 +83,8 @@ def _is_table(store: Store, paths: Collection[str]) -> bool:
     if is_plain_data and "parquet" not in map(find_format_by_extension, paths):
         return False
     try:
+        if store.location.startswith("gs://"):
+            store.get_object_size(min(paths))  # An error page then cannot pass for a listing.
         return any(
             directory != "metadata" or name.endswith(".metadata.json")
             for directory in _MANIFEST_DIRECTORIES
