@@ -11,9 +11,11 @@
   tested the fix found. Once six walks have the same selectable files, only directories with such a file count. A file
   that hides from all six, by moves among other directories, is omitted.
 - **Buckets and FUSE:** they have no reliable change times. The listing is repeated until no name of the previous one has
-  vanished. An object that two moves hide from two consecutive listings leaves no trace in either, so these listings equal those of an unchanged bucket without it. More listings only raise the number of moves.
-- **Cost:** 20 ms, or 1 s on a file system with whole seconds. A bucket with 1,000 objects or more is listed twice. A directory
+  vanished. A bucket is listed at least three times, which covers two moves, and FUSE is walked four times.
+- **No complete fix exists:** a response covers at most 1,000 consecutive keys. If the object leaves that range before each request,
+  all responses equal those of an unchanged bucket without it, whatever is requested. More listings only raise the number of moves.
+- **Cost:** 20 ms, or 1 s on a file system with whole seconds. A bucket with 1,000 objects or more is listed three times. A directory
   of data files that changes without a pause fails the build after `retry_timeout_seconds`.
 - **Tests:** `tests/storage/test_listings.py`: `test_file_that_moves_during_every_walk_is_listed`,
   `test_file_that_moves_by_copy_and_delete_is_listed_once` and `test_object_that_moves_to_an_earlier_page_is_listed`.
-  `test_object_that_moves_during_two_listings_is_listed` is expected to fail.
+  `test_object_that_moves_during_two_listings_is_listed` passes, and `test_object_that_moves_during_three_listings_is_listed` is expected to fail.

@@ -105,6 +105,8 @@ class RetryingStore(ABC):
         entries = self.list_object_versions()
         if self.is_remote and len(entries) < _PAGE_SIZE:
             return entries
+        if self.is_remote:  # Each listing of a file system already has two walks.
+            entries += self.list_object_versions()
 
         def list_until_stable() -> list[ObjectVersion]:
             nonlocal entries
