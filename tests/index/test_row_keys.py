@@ -513,3 +513,14 @@ def test_keys_that_are_lost_after_a_failed_build_are_computed_again():
         path.write_bytes(b"damaged")
         with pytest.raises(DataError, match=r"indices \[200\]"):
             rebuild_index()
+
+
+def test_conversion_of_an_excluded_file_refuses_no_ordinary_duplicate():
+    write_keys("b.jsonl", [*B, "a7"])
+    rebuild_index()
+    read_keys({"old": Source("index", excluded_paths=["a.jsonl"])}, "job", 0)
+    write_rows("a.parquet", list(map(json.loads, Path("data/a.jsonl").read_text().splitlines())))
+    Path("data/a.jsonl").unlink()
+    write_keys("c.jsonl", [*C, "a7"])
+    rebuild_index()
+    assert read_new_source() == {*B, *C, "a7"}
