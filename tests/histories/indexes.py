@@ -1,10 +1,12 @@
 """Creates corpora, changes their files, and indexes them again."""
 
 import itertools
+import re
 from collections import defaultdict
 from functools import partial
 
 from exactstream import Loader, Source, build_index, remove_file_copies
+from exactstream.errors import DataError
 from tests.histories.corpus import MAX_TOKEN_COUNT, SUBSETS, Build, File, Row
 from tests.histories.oracle import SubsetTable
 from tests.support.rebuilds import build_and_confirm
@@ -88,11 +90,8 @@ class Corpora:
         options["always_copy"] = random.random() < 0.2
         paths = [file.path for file in files]
         options["build"] = partial(self._call, build_index)
-        summary = build_and_confirm(
-            data_directory,
-            index_location,
-            paths=paths,
-            **options,
+        summary = confirm_refused_build(
+            build_and_confirm, data_directory, index_location, paths=paths, **options
         )
         build = Build(data_directory, index_location, summary.fingerprint, files)
         self.builds[corpus_index].append(build)
@@ -120,6 +119,16 @@ class Corpora:
             )
             for _ in range(random.randint(15, 70))
         )
+
+
+def confirm_refused_build(build_function, *arguments, **options):
+    """A build with new rows raises until the deletion of an erased file is confirmed."""
+    try:
+        return build_function(*arguments, **options)
+    except DataError as error:
+        if not (match := re.search(r"--confirm-deletions=(\w+)", str(error))):
+            raise
+    return build_function(*arguments, confirm_deletions=match[1], **options)
 
 
 def read_markers(index_location, subset):

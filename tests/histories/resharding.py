@@ -14,6 +14,7 @@ from exactstream import Loader, Source, build_index, fork_checkpoint
 from exactstream.errors import ConfigurationError
 from tests.histories import oracle
 from tests.histories.corpus import SUBSETS, File
+from tests.histories.indexes import confirm_refused_build
 
 REMEDY = re.compile(r"source '(.*?)': .* Add (\[.*\]) to excluded_paths")
 
@@ -46,7 +47,9 @@ def check_resharded_corpus(job, random, name):
     for file in files:
         file.write_rows(directory / "data")
     options = {"previous_index": build.index_location, "pattern": "**/*", "process_count": 1}
-    job.call_api(build_index, directory / "data", directory / "index", **options)
+    confirm_refused_build(
+        job.call_api, build_index, directory / "data", directory / "index", **options
+    )
     checkpoint_id = lineage.states[-1].checkpoint_id
     job.call_api(fork_checkpoint, lineage.location, checkpoint_id, directory / "run")
     subset_index, refused_paths = random.randrange(len(SUBSETS)), defaultdict(list)

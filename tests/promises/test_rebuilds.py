@@ -4,6 +4,7 @@ import pytest
 
 from exactstream.index.moved_rows import MoveSearch
 from tests.promises.rebuilds.copies import check_copies
+from tests.promises.rebuilds.files import PROMPT_COLUMNS
 from tests.promises.rebuilds.job import Job, check_job
 
 
@@ -24,6 +25,12 @@ def test_boilerplate_of_an_excluded_file_is_refused_by_row_id(tmp_path):
 @pytest.mark.parametrize("seed", [0, 1, 100010])
 def test_copied_rows_keep_subsets_exclusions_and_takedowns(seed, tmp_path):
     assert check_copies(seed, tmp_path)["copied_rows"]
+
+
+@pytest.mark.parametrize("column", PROMPT_COLUMNS)
+def test_chats_keep_subsets_exclusions_and_takedowns(column, tmp_path):
+    assert check_job(1, tmp_path, build_count=3, prompt_column=column)["rows"]
+    assert check_copies(0, tmp_path / "copies", column)["copied_rows"]
 
 
 def test_server_without_etags_keeps_subsets_and_exclusions(tmp_path):

@@ -14,9 +14,9 @@ from tests.promises.rebuilds.job import SUBSETS
 
 
 class CopyJob:
-    def __init__(self, seed, directory):
+    def __init__(self, seed, directory, prompt_column=None):
         self.generator, self.directory, self.counts = random.Random(seed), directory, Counter()
-        self.corpus = corpus = ChangingCorpus(self.generator, directory / "data")
+        self.corpus = corpus = ChangingCorpus(self.generator, directory / "data", prompt_column)
         corpus.extensions, corpus.boilerplate_fraction, corpus.row_counts = EXTENSIONS, 0, (10, 400)
         corpus.files = [File(corpus.draw_path(), corpus.draw_keys()) for _ in range(3)]
         self.location, self.previous_index = directory / "index", None
@@ -95,9 +95,9 @@ class CopyJob:
         self.check_exclusions(row_ids)
 
 
-def check_copies(seed, directory):
+def check_copies(seed, directory, prompt_column=None):
     directory.mkdir(exist_ok=True)
-    job = CopyJob(seed, directory)
+    job = CopyJob(seed, directory, prompt_column)
     job.build_index()
     job.check_subsets()
     job.check_exclusions(job.find_row_ids(job.excluded_keys))

@@ -20,6 +20,14 @@ import zstandard
 from tests.promises import corpus
 
 FIRST_KEY = 100_000  # All keys have six digits, so that reordering a file keeps its size.
+# Four consecutive keys share a prompt, which is longer than their texts and recurs in other files.
+PROMPT_COLUMNS = {
+    "messages": lambda prompt, text: {
+        "messages": [{"role": "system", "content": prompt}, {"role": "user", "content": text}]
+    },
+    "system": lambda prompt, _: {"system": prompt, "tools": prompt * 2},
+    "context": lambda prompt, _: {"context": prompt},
+}
 
 
 class File(NamedTuple):
@@ -37,7 +45,7 @@ def get_key(row):
     return int(row["text"][:6]) if "text" in row else int(row["token_ids"][0])
 
 
-def write_file(directory, file):
+def write_file(directory, file, prompt_column=None):
     path = directory / file.path
     if path.suffix == ".npy":
         rows = ([key, *range(5, 7 + key % 9), corpus.SEPARATOR_TOKEN_ID] for key in file.keys)
@@ -45,6 +53,8 @@ def write_file(directory, file):
     rows = [
         {"text": get_text(key), "score": key % 7 if file.has_score else None} for key in file.keys
     ]
+    for key, row in zip(file.keys, rows, strict=True) if prompt_column else ():
+        row |= PROMPT_COLUMNS[prompt_column](get_text(key // 4 % 50) * 3, row["text"])
     if path.suffix == ".parquet":
         return pyarrow.parquet.write_table(pyarrow.Table.from_pylist(rows), path, 300)
     if path.suffix == ".arrow":
@@ -55,8 +65,8 @@ def write_file(directory, file):
 
 
 class ChangingCorpus:
-    def __init__(self, generator, directory):
-        self.generator, self.directory = generator, directory
+    def __init__(self, generator, directory, prompt_column=None):
+        self.generator, self.directory, self.prompt_column = generator, directory, prompt_column
         self.extensions = generator.choice([corpus.EXTENSIONS] * 3 + [["jsonl"], ["npy"]])
         self.row_counts = generator.choice([(10, 60), (10, 400), (300, 2500)])
         self.boilerplate_fraction = generator.choice([0, 0, 0.02])
@@ -139,7 +149,7 @@ class ChangingCorpus:
         for file in self.written_files.difference(self.files):
             (self.directory / file.path).unlink()
         for file in set(self.files) - self.written_files:
-            write_file(self.directory, file)
+            write_file(self.directory, file, self.prompt_column)
         self.written_files = set(self.files)
         self.earlier_states.append((list(self.files), list(self.omitted_files)))
 

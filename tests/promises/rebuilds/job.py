@@ -5,6 +5,7 @@ import random
 import re
 from collections import Counter
 from functools import partial
+from operator import eq
 
 import exactstream
 from exactstream.errors import ConfigurationError
@@ -19,15 +20,16 @@ LOSSLESS_CHANGES = {"add", "append", "rename", "convert", "restore"}
 class Job:
     """Confirms every deletion, unless it `has_hidden_moves`, which a confirmation could hide."""
 
-    def __init__(self, seed, directory, url, has_hidden_moves=False):
+    def __init__(self, seed, directory, url, has_hidden_moves=False, prompt_column=None):
         self.has_hidden_moves, self.may_have_lost_files = has_hidden_moves, True
         self.generator, self.directory, self.counts = random.Random(seed), directory, Counter()
-        self.corpus = ChangingCorpus(self.generator, directory / "data")
+        self.corpus = ChangingCorpus(self.generator, directory / "data", prompt_column)
         self.data_location = url if seed % 5 == 0 else directory / "data"
         self.index_location, self.fingerprint = directory / "index", None
         self.subsets_by_key, self.excluded_keys = {}, set()
         self.excluded_file_keys, self.refusable_keys = set(), set()
-        self.has_excluded_boilerplate = False
+        self.delivered_row_ids, self.excluded_boilerplate_files = set(), set()
+        self.has_excluded_all_boilerplate = False
 
     def damage_index(self):
         """Damage the root, the file table or both, or else their backup."""
@@ -73,6 +75,7 @@ class Job:
     def read_keys(self, checkpoint_location=None, **keywords):
         """Return the delivered keys, and the files that the refusals said to exclude."""
         refused_paths, paths = [], keywords.pop("excluded_paths", [])
+        self.delivered_row_ids = set()
         expected_keys = [key for file in sorted(self.corpus.files) for key in file.keys]
         while len(refused_paths + paths) < len(self.corpus.files):
             keywords["excluded_paths"] = refused_paths + paths
@@ -108,13 +111,31 @@ class Job:
                 assert len(set(refused_paths)) == len(refused_paths), "the remedy has no effect"
             else:
                 assert all(get_key(row) == expected_keys[i] for i, row in rows), "content"
+                self.delivered_row_ids = {row_id for row_id, _ in rows}
                 return [key for _, row in rows if (key := get_key(row))], refused_paths
         return [], refused_paths
 
     def find_refused_boilerplate(self, message, keys):
-        """No build can tell a new boilerplate row from an excluded one that has moved."""
+        """A new boilerplate row is a copy if all earlier ones are excluded, or may have moved."""
+        has_lost_file = any(
+            all(
+                file.keys[: len(old.keys)] != old.keys
+                for file in self.corpus.files
+                if not file.may_be_refused or file.path.endswith(old.path)
+            )
+            for old in self.excluded_boilerplate_files
+        )
+        if not (self.has_excluded_all_boilerplate or has_lost_file):
+            return []
         listed_ids = map(int, re.findall(r"\d+", message.partition("row_ids instead: ")[2]))
-        return [i for i in listed_ids if not keys[i] and self.has_excluded_boilerplate]
+        return [row_id for row_id in listed_ids if not keys[row_id]]
+
+    def record_excluded_boilerplate(self):
+        rows = enumerate((file, key) for file in sorted(self.corpus.files) for key in file.keys)
+        files = {row_id: file for row_id, (file, key) in rows if not key}
+        excluded_ids = files.keys() - self.delivered_row_ids
+        self.excluded_boilerplate_files.update(files[row_id] for row_id in excluded_ids)
+        self.has_excluded_all_boilerplate |= 0 < len(excluded_ids) == len(files)
 
     def check_delivery(self, keys, refused_paths, optional_keys=frozenset()):
         delivered = set(keys)
@@ -160,11 +181,10 @@ class Job:
         self.check_delivery(
             keys, refused_paths, self.excluded_keys.union(*(f.keys for f in versions))
         )
-        self.has_excluded_boilerplate |= 0 in self.excluded_keys
+        self.record_excluded_boilerplate()
         for file in files:
             if (file.path in refused_paths or file in versions) and set(keys).isdisjoint(file.keys):
                 self.excluded_file_keys |= set(file.keys) - {0}
-                self.has_excluded_boilerplate |= 0 in file.keys
         return bool(keys)
 
     def change_corpus(self):
@@ -180,13 +200,17 @@ class Job:
         self.may_have_lost_files = has_moves or not LOSSLESS_CHANGES.issuperset(names)
         if has_moves:  # New rows in such a build can hide moved ones.
             self.refusable_keys.update(*(file.keys for file in changed_files))
-        if "revert" in names:  # A file that was truncated and omitted is edited when it returns.
-            self.refusable_keys.update(*(f.keys for f in set(data.omitted_files) - known_files))
+        if "revert" in names:  # An omitted file that this truncates or extends returns as edited.
+            versions = {file.keys for files, _ in data.earlier_states for file in files}
+            for file in set(data.omitted_files) - known_files:
+                if any(k != file.keys and all(map(eq, k, file.keys)) for k in versions):
+                    self.refusable_keys.update(file.keys)
 
 
-def check_job(seed, directory, build_count=6, has_hidden_moves=False):
+def check_job(seed, directory, build_count=6, has_hidden_moves=False, prompt_column=None):
+    directory.mkdir(exist_ok=True)
     with serve_directory(directory / "data") as url:
-        job = Job(seed, directory, url, has_hidden_moves)
+        job = Job(seed, directory, url, has_hidden_moves, prompt_column)
         for _ in range(build_count):
             job.build_index()
             job.check_subsets()
