@@ -1,5 +1,8 @@
 """The rules that all adapters share, with a rollback or a restart at an exact point."""
 
+import errno
+import os
+import shutil
 import sys
 from contextlib import suppress
 from functools import partial
@@ -119,3 +122,32 @@ def test_restart_without_a_model_after_one_commit(create_loader, is_earlier_rele
                 start_new_model(loader)
         start_new_model(loader, state=state if is_earlier_release else None)
         assert next(loader).step == is_earlier_release
+
+
+@pytest.mark.parametrize("marker", [".metadata", "trainer_state.json"])
+def test_kill_on_a_mount_that_cannot_rename_directories(saved_run, monkeypatch, marker):
+    def rename_path(path, target, rename=Path.rename):
+        if path.is_dir():
+            raise OSError(errno.ENOTSUP, "injected failure")
+        return rename(path, target)
+
+    def call_or_exit(function, *arguments, **keywords):
+        if next(remaining_calls, None) is None:
+            sys.exit()
+        return function(*arguments, **keywords)
+
+    (models, states), names = saved_run, sorted([".a", marker, "weights"])
+    monkeypatch.setattr(Path, "rename", rename_path)
+    for call_count in range(12):
+        shutil.rmtree(models.path, ignore_errors=True)
+        staging_directory = models.get_staging_directory(states[1])
+        for name in names:
+            write_model(models.path / "last" / name, states[0])
+            write_model(staging_directory / "last" / name, states[1])
+        remaining_calls = iter(range(call_count))
+        with monkeypatch.context() as faults, pytest.raises(SystemExit):
+            faults.setattr(shutil, "copyfile", partial(call_or_exit, shutil.copyfile))
+            faults.setattr(os, "unlink", partial(call_or_exit, os.unlink))
+            models.publish_entries(staging_directory, "last")
+        restore_replaced_models(models.path)
+        assert len({(models.path / "last" / name).read_text() for name in names}) == 1

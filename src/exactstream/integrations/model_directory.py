@@ -34,6 +34,8 @@ _STAGING_PREFIX = ".exactstream-staging-"
 _REPLACED_NAME = ".replaced"  # In a staging directory, it holds entries that may be restored.
 # FUSE clients of object stores report with these that they cannot rename a directory.
 _UNSUPPORTED_ERROR_NUMBERS = (errno.EXDEV, errno.ENOSYS, errno.ENOTSUP)
+# A trainer takes a directory with one of these files for a complete model.
+_COMPLETION_FILE_NAMES = (".metadata", "meta.pt", "metadata.pkl", "trainer_state.json")
 
 
 class ModelDirectory:
@@ -180,6 +182,16 @@ def _restore_entries(staging_directory: Path, *, replaces_entries: bool = False)
             if not os.path.lexists(target):
                 _move_path(path, target)
                 sync_entry(target)
+            elif (
+                target.is_dir()
+                and _list_completion_files(path)
+                and not _list_completion_files(target)
+            ):
+                try:  # A kill may have interrupted `_move_files`.
+                    _move_path(path, target)
+                except OSError as error:
+                    if error.errno not in (errno.ENOTEMPTY, errno.EEXIST):
+                        raise
 
 
 def _move_path(source: Path, target: Path) -> None:
@@ -188,4 +200,23 @@ def _move_path(source: Path, target: Path) -> None:
     except OSError as error:
         if error.errno not in _UNSUPPORTED_ERROR_NUMBERS:
             raise
-        shutil.move(source, target)
+        if source.is_dir() and not source.is_symlink():
+            _move_files(source, target)
+        else:
+            shutil.move(source, target)
+
+
+def _move_files(source: Path, target: Path) -> None:
+    """Copy and delete a directory, so that a partial model has no completion file."""
+    last_paths = _list_completion_files(source)
+    ignore = shutil.ignore_patterns(*_COMPLETION_FILE_NAMES)
+    shutil.copytree(source, target, symlinks=True, ignore=ignore, dirs_exist_ok=True)
+    sync_tree(target)
+    for path in last_paths:
+        shutil.move(path, target / path.relative_to(source))
+    sync_tree(target)
+    shutil.rmtree(source)
+
+
+def _list_completion_files(directory: Path) -> list[Path]:
+    return sorted(path for path in directory.rglob("*") if path.name in _COMPLETION_FILE_NAMES)
