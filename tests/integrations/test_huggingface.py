@@ -1,5 +1,6 @@
 import errno
 import os
+import pickle
 import re
 import shutil
 import signal
@@ -20,6 +21,7 @@ from exactstream import (
 )
 from exactstream.errors import CheckpointError, ConfigurationError, RolledBackError
 from exactstream.integrations.huggingface import LoaderTrainer, find_last_checkpoint
+from exactstream.integrations.huggingface_checkpoints import list_zero_types
 
 
 class RowCounter(torch.nn.Module):
@@ -321,3 +323,55 @@ def test_upload_to_the_hub_follows_the_rotation(create_trainer, tmp_path):
     trainer.args.push_to_hub = True  # The constructor would create a repository.
     trainer.train()
     assert listings == [["checkpoint-1"], ["checkpoint-2"]]
+
+
+def test_epoch_strategies_follow_the_loader(create_trainer, small_corpus, tmp_path):
+    create_trainer = partial(create_trainer, save_strategy="epoch", eval_strategy="epoch")
+    for path in (None, str(tmp_path / "model/checkpoint-7")):
+        (trainer := create_trainer()).train(path)
+        assert_trained_two_epochs(trainer, small_corpus)
+        history = trainer.state.log_history
+        assert [entry["step"] for entry in history if "eval_runtime" in entry] == [7, 14]
+
+
+def test_zero_stage_of_python_3_11_2_loads_without_allowing_getattr(tmp_path):
+    stages = pytest.importorskip("deepspeed.runtime.zero.config").ZeroStageEnum
+
+    def load_attribute(*arguments):
+        class Attribute:
+            def __reduce__(self):
+                return getattr, arguments
+
+        torch.save(Attribute(), tmp_path / "state.pt")
+        with torch.serialization.safe_globals(list_zero_types()):
+            return torch.load(tmp_path / "state.pt")
+
+    assert load_attribute(stages, "gradients") is stages.gradients
+    with pytest.raises(pickle.UnpicklingError, match="needs an enumeration"):
+        load_attribute(torch.ones(1), "__class__")
+
+
+def test_callback_may_end_the_epoch_with_the_loader(create_trainer, small_corpus):
+    class EpochCallback(TrainerCallback):
+        def on_step_end(self, args, state, control, **kwargs):
+            control.should_epoch_stop = trainer.current_batch.is_last_in_epoch
+
+    (trainer := create_trainer(save_strategy="no")).add_callback(EpochCallback())
+    trainer.train()
+    assert_trained_two_epochs(trainer, small_corpus)
+
+
+def test_padding_microbatch_with_labels_that_are_no_tensor(create_trainer, small_corpus):
+    class DetectionTrainer(LoaderTrainer):
+        def _collate_microbatches(self, batch):
+            """Add the microbatch of a rank with fewer rows than another."""
+            for microbatch in super()._collate_microbatches(batch):
+                microbatch.inputs["labels"] = [{"boxes": torch.ones(1, 4)}]
+                yield microbatch
+            yield microbatch._replace(mean_loss_weight=0)
+
+        def compute_loss(self, model, inputs, **arguments):
+            return model(inputs["input_ids"])["loss"]
+
+    (trainer := create_trainer(DetectionTrainer, save_strategy="no")).train()
+    assert_trained_two_epochs(trainer, small_corpus)

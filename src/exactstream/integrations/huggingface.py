@@ -60,6 +60,13 @@ class _StepInputs(dict[str, torch.Tensor]):
                 self[name] = torch.cat([part.flatten() for part in parts])
 
 
+class _EmptyIterable:
+    """Has no length, and gives each of `Trainer`'s epochs another iterator."""
+
+    def __iter__(self) -> Iterator[Any]:
+        yield from ()
+
+
 class _PreemptionCallback(JITCheckpointCallback):
     """Defers the checkpoint of `enable_jit_checkpoint` to the end of a step that all ranks share.
 
@@ -126,6 +133,8 @@ class LoaderTrainer(Trainer):
         self._cleanup = ExitStack()
         self._loss_weight: float | None = None  # Of the microbatch in training.
         self._applied_batch: Batch | None = None  # As of the fetch of `current_batch`.
+        self._epoch_iterator: Iterator[Any] | None = None
+        self._next_epoch_batch: Batch | None = None  # Held while `Trainer` ends an epoch.
         self._global_step_at_fetch = 0
         self._initial_loader_state: dict[str, Any] = {}
         self._saved_directory: Path | None = None
@@ -149,7 +158,7 @@ class LoaderTrainer(Trainer):
             CheckpointError: The job's newest model is not among the directories.
         """
         with self._cleanup:
-            self._loader = self.current_batch = self._applied_batch = None
+            self._loader = self.current_batch = self._applied_batch = self._next_epoch_batch = None
             directory = self._select_checkpoint(resume_from_checkpoint)
             self._saved_directory = Path(directory).resolve() if directory else None
             if self.is_deepspeed_enabled:
@@ -168,15 +177,24 @@ class LoaderTrainer(Trainer):
                 )
             self._cleanup.close()
             self._loader = self.current_batch = None
-        return iter(())
+        return _EmptyIterable()
 
     def get_batch_samples(
         self, epoch_iterator: Iterator[Any], num_batches: int, device: torch.device
     ) -> tuple[list[Any], Any]:
         """Return the input of the next optimizer step. `Trainer.train` calls this."""
-        if (batch := self._fetch_batch()) is None:
-            self._stop_training()
-            return [], None
+        is_new_epoch, self._epoch_iterator = (
+            epoch_iterator is not self._epoch_iterator,
+            epoch_iterator,
+        )
+        batch, self._next_epoch_batch = self._next_epoch_batch, None
+        if batch is None:
+            if (batch := self._fetch_batch()) is None:
+                self._stop_training()
+                return [], None
+            if self.current_batch and self.current_batch.is_last_in_epoch and not is_new_epoch:
+                self._next_epoch_batch, self.control.should_epoch_stop = batch, True
+                return [], None
         self._applied_batch, self.current_batch = self._get_applied_batch(), batch
         self._global_step_at_fetch = self.state.global_step
         microbatches = list(self._collate_microbatches(batch))
@@ -430,5 +448,5 @@ class LoaderTrainer(Trainer):
 
 
 def _ignore_labels(inputs: Any) -> dict[str, Any]:
-    names = [name for name in ("labels", "shift_labels") if name in inputs]
+    names = [name for name in ("labels", "shift_labels") if torch.is_tensor(inputs.get(name))]
     return {**inputs, **{name: torch.full_like(inputs[name], IGNORED_LABEL) for name in names}}

@@ -3,7 +3,9 @@
 import json
 import os
 from contextlib import suppress
+from enum import EnumType
 from pathlib import Path
+from pickle import UnpicklingError
 from pkgutil import resolve_name
 from typing import Any, NamedTuple
 
@@ -61,8 +63,14 @@ def list_zero_types() -> list[Any]:
         "utils.tensor_fragment:fragment_address",
     )
     # Python 3.11.2 pickles a member of an enumeration as a call of `getattr`, and 3.11.7 does not.
-    stage = resolve_name("deepspeed.runtime.zero.config:ZeroStageEnum.disabled")
-    return [stage.__reduce_ex__(2)[0], *(resolve_name(f"deepspeed.{name}") for name in names)]
+    return [(_get_member, "builtins.getattr"), *(resolve_name(f"deepspeed.{n}") for n in names)]
+
+
+def _get_member(enumeration: object, name: str) -> object:
+    """Replaces `getattr`, with which a pickle could reach any object."""
+    if not isinstance(enumeration, EnumType):
+        raise UnpicklingError(f"getattr needs an enumeration, got {type(enumeration).__name__}")
+    return enumeration[name]
 
 
 def list_surplus_names(saved: Path, limit: int | None, best_directory: str | None) -> list[str]:
