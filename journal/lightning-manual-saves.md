@@ -14,5 +14,5 @@ too now excludes other saves only once it has a file. After that, `ckpt_path="la
 manual save is newer, as in Lightning, and every row is still applied once.
 
 A save after `fit` had returned was not recorded either, because the loader was closed. It now opens the checkpoint location
-again. That save is not staged, and is not recorded with an asynchronous or custom `CheckpointIO`
-(`test_save_after_fit_is_recorded`).
+again. That save is not staged. At first, it was not recorded with an asynchronous or custom `CheckpointIO`. It now waits for an
+asynchronous write, and trusts a custom plugin as during `fit` (`test_save_after_fit_is_recorded`).

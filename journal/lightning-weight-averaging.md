@@ -8,3 +8,6 @@
   cannot supply the length, which depends on its bad rows.
 - **Cost:** None.
 - **Test:** `test_averaged_weights_get_their_batch_norm_epoch`, which also runs the remedy.
+
+A resume within an averaging epoch also lost that epoch's step of the averaging scheduler, as it does without the adapter. The callback
+creates the scheduler in `on_train_epoch_start`, which the first batch now calls (`test_resume_during_weight_averaging`).

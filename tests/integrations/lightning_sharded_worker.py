@@ -4,6 +4,7 @@ With the further arguments MODEL_URL and PLUGIN_NAME, it uses DDP and an object 
 """
 
 import json
+import signal
 import sys
 from datetime import timedelta
 from pathlib import Path
@@ -39,6 +40,13 @@ class CountingModule(lightning.LightningModule):
 class SubclassedPlugin(TorchCheckpointIO):
     def save_checkpoint(self, *arguments, **keywords):
         super().save_checkpoint(*arguments, **keywords)
+
+
+class SignalingPlugin(TorchCheckpointIO):
+    def save_checkpoint(self, checkpoint, *arguments, **keywords):
+        if checkpoint["global_step"] == 2:
+            signal.raise_signal(signal.SIGTERM)
+        super().save_checkpoint(checkpoint, *arguments, **keywords)
 
 
 def create_strategy():

@@ -688,6 +688,14 @@ def check_resized_job(small_corpus, tmp_path, *options):
     )
 
 
+def test_sigterm_during_a_save_stops_all_ranks(small_corpus, tmp_path):
+    script, directory = Path(__file__).with_name("lightning_sharded_worker.py"), tmp_path / "model"
+    run_workers(
+        2, script, small_corpus.index_location, tmp_path, 99, 2, directory, "SignalingPlugin"
+    )
+    assert [path.name for path in directory.iterdir()] == ["epoch=0-step=2.ckpt"]
+
+
 def test_restart_finds_a_sharded_checkpoint(small_corpus, tmp_path):
     check_resized_job(small_corpus, tmp_path)
 
@@ -759,8 +767,16 @@ def test_late_write_to_one_object_of_a_model_is_detected(
     assert model.counts.tolist() == expected_counts
 
 
-def test_save_after_fit_is_recorded(create_loader, create_trainer, expected_counts, tmp_path):
-    create_trainer = partial(create_trainer, enable_checkpointing=False)
+class WrappingPlugin(TorchCheckpointIO):
+    def save_checkpoint(self, checkpoint, path, storage_options=None):
+        super().save_checkpoint({**checkpoint, "author": "test"}, path)
+
+
+@pytest.mark.parametrize("plugin_type", [TorchCheckpointIO, AsyncCheckpointIO, WrappingPlugin])
+def test_save_after_fit_is_recorded(
+    create_loader, create_trainer, expected_counts, tmp_path, plugin_type
+):
+    create_trainer = partial(create_trainer, enable_checkpointing=False, plugins=plugin_type())
     (trainer := create_trainer(max_steps=2)).fit(RowCounter(), LoaderDataModule(create_loader))
     trainer.save_checkpoint(tmp_path / "final.ckpt")
     with pytest.raises(CheckpointError, match=r"final\.ckpt"):

@@ -11,6 +11,7 @@ from lightning.pytorch.callbacks import (
     GradientAccumulationScheduler,
     ModelCheckpoint,
     OnExceptionCheckpoint,
+    StochasticWeightAveraging,
 )
 
 from exactstream.integrations.lightning import LoaderDataModule
@@ -126,3 +127,15 @@ def test_checkpoint_of_4c9f779_at_the_end_of_an_epoch(fit_model, tmp_path, trigg
     checkpoint["LoaderDataModule"] = {key: state[key] for key in ("global_step", "loader")}
     torch.save(checkpoint, path)
     check_resumed_model(fit_model(ValidatingModule(), path, max_epochs=2, max_steps=9), expected)
+
+
+@pytest.mark.parametrize("step", [1, 3, 4, 7])
+def test_resume_during_weight_averaging(fit_model, tmp_path, step):
+    def fit_averaged_model(path, *callbacks):
+        averaging = StochasticWeightAveraging(0.01, swa_epoch_start=2, annealing_epochs=3)
+        callbacks = [averaging, *callbacks]
+        return fit_model(RecordingModule(), path, callbacks, max_epochs=4, limit_train_batches=2)
+
+    callback = ModelCheckpoint(tmp_path, "{step}", save_top_k=-1, every_n_train_steps=1)
+    expected = fit_averaged_model(None, callback)
+    check_resumed_model(fit_averaged_model(tmp_path / f"step={step}.ckpt"), expected)

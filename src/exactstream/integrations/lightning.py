@@ -102,12 +102,8 @@ class _TrainingProgress:
         if self._requeue_job and self._started and self._loader.should_stop(self._started):
             requeue_job, self._requeue_job = self._requeue_job, None
             requeue_job()
-        if (
-            is_first := self._started is None
-        ):  # A resume within an epoch omits `on_train_epoch_start`.
-            for callback in cast(Any, self._trainer).callbacks:
-                if isinstance(callback, GradientAccumulationScheduler):
-                    callback.on_train_epoch_start(self._trainer)
+        if is_first := self._started is None:
+            _initialize_callbacks(self._trainer)
         self._started = batch
         if batch.is_last_in_epoch:
             # With `limit_train_batches`, Lightning would discard the gradients accumulated so far.
@@ -397,6 +393,16 @@ def _iterate_untracked_epoch(loader: Loader) -> Iterator[Batch]:
         yield batch
         if batch.is_last_in_epoch:
             return
+
+
+def _initialize_callbacks(trainer: Trainer) -> None:
+    """A resume within an epoch omits `on_train_epoch_start`, in which these apply their state."""
+    for callback in cast(Any, trainer).callbacks:
+        if isinstance(callback, GradientAccumulationScheduler) or (
+            isinstance(callback, StochasticWeightAveraging)
+            and callback.swa_start <= trainer.current_epoch <= callback.swa_end
+        ):
+            callback.on_train_epoch_start(trainer, trainer.lightning_module)
 
 
 def _check_batch_norm_epoch(trainer: Trainer, is_final_batch: bool) -> None:

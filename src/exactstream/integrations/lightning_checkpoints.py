@@ -2,6 +2,7 @@
 
 import os
 import re
+import signal
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import partial
@@ -176,7 +177,8 @@ class CheckpointWriter:
             self._resumable_paths.add(str(filepath))
         else:
             self._resumable_paths.discard(str(filepath))
-        save(checkpoint, filepath, **kwargs)
+        with _defer_sigterm(self._trainer):
+            save(checkpoint, filepath, **kwargs)
 
     def _write_model(
         self, save: Callable[..., None], checkpoint: Any, path: Any, **kwargs: Any
@@ -329,15 +331,18 @@ class FinalSaveRecorder:
         self._save(checkpoint, filepath, *args, **kwargs)
         if not is_resumable or trainer.training or not trainer.is_global_zero:
             return
+        plugin: Any = trainer.strategy.checkpoint_io
+        if isinstance(plugin, AsyncCheckpointIO):
+            plugin.teardown()  # Waits for the write, and raises its error.
+            plugin = plugin.checkpoint_io
         for directory in filter(is_object_url, _list_directories(trainer)):
             if str(filepath).startswith(f"{directory.rstrip('/')}/"):
                 discard_versions(str(filepath), directory.rstrip("/"))
         checkpoint_id, local_path = self._state["checkpoint_id"], _get_local_path(filepath)
-        plugin = trainer.strategy.checkpoint_io
         is_standard = type(plugin).save_checkpoint is TorchCheckpointIO.save_checkpoint
-        if not (is_standard and _is_selected_by_restart(trainer, filepath)):
+        if not _is_selected_by_restart(trainer, filepath):
             return
-        if checkpoint_id.encode() not in read_pickle(filepath):
+        if is_standard and checkpoint_id.encode() not in read_pickle(filepath):
             return
         if local_path:
             sync_tree(local_path)
@@ -378,6 +383,30 @@ def find_checkpoint_file(
         if not data and path in backup_urls and (backup_id := read_backup_id(path)):
             found.setdefault(backup_id, path)
     return next((found[key] for key in checkpoint_ids if key in found), None)
+
+
+@contextmanager
+def _defer_sigterm(trainer: Trainer) -> Iterator[None]:
+    """Lightning's handler starts a broadcast, which hangs if another process is in a barrier."""
+    connector, signals = trainer._signal_connector, []
+    handlers: list[Any] = getattr(signal.getsignal(signal.SIGTERM), "signal_handlers", [])
+    if trainer.world_size == 1:
+        yield
+        return
+    if handlers[:1] != [connector._sigterm_notifier_fn]:
+        handlers = [None]  # Another process may have the handler, and needs the reduction.
+    notify, handlers[0] = handlers[0], lambda *arguments: signals.append(arguments)
+    is_received = False
+    try:
+        yield
+        is_received = trainer.strategy.reduce_boolean_decision(bool(signals), all=False)
+    finally:
+        if is_received:  # All processes now stop, so one whose signal comes later ignores it.
+            connector.received_sigterm = True
+        else:
+            handlers[0] = notify
+    if signals and not is_received:
+        notify(*signals[0])
 
 
 def _is_selected_by_restart(trainer: Trainer, path: Any) -> bool:
