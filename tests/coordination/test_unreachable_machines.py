@@ -142,3 +142,17 @@ def test_both_ranks_raise_when_their_network_is_down(start_worker):
     """
     command = create_unshare_command("--net")
     assert start_worker(program, command, world_size=2, epoch_count=None).wait() == 0
+
+
+@pytest.mark.parametrize("rank", [1])
+def test_firewall_that_refuses_new_connections_only_delays_the_run(job, monkeypatch):
+    async def refuse_connection(*_):
+        attempts.append(None)
+        raise ConnectionRefusedError
+
+    (loader, worker), attempts = job, []
+    monkeypatch.setattr(asyncio.BaseEventLoop, "create_connection", refuse_connection)
+    wait_until(lambda: len(attempts) > 1, 60)
+    worker.send_signal(signal.SIGCONT)
+    worker.unblock_program()
+    assert loader.save_checkpoint().result().step == 3

@@ -44,6 +44,11 @@ class WorkerChannel(Channel):
     def needs_connection(self) -> bool:
         return self.connection is None or self._is_silent
 
+    @property
+    def has_admitted_connection(self) -> bool:
+        """Whether the last admitted connection is open. The coordinator's exit would close it."""
+        return self._admitted_connection is not None
+
     def attach_connection(self, connection: Connection, now: float) -> None:
         if self.connection and self.connection is not self._admitted_connection:
             self.detach_connection(self.connection, NO_ANSWER_PROBLEM)

@@ -188,7 +188,8 @@ class Connector:
                 )
         except (OSError, UnicodeError) as error:
             session.channel.problem = f"{host}:{address.port}: {error!r}"
-            if isinstance(error, ConnectionRefusedError) and session.needs_connection:
+            is_refused = isinstance(error, ConnectionRefusedError) and session.needs_connection
+            if is_refused and not session.channel.has_admitted_connection:  # A firewall can refuse.
                 session.channel.record_refusal(session.channel.problem)
             return
         if connection.is_closed or not session.needs_connection:  # The silent one has answered.

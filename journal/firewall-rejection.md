@@ -1,0 +1,13 @@
+# A firewall's rejection ended a run
+
+**Found by** a model that tested the core, from an earlier lead.
+
+**Symptom.** After 25 s of an `nft` rule with `reject`, a worker raised "rank 0 has exited". With `drop`, the run continued.
+
+**Cause.** The worker's new connection was refused, which it took for a closed port, although its admitted connection had seen no FIN or reset.
+
+**Fix.** A refusal counts only once that connection has closed. A firewall that resets it too still equals an exit.
+
+**Cost.** If rank 0's machine restarts, a worker notices at its next retransmission instead of at its next connection attempt.
+
+**Test.** `tests/coordination/test_unreachable_machines.py::test_firewall_that_refuses_new_connections_only_delays_the_run`
