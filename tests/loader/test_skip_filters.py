@@ -17,7 +17,7 @@ from exactstream.checkpoint.past_runs import find_status
 from exactstream.checkpoint.status import get_status_name
 from exactstream.errors import ConfigurationError, StorageError, TransformError
 from exactstream.storage import open_store
-from tests.support.skip_jobs import run_steps, skip_steps
+from tests.support.skip_jobs import list_row_ids, run_steps, skip_steps
 
 KILLED_RUN = """
 import json, os, signal, sys
@@ -110,3 +110,16 @@ def test_run_that_cannot_store_its_samples_delivers_no_step(arguments):
     shutil.rmtree(path)
     assert list(read_steps(arguments, 4, 1)) == [3]
     assert not path.exists()  # The checkpoint has that sample.
+
+
+def test_repeated_skip_needs_no_filter_of_a_run_that_omitted_its_steps(arguments):
+    _, first = run_steps(arguments, 1)
+    _, second = run_steps(arguments, 2)
+    steps, _ = run_steps(arguments, 6)
+    skip_steps(arguments, second, range(5, 7))
+    _, third = run_steps(arguments, 1, global_batch_size=8)
+    skip_steps(arguments, first, range(5, 6))
+    skip_steps(arguments, third, None)
+    read_steps(arguments, 4, 4)
+    skip_steps(arguments, first, range(5, 6))
+    assert set(steps[5]).isdisjoint(list_row_ids(run_steps(arguments)[0]))

@@ -82,6 +82,7 @@ def add_skipped_steps(
         for skip in _align_bounds(skips, branch.list_skips())
         if skip.stop > steps.start and branch.has_rows_of_skip(skip, steps.stop)
     ]
+    branch_skips += branch.runs[-1].withheld_skips  # A replay would find no row in their steps.
     for bounds in _list_undefined_steps(entry.step, branch_skips, [(steps.start, steps.stop)]):
         skips.append(skip_store.add_definition(define_checked_skip(store, last, branch, *bounds)))
     skip_store.write_objects()
