@@ -14,8 +14,10 @@ from exactstream import (
     list_checkpoints,
     roll_back_to_checkpoint,
 )
+from exactstream.checkpoint.status import read_run_status
 from exactstream.cli import main
 from exactstream.errors import ConfigurationError, DamagedCheckpointError
+from tests.support.loader_jobs import wait_until
 from tests.support.skip_jobs import list_row_ids, run_steps, skip_steps
 
 
@@ -180,3 +182,13 @@ def test_skip_on_a_fork_of_steps_that_the_original_delivered_in_another_order(
     skip_steps(fork_arguments, checkpoint, range(3, 5))  # These precede the change.
     skip_steps(fork_arguments, checkpoint, range(12, 13))  # The original has not reached it.
     assert list(run_steps(fork_arguments, 7)[0]) == [2, 5, 6, 7, 10, 11, 13]
+
+
+def test_fork_does_not_end_a_job_whose_snapshot_has_no_step_yet(arguments, tmp_path):
+    _, checkpoint = run_steps(arguments, 1)
+    with Loader(**arguments | {"checkpoint_location": (live := tmp_path / "live")}) as loader:
+        wait_until(lambda: read_run_status(live))
+        next(loader)
+        with pytest.raises(ConfigurationError, match="holds a job"):
+            fork_checkpoint(arguments["checkpoint_location"], checkpoint.checkpoint_id, live)
+        assert loader.save_checkpoint().result().step == 1

@@ -42,6 +42,7 @@ from exactstream.checkpoint.records import (
 from exactstream.checkpoint.row_id_check import read_later_builds
 from exactstream.checkpoint.skip_definition import upgrade_skips
 from exactstream.checkpoint.skips import SkipStore, list_saved_skips
+from exactstream.checkpoint.status import STATUS_SECONDS
 from exactstream.errors import CheckpointError, ConfigurationError, StorageError
 from exactstream.storage import Location, StorageOptions, Store, open_store
 
@@ -126,7 +127,20 @@ def _is_unused(store: Store, last: LogRecord | None) -> bool:
     if any(names.parse_record_number(info.name) for info in manifests):  # A fork's have number 0.
         return False
     statuses = (find_status(store, number) for number in range(1, last_number + 1))
-    return not any(status and status.max_step for status in statuses)
+    has_steps = any(status and status.max_step for status in statuses)
+    return not (has_steps or (last and _is_run_active(store, last)))
+
+
+def _is_run_active(store: Store, start: LogRecord) -> bool:
+    """Wait for the next snapshot of a run that may be live, and have taken steps since its last."""
+    deadline = time.monotonic() + 2 * STATUS_SECONDS
+    first = status = find_status(store, start.number)
+    while not (status and (status.error or status.stop_step is not None)):
+        if status != first or time.monotonic() > deadline:
+            return status != first
+        time.sleep(STATUS_SECONDS / 10)
+        status = find_status(store, start.number)
+    return status.max_step > 0
 
 
 def _update_fork(

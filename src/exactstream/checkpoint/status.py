@@ -9,6 +9,8 @@ from exactstream.checkpoint.names import STATUS_DIRECTORY, is_own_name
 from exactstream.metrics import Stall
 from exactstream.storage import Location, StorageOptions, Store, open_store
 
+STATUS_SECONDS = 5.0  # The interval between the snapshots of a live run.
+
 
 class PendingCheckpointStatus(Struct, frozen=True):
     step: int

@@ -7,7 +7,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from exactstream.checkpoint.run_log import ResumePoint, RunLog
-from exactstream.checkpoint.status import RunStatus
+from exactstream.checkpoint.status import STATUS_SECONDS, RunStatus
 from exactstream.coordination.audited_planner import AuditedPlanner
 from exactstream.coordination.build_alignment import align_builds
 from exactstream.coordination.channel import (
@@ -67,7 +67,6 @@ from exactstream.errors import (
 from exactstream.options import TimeoutOptions
 from exactstream.order.events import Message, SequencerEvent
 
-_STATUS_SECONDS = 5.0
 # Replaces `reconnect_seconds` where a failing worker or a new launch is waiting.
 _URGENT_EXIT_SECONDS = 0.5
 _REPLAY_EXPLANATION = (
@@ -194,7 +193,7 @@ class Coordinator:
         if self._planner:
             overdue_seconds = get_overdue_seconds(self._timeouts)
             self._stall_collector.update_stall(self._planner, now, overdue_seconds)
-        if self._status_time is None or now - self._status_time >= _STATUS_SECONDS:
+        if self._status_time is None or now - self._status_time >= STATUS_SECONDS:
             self._status_time = now
             if self._writer and not self._writer.unfinished_status_count:
                 self._writer.check_fence()
