@@ -53,3 +53,19 @@ def test_workers_use_the_checkpoint_location_or_raise(start_worker, is_read_only
     else:
         workers[0].unblock_program()
         assert [worker.stdout.readline() for worker in workers] == ["0\n"] * 2
+
+
+def test_closed_loader_releases_its_store_client(start_worker):
+    pytest.importorskip("torch")
+    program = RANK_PROGRAM.partition('    if arguments["rank"] == 0:')[0]
+    program += """
+    import gc
+    gc.disable()
+    for _ in range(3):
+        with Loader(**arguments) as loader:
+            next(loader)
+    print(count_store_connections(), flush=True)
+    """
+    port = int(start_worker(STORE_PROGRAM).stdout.readline())
+    workers = [start_worker(program, rank=rank, port=port, read_only=True) for rank in (0, 1)]
+    assert [worker.stdout.readline() for worker in workers] == ["1\n"] * 2

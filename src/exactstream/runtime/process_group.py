@@ -47,4 +47,4 @@ def find_process_group_rendezvous(key: str, min_group_size: int = 1) -> ValueRen
         get_client().set(newest_name, f"{key} ".encode() + data)
         get_client().set(name, data)
 
-    return ValueRendezvous(write_address, read_address)
+    return ValueRendezvous(write_address, read_address, get_client.cache_clear)

@@ -90,7 +90,7 @@ class Run:
             checkpoint_id,
             index_locations=tuple(os.fsencode(index.location) for index in indexes),
         )
-        rendezvous = create_rendezvous(resources, settings)
+        self._rendezvous = rendezvous = create_rendezvous(resources, settings)
         run_log = None if topology.worker else create_run_log(resources, settings)
         if run_log and previous_run and previous_run._run_log:
             run_log.set_predecessor(previous_run._run_log)
@@ -184,6 +184,8 @@ class Run:
             if self.split_count:
                 self.delivery.step_queue.close()
             self.saver.close()
+            if self._rendezvous.in_process_group:
+                self._rendezvous.in_process_group.close()
 
     def _close_at_exit(self, uncaught_error: BaseException | None) -> None:
         # The thread that closes a garbage-collected loader may hold the lock, without a timeout.

@@ -97,10 +97,11 @@ class StoreRendezvous(NamedTuple):
 
 
 class ValueRendezvous(NamedTuple):
-    """One value in a process group's store. Both functions block; `read` returns b"" if unset."""
+    """One value in a process group's store. `write` and `read` block; an unset value is b""."""
 
     write: Callable[[bytes], None]
     read: Callable[[], bytes]
+    close: Callable[[], None] = lambda: None
 
     def publish_address(self, address: Address) -> None:
         self.write(msgspec.json.encode(address))
