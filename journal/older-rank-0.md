@@ -9,8 +9,11 @@
 **Fix.** The worker asks it for its state, which all releases since 503a2e6 answer. It raises if that launch is still waiting for workers,
 as it would join such a launch of its own release. The older rank 0 still waits, until its launcher ends it.
 
-**Open.** Release 0.1 keeps its address in another object, so it and this release never connect. Publishing that object in every launch
-was rejected without being built: it would put the token at a predictable name, which needs no permission to list.
+Release 0.1 polls another object, whose name is predictable. A rank 0 that is still waiting after `launch_error_seconds` now writes it too,
+with a hash of its token. That hash admits no worker. It only fails a launch that still lacks the sender's rank.
 
-**Tests.** In `tests/coordination/test_live_coordinator.py`: `test_worker_raises_when_an_older_rank_0_rejects_it`, and the expected failure
-`test_worker_of_release_0_1_fails_the_launch`.
+**Open.** A rank 0 of release 0.1 gives the same rejection before and after its start, so a worker cannot tell it from the run before an upgrade.
+A launch that saves no checkpoints does not write that object.
+
+**Tests.** In `tests/coordination/test_live_coordinator.py`: `test_worker_raises_when_an_older_rank_0_rejects_it`,
+`test_worker_of_release_0_1_fails_the_launch`, and the expected failure `test_rank_0_of_release_0_1_fails_the_launch`.

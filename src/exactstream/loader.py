@@ -326,12 +326,13 @@ class Loader:
         loader's arguments need to be valid only for it.
 
         Raises:
-            ConfigurationError: `state` is invalid, iteration has started, or the loader has no
-                `checkpoint_location`.
+            ConfigurationError: `state` is invalid, iteration has started, another worker continues
+                from another state, or the loader has no `checkpoint_location`.
             CheckpointError: The location lacks that checkpoint, or it has expired.
             RolledBackError: Loading `state` would undo a rollback.
         """
         if (checkpoint_id := self._state.choose_restart(self._run, state)) is not None:
+            self._run.wait_for_restart_decision()
             if not self._finalizer.detach():
                 raise ConfigurationError("the loader is closed")
             self._run.close_for_restart()

@@ -69,6 +69,16 @@ def test_ranks_with_different_states_commit_nothing(arguments, restarting_rank):
     assert "with the same state" in str(load_different_states(arguments, restarting_rank))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/leads-core.md")
 def test_ranks_with_different_states_fail_before_join_seconds(arguments):
     assert "join_seconds" not in str(load_different_states(arguments, 1))
+
+
+def test_read_only_rank_with_another_state_fails_before_join_seconds(arguments):
+    with Loader(**arguments) as loader:
+        states = [next(loader) and loader.state_dict() for _ in range(2)]
+    options = LoaderOptions(timeouts=TimeoutOptions(join_seconds=10))
+    arguments |= {"world_size": 2, "read_only": True, "options": options}
+    with Loader(**arguments, rank=0) as first, Loader(**arguments, rank=1) as second:
+        next(first)
+        with pytest.raises(ConfigurationError, match="rank 1 loaded another state"):
+            second.load_state_dict(states[0])

@@ -43,6 +43,7 @@ from exactstream.coordination.messages import (
     Rejection,
     Release,
     ReplayReport,
+    RestartVote,
     RunSettings,
     SampleReceipt,
     SessionEnd,
@@ -53,6 +54,7 @@ from exactstream.coordination.messages import (
     StopProposal,
 )
 from exactstream.coordination.replay_collector import ReplayCollector
+from exactstream.coordination.restarts import RestartCollector
 from exactstream.coordination.run_start import RunStart
 from exactstream.coordination.run_status import create_run_status
 from exactstream.coordination.stalls import StallCollector
@@ -120,6 +122,7 @@ class Coordinator:
         self._reassigned_workers: set[int] = set()  # Their events are still for an earlier planner.
         self._unsampled_names: tuple[str, ...] = ()  # Of the current `ResumePoint`.
         self._stop_collector = StopCollector(settings, self.membership, timeouts.checkpoint_seconds)
+        self._restart_collector = RestartCollector(settings, self.membership, timeouts.join_seconds)
         self._stall_collector = StallCollector(settings, self.membership)
         self._awaited: str | None = None  # Cached between timer checks: it takes a pass over all.
         self._is_shut_down = False
@@ -152,6 +155,8 @@ class Coordinator:
                     return False
                 if not isinstance(envelope.message, Join):
                     raise CoordinationError("the first message must be Join")
+                if self.membership.is_legacy_join(envelope.message):
+                    self._refuse_release(envelope.message)
                 if envelope.message.needs_marker and self._markers and not self.error:
                     self.membership.check_join(envelope.message)
                     self._markers.send_marker(connection, envelope.message.nonce)
@@ -187,6 +192,8 @@ class Coordinator:
         self._collector.check_timeouts(now, lambda w: self.membership.members[w].receive_time)
         if timeout_error := self._stop_collector.find_timeout(now):
             self.abort_run(timeout_error)
+        if refusal := self._restart_collector.find_refusal(now):
+            self.abort_run(refusal)
         self.remove_exited_workers(now, is_urgent=False)
         self._departures.check_confirmation()
         self._advance_run()
@@ -257,6 +264,15 @@ class Coordinator:
         name = self._settings.describe_workers([worker])
         self.abort_run(LaunchError(f"the Loader constructor of {name} raised {error}"))
 
+    def _refuse_release(self, join: Join) -> None:
+        self.abort_run(
+            LaunchError(
+                f"protocol version mismatch: rank 0 has {PROTOCOL_VERSION}, "
+                f"{self._settings.describe_workers([join.worker])} has "
+                f"{join.protocol_version}. Install one release of exactstream on all workers"
+            )
+        )
+
     def _create_status(self, now: float) -> RunStatus | None:
         if not (self._writer and self._planner and self._collector):
             return None
@@ -323,6 +339,8 @@ class Coordinator:
         elif isinstance(message, Leave) and message.error:  # Before the start of the run.
             name = self._settings.describe_workers([member.worker])
             raise CoordinationError(f"{name} closed after {message.error}")
+        elif isinstance(message, RestartVote):
+            self._restart_collector.add_vote(member.worker, now)
         elif isinstance(message, StopProposal) and self._planner:
             self._stop_collector.add_proposal(member.worker, message.step, now)
         elif isinstance(message, CursorReport) and self._collector and self._writer:
@@ -344,13 +362,7 @@ class Coordinator:
     def _handle_join(self, member: Member, join: Join) -> None:
         if join.protocol_version != PROTOCOL_VERSION:
             member.has_finished = True  # Its release may have no `SessionEnd`.
-            self.abort_run(
-                LaunchError(
-                    f"protocol version mismatch: rank 0 has {PROTOCOL_VERSION}, "
-                    f"{self._settings.describe_workers([member.worker])} has "
-                    f"{join.protocol_version}. Install one release of exactstream on all workers"
-                )
-            )
+            self._refuse_release(join)
         elif join.settings.constructor_error:
             self._abort_launch(member.worker, join.settings.constructor_error)
         elif (settings := align_builds(join.settings, self._settings)) != self._settings:

@@ -120,6 +120,7 @@ class Heartbeat(Message, frozen=True):
     is_final: bool = False  # The worker is closing or has failed.
     # The step, slot and phase index before which this worker can report no further checkpoint.
     oldest_boundary: tuple[int, int, int | None] = (0, 0, 0)
+    has_iterated: bool = False  # If so, `load_state_dict` can no longer restart the worker.
 
 
 class Reconnection(Message, frozen=True):
@@ -167,6 +168,14 @@ class Leave(Message, frozen=True):
 
     required_round: int
     error: ErrorDescription | None = None
+
+
+class RestartVote(Message, frozen=True):
+    """The worker has loaded another state than the run's, and waits for a `RestartDecision`."""
+
+
+class RestartDecision(Message, frozen=True):
+    refusal: ErrorDescription | None
 
 
 class StopProposal(Message, frozen=True):
@@ -282,6 +291,7 @@ WorkerMessage = (
     | CursorReport
     | DependencyResult
     | Leave
+    | RestartVote
     | StopProposal
     | ReplayReport
     | ReassignmentReply
@@ -303,6 +313,7 @@ CoordinatorMessage = (
     | Abort
     | Release
     | Shutdown
+    | RestartDecision
     | StopQuery
     | StopDecision
     | PlannerEvent

@@ -37,6 +37,8 @@ from exactstream.coordination.messages import (
     Rejection,
     Release,
     ReplayReport,
+    RestartDecision,
+    RestartVote,
     RunSettings,
     SampleReceipt,
     SessionEnd,
@@ -118,6 +120,8 @@ class WorkerSession:
         self.channel = WorkerChannel(timeouts, now)
         self.stop_participant = StopParticipant()
         self.delivery_event = threading.Event()  # Set once the first step needs no `SampleReceipt`.
+        self.restart_event = threading.Event()  # Set once no `RestartDecision` is outstanding.
+        self.restart_refusal: Exception | None = None
         self.is_started = False
         self.is_closing = self.is_failing = False
         self.is_finished = False
@@ -227,6 +231,10 @@ class WorkerSession:
         self._replay_report_time = self._timer_time
         self.channel.send_message(report)
 
+    def vote_for_restart(self) -> None:
+        if not self.restart_event.is_set():
+            self.channel.send_message(RestartVote())
+
     def request_stop(self) -> None:
         if self.is_started and (proposal := self.stop_participant.create_proposal()):
             self.channel.send_message(proposal)
@@ -288,6 +296,7 @@ class WorkerSession:
             self._reports.abandon_committable(cause)
             self._refuse_checkpoints(CheckpointError(f"the checkpoint was refused: {cause}"))
         self.stop_participant.set_decision(None, error)
+        self.restart_event.set()
         self._listener.finish_session(error)
 
     def _close_channel(self) -> None:
@@ -319,6 +328,9 @@ class WorkerSession:
             self._confirmation_end = message.reason
         elif isinstance(message, CheckpointOutcome):
             self._reports.handle_outcome(message, self._receive_time)
+        elif isinstance(message, RestartDecision):
+            self.restart_refusal = message.refusal.to_error() if message.refusal else None
+            self.restart_event.set()
         elif isinstance(message, StopQuery):
             self.request_stop()
         elif isinstance(message, StopDecision):
@@ -347,6 +359,7 @@ class WorkerSession:
         """Deliver the steps that need no further confirmation, and refuse everything else."""
         self._close_channel()
         self.delivery_event.set()
+        self.restart_event.set()
         self._confirmation_end = self._confirmation_end or reason
         self._refuse_checkpoints(CheckpointError(f"the checkpoint was refused: {reason}"))
         self.stop_participant.set_decision(None)

@@ -4,6 +4,7 @@ import itertools
 import time
 
 from exactstream.coordination.messages import RunSettings
+from exactstream.coordination.restarts import SAME_STATE_REMEDY
 from exactstream.coordination.transport.failure_record import read_failure
 from exactstream.coordination.transport.rendezvous import Rendezvous
 from exactstream.errors import ExactStreamError, LaunchError
@@ -42,7 +43,7 @@ class LateArrivalCheck:
         record = self._rendezvous and read_failure(self._rendezvous)
         if not record or record.worker not in absent_workers:
             if self._settings.requested_checkpoint_id is not None:
-                return "All workers must call load_state_dict, with the same state"
+                return SAME_STATE_REMEDY
             return "All workers need the same checkpoint location, run ID, worker count and release"
         name = self._settings.describe_workers([record.worker])
         worker = self._resources.topology.worker

@@ -49,6 +49,7 @@ _KEPT_STEP_SHARE = 1 / 8  # Of `max_bytes`, for replayed steps that the run then
 _ERROR_CHECKPOINT_SECONDS = 5.0
 # The timeout of each wait for other ranks in a process that may be failing.
 _EXIT_SECONDS = 10.0
+_RESTART_WARNING_SECONDS = 30.0
 
 logger = logging.getLogger(__name__)
 
@@ -161,6 +162,17 @@ class Run:
             self.saver.wait_for_callbacks(timeout_seconds)
         if checkpoint_error and not error:
             raise checkpoint_error
+
+    def wait_for_restart_decision(self) -> None:
+        """Wait until all workers leave this run for another. Raise if one has taken a batch."""
+        lifecycle, session = self.lifecycle, self._network.session
+        if lifecycle.is_started and lifecycle.is_in_own_process:
+            self._network.call_soon(session.vote_for_restart)
+            if not session.restart_event.wait(_RESTART_WARNING_SECONDS):
+                logger.warning("load_state_dict is waiting for the other ranks to call it")
+                session.restart_event.wait()
+            if session.restart_refusal:
+                raise session.restart_refusal
 
     def close_for_restart(self) -> None:
         self.close(None if self.lifecycle.is_started else RestartRequest())
@@ -288,4 +300,8 @@ class Run:
     def get_heartbeat(self) -> Heartbeat:
         stall = self._stall_monitor.stall
         heartbeat = self.delivery.get_heartbeat(stall) if self.split_count else Heartbeat()
-        return replace(heartbeat, oldest_boundary=self.boundary_references.find_oldest_boundary())
+        return replace(
+            heartbeat,
+            oldest_boundary=self.boundary_references.find_oldest_boundary(),
+            has_iterated=self.delivery.has_iterated,
+        )

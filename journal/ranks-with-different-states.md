@@ -1,0 +1,15 @@
+# Ranks that loaded different states failed only after `join_seconds`
+
+**Found by** the model that followed the leads on checkpoints.
+
+**Symptom.** One rank loaded the latest state, and another an earlier one. The latter waited 15 minutes.
+
+**Cause.** The latest state continues the constructor's run, and any other starts a second run, which the first rank never joined.
+
+**Fix.** A rank votes before it leaves a started run, and waits for the other votes. Once a rank without a vote has taken a batch,
+all raise. Comparing the calls instead would refuse ranks that load the latest state first and an earlier one next. A `read_only` run
+needs only rank 0's vote, because it starts without the others. If that vote is the only one, the others raise "rank 0 closed", and rank 0 waits as for any rank that never starts.
+
+**Cost.** One round trip to the coordinator, for a state that is not the latest.
+
+**Tests.** The two `test_*_before_join_seconds` in `tests/loader/test_checkpoint_leads.py`.
