@@ -6,6 +6,6 @@
 
 **Cause.** The excluded row counted as moved, because its file was gone, although the conversion had it and was excluded too.
 
-**Fix.** A row may have moved only if more excluded rows are gone than new excluded rows match them.
+**Fix.** The rows of a converted file do not count as gone. A first attempt counted the conversion's excluded matches, which no build lists.
 
 **Test.** `test_conversion_of_an_excluded_file_refuses_no_ordinary_duplicate`.

@@ -50,6 +50,13 @@ def list_grown_paths(old: BuildFiles, new: BuildFiles) -> set[str]:
     return {file.path for file in new.files if file.row_count > row_counts.get(file.file_id, 0)}
 
 
+def _list_converted_ids(matcher: FileMatcher) -> NDArray[np.uint64]:
+    """Return the IDs of the old files whose exclusions pass to a conversion, or refuse it."""
+    old_ids = {file.file_id for file in matcher.old.files}
+    digests = {f.sample_digest for f in matcher.new.files if f.file_id not in old_ids} - {0}
+    return np.array([f.file_id for f in matcher.old.files if f.sample_digest in digests], np.uint64)
+
+
 def find_excluded_matches(
     rows: NDArray[Any],
     matcher: FileMatcher,
@@ -76,8 +83,8 @@ def find_excluded_matches(
     is_delivered = select_delivered(new_ids, is_new_excluded)
     was_excluded, old_counts = (old_ids >= 0) & ~was_delivered, count_matches(was_delivered)
     # While the excluded rows stay, a new one is as well a copy of a row that is not excluded.
-    successor_counts = count_matches((old_ids < 0) & (new_ids >= 0) & ~is_delivered)
-    has_moved = count_matches(was_excluded & (new_ids < 0)) > successor_counts
+    is_gone = (new_ids < 0) & ~np.isin(rows["file_id"], _list_converted_ids(matcher))
+    has_moved = count_matches(was_excluded & is_gone) > 0
     has_moved &= old_counts <= MAX_DUPLICATE_COUNT
     is_match = (old_ids < 0) & (count_matches(was_excluded) > 0) & (has_moved | (old_counts == 0))
     is_restored = is_match & is_delivered & (count_matches(is_delivered) > old_counts)
