@@ -100,6 +100,17 @@ def test_collate_may_return_an_alias_of_a_reused_tensor(arguments, method_name):
         check_batches(loader)
 
 
+@pytest.mark.parametrize("view_name", ["from_numpy", "from_dlpack"])
+def test_views_of_a_reused_array_may_start_at_different_offsets(arguments, view_name):
+    buffer, offsets = np.zeros(8 + STEP_COUNT, int), itertools.count()
+
+    def collate(rows):
+        return VIEWS[view_name](fill_buffer(buffer[next(offsets) :][:8], rows))
+
+    with Loader(**arguments, collate=collate) as loader:
+        check_batches(loader)
+
+
 def test_collate_may_store_its_buffer_in_a_row(arguments):
     buffer = [0] * 8
 

@@ -7,9 +7,10 @@ waits until `next()` requests its step. See journal/collate-reused-its-buffer.md
 import logging
 import threading
 import weakref
+from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 from exactstream.batch import MicrobatchCollator, SharedResult, collate_step
 from exactstream.errors import TransformError
@@ -19,7 +20,7 @@ from exactstream.transform.collate_check import (
     ResultSharing,
     collect_row_parts,
     compute_result_digest,
-    get_address,
+    get_memory_range,
     inspect_result,
 )
 from exactstream.transform.isolation import copy_tokenizers
@@ -38,6 +39,14 @@ def _create_overwrite_error(step: int, overwritten_result: str) -> TransformErro
         f"collate has overwritten an array or another part of {overwritten_result}, at step "
         f"{step}. Return a new object or a copy from each call"
     )
+
+
+class _ForeignRange(NamedTuple):
+    start: int
+    stop: int
+    get_array: weakref.ref[Any]
+    step: int
+    digest: int
 
 
 class Collator:
@@ -60,9 +69,8 @@ class Collator:
         self._shares_data = self._has_result = False
         self._trial_step_count = 0
         self._trial_arrays: list[list[Any]] = []  # By step. No allocator can reuse their addresses.
-        # By address: a foreign array, its step and its digest.
-        self._foreign_arrays: dict[int, tuple[weakref.ref[Any], int, int]] = {}
-        self._max_foreign_array_count = 0
+        self._foreign_ranges: list[_ForeignRange] = []  # Ascending and disjoint.
+        self._max_range_count = 0
 
     def collate_step(self, step: Step) -> tuple[Any, bool]:
         """Return `Batch.collated`, and whether the next call may overwrite it."""
@@ -115,18 +123,31 @@ class Collator:
         return holder[0], sharing
 
     def _record_sharing(self, sharing: ResultSharing, step: int) -> None:
-        type_name, arrays = sharing.shared_type_name, self._foreign_arrays
-        for address, array in sharing.foreign_arrays.items():
-            if (record := arrays.get(address)) and get_address(earlier := record[0]()) == address:
-                type_name = type(array).__name__
-                is_in_use = record[1] >= self.delivered_step
-                if is_in_use and compute_result_digest(earlier, _FOREIGN_SAMPLE_SIZE) != record[2]:
-                    self.error = _create_overwrite_error(step, f"the batch of step {record[1]}")
-            digest = compute_result_digest(array, _FOREIGN_SAMPLE_SIZE)
-            arrays[address] = weakref.ref(array), step, digest
-        if len(arrays) > self._max_foreign_array_count:
-            self._foreign_arrays = {k: v for k, v in arrays.items() if v[0]() is not None}
-            self._max_foreign_array_count = 2 * len(self._foreign_arrays)
+        type_name, records = sharing.shared_type_name, self._foreign_ranges
+        own_ranges: set[tuple[int, int]] = set()
+        for (start, stop), array in sharing.foreign_arrays.items():
+            first_index = bisect_right(records, start, key=lambda record: record.stop)
+            overlap = slice(
+                first_index, bisect_left(records, stop, key=lambda record: record.start)
+            )
+            for record in records[overlap]:
+                earlier = record.get_array()
+                if record[:2] not in own_ranges and get_memory_range(earlier) == record[:2]:
+                    type_name = type(array).__name__
+                    is_changed = (
+                        compute_result_digest(earlier, _FOREIGN_SAMPLE_SIZE) != record.digest
+                    )
+                    if is_changed and record.step >= self.delivered_step:
+                        self.error = _create_overwrite_error(
+                            step, f"the batch of step {record.step}"
+                        )
+            if own_ranges.isdisjoint(record[:2] for record in records[overlap]):
+                own_ranges.add((start, stop))
+                digest = compute_result_digest(array, _FOREIGN_SAMPLE_SIZE)
+                records[overlap] = [_ForeignRange(start, stop, weakref.ref(array), step, digest)]
+        if len(records) > self._max_range_count:
+            records[:] = [record for record in records if record.get_array() is not None]
+            self._max_range_count = 2 * len(records)
         if type_name:
             self._shares_data = True
             logger.warning(

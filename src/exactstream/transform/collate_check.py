@@ -36,12 +36,12 @@ class ResultSharing(NamedTuple):
 
     Attributes:
         shared_type_name: The type of a mutable part that is also referenced elsewhere, or None.
-        foreign_arrays: By address, the arrays and tensors whose memory has an owner that Python
-            cannot inspect, as after `torch.from_numpy`.
+        foreign_arrays: By address range, the arrays and tensors whose memory has an owner that
+            Python cannot inspect, as after `torch.from_numpy`.
     """
 
     shared_type_name: str | None
-    foreign_arrays: dict[int, Any]
+    foreign_arrays: dict[tuple[int, int], Any]
 
 
 def collect_row_parts(rows: list[Any]) -> dict[int, Any]:
@@ -61,11 +61,16 @@ def inspect_result(
     return ResultSharing(graph.find_shared_type_name(), graph.find_foreign_arrays())
 
 
-def get_address(value: Any) -> int:
-    """Return the address of an array's data or a tensor's storage, or 0 for None."""
+def get_memory_range(value: Any) -> tuple[int, int]:
+    """Return the start and stop address of an array's data or a tensor's storage."""
     if value is None:
-        return 0
-    return int(value.ctypes.data if _is_array(value) else value.untyped_storage().data_ptr())
+        return 0, 0
+    if _is_tensor(value):
+        storage = value.untyped_storage()
+        return storage.data_ptr(), storage.data_ptr() + storage.nbytes()
+    offsets = [(size - 1) * stride for size, stride in zip(value.shape, value.strides, strict=True)]
+    start = value.ctypes.data + sum(offset for offset in offsets if offset < 0)
+    return start, start + sum(map(abs, offsets)) + value.itemsize
 
 
 def compute_result_digest(result: Any, sample_size: int = 1 << 16) -> int:
@@ -196,17 +201,17 @@ class _ObjectGraph:
                 return "Tensor"
         return None
 
-    def find_foreign_arrays(self) -> dict[int, Any]:
+    def find_foreign_arrays(self) -> dict[tuple[int, int], Any]:
         arrays = {}
         for value in filter(_is_array, self.values.values()):
             base = value.base
             has_known_owner = _is_array(base) or _is_tensor(base) or type(base) in _BUFFER_TYPES
             if value.size and not (value.flags.owndata or has_known_owner):
-                arrays[get_address(value)] = value
+                arrays[get_memory_range(value)] = value
         for key, ids in self.tensor_ids.items():
             storage = (tensor := self.values[ids[0]]).untyped_storage()
             if storage.nbytes() and not storage.resizable() and key not in self._excluded_ids:
-                arrays[get_address(tensor)] = tensor
+                arrays[get_memory_range(tensor)] = tensor
         return arrays
 
 
