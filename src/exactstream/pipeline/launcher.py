@@ -177,11 +177,14 @@ class PipelineLauncher:
     def _pickle_transform(self, caller: TransformCaller) -> None:
         from exactstream.transform.serialization import pickle_transform
 
+        can_fall_back = not self._options.transform.process_count
         try:
-            self._pickled_caller, self._definitions = pickle_transform(caller)
+            self._pickled_caller, self._definitions = pickle_transform(
+                caller, can_fall_back=can_fall_back
+            )
             return
         except Exception as error:
-            if not self._options.transform.process_count:
+            if can_fall_back:
                 self._uses_process = False
                 self._close_unused_process()
                 log_fallback(f"it cannot be pickled ({describe_error(error)})")

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
-from types import SimpleNamespace
+from types import ModuleType, SimpleNamespace
 from typing import Any
 
 from exactstream.errors import describe_error
@@ -32,6 +32,11 @@ def name_definitions(values: Iterable[Any]) -> Definitions:
         while definitions.setdefault(name, value) is not value:
             name += "+"
     return definitions
+
+
+def fill_module(module: ModuleType, members: dict[str, Any]) -> ModuleType:
+    vars(module).update(members)
+    return module
 
 
 def load_transform(data: bytes) -> TransformCaller:

@@ -11,10 +11,13 @@ import functools
 import inspect
 import io
 import mmap
+import os
 import pickle
 import sys
 import threading
+from contextlib import suppress
 from itertools import pairwise
+from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
@@ -29,7 +32,7 @@ from exactstream.transform.program_code import (
     is_native_class,
     iterate_code,
 )
-from exactstream.transform.results import Definitions, name_definitions
+from exactstream.transform.results import Definitions, fill_module, name_definitions
 
 _MAX_BYTES = 512 << 20  # A larger transform would delay the start, and is in memory four times.
 _DESCRIPTOR_FUNCTION_NAMES = {
@@ -42,6 +45,9 @@ _DESCRIPTOR_FUNCTION_NAMES = {
     "fdopen",
     "dup",
 }
+_DYNAMIC_NAMES = {"globals", "eval", "exec", "hash", "modules", "__subclasses__"}
+_NAMESPACE_LOOKUPS = {"globals", "eval", "exec"}  # They work if the whole module is copied.
+_MODULE_LOOKUPS = {"globals", "sys.modules[__name__]"}  # Other lookups are often harmless.
 _CACHE_WRAPPER_TYPE = type(functools.cache(len))
 _registry_lock = threading.Lock()  # cloudpickle's list of by-value modules is global.
 
@@ -73,6 +79,47 @@ def _check_descriptors(function: FunctionType) -> None:
         names.update(str(second.argval) for first, second in pairs if first.argval == "os")
     if "open" not in names and (used_names := names & _DESCRIPTOR_FUNCTION_NAMES):
         raise pickle.PicklingError(f"{function.__qualname__} calls os.{min(used_names)}")
+
+
+def _list_dynamic_lookups(function: FunctionType) -> set[str]:
+    """Name the function's uses of process state that its pickle may lack."""
+    lookups = set()
+    for code in iterate_code(function.__code__):
+        if _DYNAMIC_NAMES.isdisjoint(code.co_names):
+            continue
+        instructions = list(dis.get_instructions(code))
+        names = {i.argval for i in instructions if i.opname == "LOAD_GLOBAL"}
+        lookups |= (names & _DYNAMIC_NAMES) - function.__globals__.keys() - {"modules"}
+        lookups |= {"__subclasses__"}.intersection(code.co_names)
+        if "modules" in code.co_names and "__name__" in names:
+            lookups.add("sys.modules[__name__]")
+    if function.__name__ == "__hash__" or _has_fixed_hash_seed():
+        lookups.discard("hash")  # Unpickling rebuilds each dict and set.
+    return lookups
+
+
+@functools.cache
+def _read_initial_hash_seed() -> str | None:
+    """A later assignment to `os.environ`, as in `seed_everything`, affects only child processes."""
+    with suppress(OSError):
+        for entry in Path("/proc/self/environ").read_bytes().split(b"\0"):
+            if entry.startswith(b"PYTHONHASHSEED=") and not sys.flags.ignore_environment:
+                return os.fsdecode(entry.partition(b"=")[2])
+    return None
+
+
+def _has_fixed_hash_seed() -> bool:
+    seed = os.environ.get("PYTHONHASHSEED", "")
+    return seed.isdigit() and seed == _read_initial_hash_seed()
+
+
+def _check_text_file(file: io.TextIOWrapper) -> None:
+    """cloudpickle copies a file as a `StringIO`, whose offsets count characters and not bytes."""
+    _, (copy, *_) = cloudpickle.Pickler.dispatch_table[io.TextIOWrapper](file)
+    if isinstance(copy, io.StringIO):
+        text = copy.getvalue()
+        if "\r" in text or len(text) != os.fstat(file.fileno()).st_size:
+            raise pickle.PicklingError(f"it holds the open text file {file.name!r}")
 
 
 def _create_cached_function(function: Any, parameters: dict[str, Any]) -> Any:
@@ -113,6 +160,16 @@ def _remove_class_id(reduction: tuple[Any, ...]) -> tuple[Any, ...]:
     return create_class, bound.args, *state
 
 
+class _Call:
+    """Is unpickled as the result of a call."""
+
+    def __init__(self, function: Any, *arguments: Any) -> None:
+        self._reduction = function, arguments
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self._reduction
+
+
 class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, own_packages: set[str | None]) -> None:
         self.stream = _LimitedStream()
@@ -122,6 +179,24 @@ class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._own_packages = own_packages
         self._registered_modules: list[ModuleType] = []
         self._copies_program = False
+        self._empty_modules: dict[int, _Call] = {}  # By the ID of the original's `__dict__`.
+        self._copied_namespace_ids: set[int] = set()
+
+    def check_lookups(self, *, can_fall_back: bool) -> None:
+        """Refuse a copied function of the program that may look up what was not copied."""
+        for function in self.definitions:
+            is_own = function.__module__ == "__main__" or find_program_module(
+                function.__module__, self._own_packages
+            )
+            if isinstance(function, FunctionType) and is_own:
+                lookups = _list_dynamic_lookups(function)
+                if id(function.__globals__) in self._copied_namespace_ids:
+                    lookups -= _NAMESPACE_LOOKUPS
+                if lookups := lookups if can_fall_back else lookups & _MODULE_LOOKUPS:
+                    raise pickle.PicklingError(
+                        f"{function.__qualname__} uses {min(lookups)}, which can have another "
+                        "result in a copy"
+                    )
 
     def dump_by_value(self, value: object) -> None:
         """Like `dump`, but copy the program's modules, and limit the size."""
@@ -145,7 +220,12 @@ class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
         ):
             return NotImplemented
         if isinstance(value, ModuleType):
-            self._register_module(value.__name__)
+            if self._register_module(value.__name__):
+                self._copied_namespace_ids.add(id(vars(value)))
+                members = {k: v for k, v in vars(value).items() if k != "__builtins__"}
+                return fill_module, (self._get_empty_module(vars(value)), members)
+        elif type(value) is io.TextIOWrapper:
+            _check_text_file(value)
         elif isinstance(value, type | FunctionType):
             if self._register_module(value.__module__) and isinstance(value, FunctionType):
                 _check_imports(value, self._own_packages)
@@ -153,7 +233,9 @@ class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
             if (reduction := super().reducer_override(value)) is NotImplemented:
                 return reduction
             self.definitions.append(value)
-            return _remove_class_id(reduction) if isinstance(value, type) else reduction
+            if isinstance(value, type):
+                return _remove_class_id(reduction)
+            return self._share_namespace(value.__globals__, reduction)
         elif attributes := read_native_attributes(value):
             self.native_attributes.append((value, attributes))
         elif self._copies_program:
@@ -161,6 +243,25 @@ class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
                 return _reduce_memory_map(value)
             _check_tensor(value)
         return super().reducer_override(value)
+
+    def _get_empty_module(self, namespace: dict[str, Any]) -> _Call:
+        module = _Call(ModuleType, str(namespace.get("__name__")))
+        return self._empty_modules.setdefault(id(namespace), module)
+
+    def _share_namespace(self, namespace: dict[str, Any], reduction: Any) -> Any:
+        """Make a function's globals the `__dict__` of its module's copy, as in the original."""
+        module = find_program_module(namespace.get("__name__"), self._own_packages)
+        is_copied = self._copies_program and module and vars(module) is namespace
+        if not is_copied and id(namespace) not in self._empty_modules:
+            return reduction
+        create_function, arguments, *state = reduction
+        initial_globals = self.globals_ref[id(namespace)]
+        shared = _Call(vars, _Call(fill_module, self._get_empty_module(namespace), initial_globals))
+        return (
+            create_function,
+            tuple(shared if a is initial_globals else a for a in arguments),
+            *state,
+        )
 
     def _register_module(self, name: str) -> bool:
         """Return whether the module is pickled by value."""
@@ -171,11 +272,14 @@ class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
         return module is not None
 
 
-def pickle_transform(caller: TransformCaller, *, copies_program: bool = True) -> PickledTransform:
+def pickle_transform(
+    caller: TransformCaller, *, copies_program: bool = True, can_fall_back: bool = False
+) -> PickledTransform:
     """Pickle `caller` for `load_transform`. An unpicklable part can raise any exception.
 
     Without `copies_program`, plain callables also follow cloudpickle's rules and have no size
-    limit: the child imports each of the program's modules except `__main__`.
+    limit: the child imports each of the program's modules except `__main__`. `can_fall_back` means
+    that the trainer runs a refused transform, so a doubtful one is refused too.
     """
     plain_callables = list(filter(is_plain_callable, caller.list_functions()))
     pickler = _TransformPickler(set(map(find_own_package, plain_callables)))
@@ -185,4 +289,5 @@ def pickle_transform(caller: TransformCaller, *, copies_program: bool = True) ->
         pickler.dump(pickler.native_attributes.copy())
         pickler.dump(definitions := name_definitions(pickler.definitions))
     with pickler.stream:
+        pickler.check_lookups(can_fall_back=can_fall_back)
         return PickledTransform(pickler.stream.getvalue(), definitions)

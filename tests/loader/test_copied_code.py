@@ -1,0 +1,104 @@
+"""A copied transform has the original's results, also for rows outside the sample."""
+
+import importlib
+import sys
+
+import pytest
+
+from exactstream import TransformFactory
+from exactstream.errors import ConfigurationError
+from tests.loader.test_pipeline_process import read_rows
+
+FALLBACK_MESSAGE = "runs in the training process"
+MODULE_TEXT = """
+import dataclasses
+import sys
+
+label = None
+HASHES = {hash("row 513"): "found"}
+
+def get_label():
+    return label
+
+def find_513():
+    return "found"
+
+class Base:
+    pass
+
+class Row513(Base):
+    pass
+
+@dataclasses.dataclass(frozen=True)
+class Key:
+    text: str
+
+KEYS = {Key("row 513"): "found"}
+
+def use_key(row):
+    return KEYS.get(Key(f"row {row['id']}"))
+
+def use_hash(row):
+    return HASHES.get(hash(f"row {row['id']}"))
+
+def use_globals(row):
+    return globals().get(f"find_{row['id']}", list)()
+
+def use_modules(row):
+    return row["id"] == 513 and getattr(sys.modules.get(__name__), "find_513", list)()
+
+def use_subclasses(row):
+    return f"Row{row['id']}" in [c.__name__ for c in Base.__subclasses__()] and "found"
+"""
+
+
+@pytest.fixture
+def module(tmp_path, monkeypatch):
+    (tmp_path / "own_cleaners.py").write_text(MODULE_TEXT)
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    yield importlib.import_module("own_cleaners")
+    del sys.modules["own_cleaners"]
+
+
+@pytest.mark.parametrize("lookup", ["key", "hash", "globals", "modules", "subclasses"])
+def test_dynamic_lookup_has_the_trainers_result(arguments, module, lookup, caplog):
+    assert read_rows(arguments, getattr(module, f"use_{lookup}"))[513] == "found"
+    assert (FALLBACK_MESSAGE in caplog.text) == (lookup != "key")
+
+
+def test_copied_module_is_the_namespace_of_its_functions(arguments, module):
+    def transform(row):
+        module.label = row["id"] == 513
+        return module.get_label(), module.use_globals(row)
+
+    assert read_rows(arguments, transform, process_count=2)[513] == (True, "found")
+
+
+def test_required_process_imports_a_function_that_uses_globals(arguments, module):
+    assert read_rows(arguments, module.use_globals, process_count=1)[513] == "found"
+
+
+def test_copied_factory_may_use_globals(arguments):
+    factory = TransformFactory(lambda: lambda row: row["id"] == 513 and globals()["MODULE_TEXT"])
+    with pytest.raises(ConfigurationError, match="uses globals"):
+        read_rows(arguments, factory, process_count=1)
+    assert read_rows(arguments, factory)[513] == MODULE_TEXT
+
+
+@pytest.mark.parametrize("first_line", ["café\n", "tea\r\n", "tea\n"])
+def test_open_text_file_keeps_its_offsets(arguments, tmp_path, first_line, caplog):
+    (path := tmp_path / "captions.txt").write_bytes(f"{first_line}found".encode())
+
+    def read_caption(row):
+        file.seek(len(first_line.encode()) * (row["id"] == 513))
+        return file.readline()
+
+    with path.open(encoding="utf-8") as file:
+        assert read_rows(arguments, read_caption)[513] == "found"
+    assert (FALLBACK_MESSAGE in caplog.text) == (first_line != "tea\n")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the child has another hash seed")
+def test_required_process_has_the_trainers_hashes(arguments, module):
+    assert read_rows(arguments, module.use_hash, process_count=1)[513] == "found"
