@@ -1,11 +1,13 @@
 """A copied transform has the original's results, also for rows outside the sample."""
 
 import importlib
+import os
 import sys
+from pathlib import Path
 
 import pytest
 
-from exactstream import TransformFactory
+from exactstream import Loader, TransformFactory
 from exactstream.errors import ConfigurationError
 from tests.loader.test_pipeline_process import read_rows
 
@@ -102,3 +104,17 @@ def test_open_text_file_keeps_its_offsets(arguments, tmp_path, first_line, caplo
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the child has another hash seed")
 def test_required_process_has_the_trainers_hashes(arguments, module):
     assert read_rows(arguments, module.use_hash, process_count=1)[513] == "found"
+
+
+def test_restarted_pipeline_has_the_first_environment(arguments, tmp_path, monkeypatch):
+    monkeypatch.setenv("TRANSFORM_MODE", "first")
+    factory = TransformFactory(lambda: lambda _: (os.environ["TRANSFORM_MODE"], Path.cwd()))
+    with Loader(**arguments | {"transform": factory}) as loader:
+        expected_row, state = next(loader).rows[0], loader.state_dict()
+        next(loader)
+        loader.save_checkpoint()
+    with Loader(**arguments | {"transform": factory}) as loader:
+        monkeypatch.setenv("TRANSFORM_MODE", "second")
+        monkeypatch.chdir(tmp_path)
+        loader.load_state_dict(state)
+        assert next(loader).rows[0] == expected_row

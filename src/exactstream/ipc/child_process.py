@@ -17,7 +17,7 @@ from collections.abc import Mapping
 from contextlib import ExitStack, suppress
 from importlib import import_module
 from io import FileIO
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from exactstream.ipc.descriptors import close_in_forks
 from exactstream.ipc.resource_tracker import detach_resource_tracker
@@ -43,6 +43,22 @@ os.register_at_fork(
 )
 
 
+class ProcessContext(NamedTuple):
+    """What a child inherits. `directory` is empty if the working directory has been deleted."""
+
+    environment: dict[str, str]
+    directory: str
+    import_paths: list[str]
+
+
+def read_process_context() -> ProcessContext:
+    directory = ""
+    with suppress(OSError):
+        directory = os.getcwd()  # noqa: PTH109
+    paths = [path for path in sys.path if isinstance(path, str)]  # Imports ignore the others.
+    return ProcessContext(dict(os.environ), directory, paths)
+
+
 class ChildProcess:
     """Starts a process that calls a function with a `Link`, and does not wait for it.
 
@@ -53,6 +69,7 @@ class ChildProcess:
         target: The function, as "module:function". This process does not import the module.
         default_environment: Variables that apply unless this process has them.
         leads_group: Whether the child starts a process group, all of which is killed with it.
+        context: An earlier result of `read_process_context`. The default is the current one.
 
     Attributes:
         link: The other end of the function's link.
@@ -68,9 +85,12 @@ class ChildProcess:
         default_environment: Mapping[str, str] | None = None,
         *,
         leads_group: bool = False,
+        context: ProcessContext | None = None,
     ) -> None:
         self._leads_group, self._parent_id = leads_group, os.getpid()
-        paths = [path for path in sys.path if isinstance(path, str)]  # Imports ignore the others.
+        current_context = read_process_context()
+        environment, directory, paths = context or current_context
+        changes_directory = directory != current_context.directory and os.access(directory, os.X_OK)
         with _fork_lock, ExitStack() as parent_ends, ExitStack() as child_ends:
             parent_socket, child_socket = socket.socketpair()
             self.link = Link(parent_ends.enter_context(parent_socket))
@@ -88,7 +108,8 @@ class ChildProcess:
                 stdin=subprocess.DEVNULL,
                 pass_fds=descriptors,
                 process_group=0 if leads_group else None,
-                env={**_DEFAULT_ENVIRONMENT, **(default_environment or {}), **os.environ},
+                env={**_DEFAULT_ENVIRONMENT, **(default_environment or {}), **environment},
+                cwd=directory if changes_directory else None,
             )
             parent_ends.pop_all()
 

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from io import FileIO
 
-from exactstream.ipc.child_process import ChildProcess
+from exactstream.ipc.child_process import ChildProcess, ProcessContext
 from exactstream.ipc.rpc import Link
 from exactstream.ipc.shared_memory import RecordReader
 from exactstream.options import TransformOptions
@@ -48,9 +48,9 @@ class PipelineHandle:
         self.calls.close()
 
 
-def start_pipeline_process(options: TransformOptions) -> PipelineHandle:
+def start_pipeline_process(options: TransformOptions, context: ProcessContext) -> PipelineHandle:
     """Start the process without waiting for it."""
-    process = ChildProcess(f"{__package__}.server:run_pipeline", leads_group=True)
+    process = ChildProcess(f"{__package__}.server:run_pipeline", leads_group=True, context=context)
     records, calls = RecordReader(), CallTable(options)
     process.link.send_message("open_memory", files=[records.memory, calls.memory])
     return PipelineHandle(process.link, process.exit_pipe, records, calls, process)

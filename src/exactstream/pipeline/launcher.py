@@ -12,6 +12,7 @@ import msgspec
 import xxhash
 
 from exactstream.errors import ConfigurationError, describe_error
+from exactstream.ipc.child_process import read_process_context
 from exactstream.options import LoaderOptions
 from exactstream.order.events import SequencerEvent
 from exactstream.order.state import JobState
@@ -65,6 +66,7 @@ class PipelineLauncher:
         self._options = options
         self._replica_count = replica_count
         self._caller = caller
+        self._context = read_process_context()  # A later pipeline process must get the same.
         self._pickled_caller = b""  # Every pipeline gets this, even if the original has changed.
         self._pickle_file: BinaryIO | None = None  # Holds a large pickle between two starts.
         self._definitions: Definitions = {}
@@ -76,7 +78,7 @@ class PipelineLauncher:
         is_supported = sys.platform == "linux" and process_count != 0
         self._uses_process = is_supported and (caller is not None or replica_count > 1)
         if self._uses_process and replica_index % _USUAL_LOCAL_REPLICA_COUNT == 0:
-            self._unused_handle = start_pipeline_process(options.transform)
+            self._unused_handle = start_pipeline_process(options.transform, self._context)
         if caller and (self._uses_process or process_count):
             self._pickle_transform(caller)
         if self._unused_handle:
@@ -199,7 +201,9 @@ class PipelineLauncher:
     def _start_in_child(self, settings: PipelineSettings, state: JobState) -> PipelineHandle:
         handle, self._unused_handle = self._unused_handle, None
         if handle is None:
-            self._send_transform(handle := start_pipeline_process(self._options.transform))
+            self._send_transform(
+                handle := start_pipeline_process(self._options.transform, self._context)
+            )
         snapshots = {name: index.create_snapshot() for name, index in settings.indexes.items()}
         arguments = (replace(settings, indexes={}), snapshots, self._options.storage, state)
         handle.link.send_message("start_pipeline", *arguments)
