@@ -12,7 +12,10 @@ when it was last read back. Until that command the text would be stored, though 
 therefore always uses a multipart upload, and a takedown aborts the incomplete ones before it erases, so that a delayed completion
 fails. So does a build that inherits a takedown. On a file system it deletes the temporary files likewise. A writer that is still running retries, and reads the tombstones again.
 
-**Open.** On GCS and Azure, obstore can neither list nor abort uploads, and its conditional overwrite needs the whole object in
+On Azure, `upload_file` always uploads blocks. The takedown's rewrite discards an object's uncommitted ones, so a delayed commit fails. On
+Azurite, with an account key and with a SAS token, the delayed request restored the text before that change, and gets status 400 now.
+
+**Open.** GCS remains, and on Azure a sidecar or a failed build's missing object, which no takedown rewrites. obstore can neither list nor abort uploads, and its conditional overwrite needs the whole object in
 memory, which can be gigabytes. The command fails there without `--allow-unchecked-versions`.
 
 **Cost.** After a takedown, each build reads all group manifests, and downloads each new object with tombstones once.

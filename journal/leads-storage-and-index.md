@@ -12,3 +12,9 @@
 | A build or takedown that dies after its upload leaves erased text. | `tests/index/test_withheld_sidecars.py`, `tests/index/test_index_log.py` | [Fixed](withheld-sidecars.md) for a build after the takedown. If the two overlap, the next command erases the text. |
 | An object without its block table counts as having no rows. | Read `GroupObjects._download_object`. | Already fixed: the table is repaired, or the unpublished object is deleted. |
 | Abandoned copies are never deleted. | Read `index/shuffled/repair.py`. | True. They cost storage, a restart reuses them, and takedowns cover them. |
+| A takedown may miss a version after two killed builds. | Two killed `index` commands, with a merge or a rewrite between them. | Reproduced and [fixed](two-killed-builds.md). |
+| A finished `KeyTask` may be skipped after its keys were deleted. | Two refused builds, each after damage to the erased file's keys. | Reproduced, with a restored row, and [fixed](skipped-key-task.md). |
+| `--cleaned-path` may restore an erased text whose row has another long value that changed. | A cleaned file with new UUIDs or titles. | Reproduced and [fixed](shared-prompts.md). |
+| A copy of at most 4,096 rows with new IDs and shared longest values may cross subsets. | Copies of 6 and 300 chats in five shapes. | Reproduced and [fixed](shared-prompts.md). |
+| A short last chunk of keys may take boilerplate for a distinctive value. | Files one row longer than a chunk, which was set to 50 rows. | Reproduced, as a refusal, and [fixed](shared-prompts.md). |
+| `clean_remnants` of an inherited takedown has not run beside a build on S3. | On MinIO, a build with `previous_index` ran while a proxy held the completion of another build's upload. | Refuted. The other build raises `CoordinationError`, and no object has the erased row. |

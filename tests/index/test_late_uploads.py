@@ -13,6 +13,9 @@ from exactstream import remove_copies
 from exactstream.errors import StorageError
 from exactstream.index import takedown
 from exactstream.storage import open_store
+from tests.storage.test_azure_sas import BlobServer
+from tests.storage.test_error_text import create_options
+from tests.support.credential_server import run_http_server
 from tests.support.marker_search import iterate_decodings
 from tests.support.rebuilds import list_keys, rebuild_index, write_keys
 
@@ -90,3 +93,11 @@ def test_late_upload_restores_no_erased_text(bucket, tmp_path, monkeypatch, arri
     with closing(open_store(bucket.url)) as store:
         content = b"".join(iterate_decodings(store.read_object(name)))
     assert b"<<a8>>" in content and b"<<a7>>" not in content
+
+
+def test_small_upload_to_azure_needs_blocks_that_a_later_write_discards(tmp_path):
+    (path := tmp_path / "copy").write_bytes(b"text")
+    with run_http_server((server := BlobServer()).respond) as url:
+        open_store("az://web", create_options("az", url)).upload_file("copy", path)
+    assert server.blobs == {"copy": b"text"}
+    assert "comp=blocklist" in "".join(server.requests)

@@ -119,9 +119,9 @@ class RemoteStore(RetryingStore):
     def upload_file(self, name: str, source_path: str | os.PathLike[str]) -> None:
         from pathlib import Path
 
-        # A takedown can abort a multipart upload, but no delayed PUT. See journal/late-upload.md.
+        # A takedown invalidates a multipart upload, but no late PUT. See journal/late-upload.md.
         size = os.path.getsize(source_path)
-        is_abortable = self.url.service == "s3" and size > 0
+        is_abortable = self.url.service in ("s3", "azure") and size > 0
         self._upload_object(name, Path(source_path), size, is_abortable=is_abortable)
 
     def list_object_versions(self, prefix: str = "") -> list[ObjectVersion]:

@@ -56,11 +56,12 @@ class SasBackend(QueryBackend):
         source: bytes | os.PathLike[str],
         *,
         mode: str = "overwrite",
+        use_multipart: bool | None = False,
         chunk_size: int = 0,
         max_concurrency: int = 1,
         **_options: object,
     ) -> Mapping[str, str | None]:
-        """Upload blocks of `chunk_size` bytes if `source` is larger."""
+        """Upload blocks of `chunk_size` bytes if `source` is larger, or with `use_multipart`."""
         size = len(source) if isinstance(source, bytes) else os.path.getsize(source)
 
         def read_bytes(start: int, count: int) -> bytes:
@@ -75,7 +76,7 @@ class SasBackend(QueryBackend):
             return f"<Uncommitted>{block_id}</Uncommitted>"
 
         headers = {"If-None-Match": "*"} if mode == "create" else {}
-        if 0 < chunk_size < size:
+        if use_multipart or 0 < chunk_size < size:
             starts = range(0, size, chunk_size)
             blocks = map_requests(
                 upload_block, starts, is_concurrent=True, max_thread_count=max_concurrency
