@@ -102,7 +102,17 @@ def stack_sequences(
         )
     arrays = _stack_fields(sequences)
     arrays["input_ids"] = np.array([sequence.token_ids for sequence in sequences], np.int64)
-    labels = np.array([s.fields.get(LABELS_FIELD, s.token_ids) for s in sequences], np.int64)
+    columns = [s.fields.get(LABELS_FIELD, s.token_ids) for s in sequences]
+    for column in map(np.asarray, columns):
+        if (
+            column.dtype.kind == "f"
+            and not (np.isfinite(column) & (column == column.round())).all()
+        ):
+            raise ConfigurationError(
+                "PackedCollator needs integer labels, got fractions, NaN or infinity. Return such "
+                f"values in a field with another name, and {IGNORED_LABEL} for an ignored label"
+            )
+    labels = np.array(columns, np.int64)
     length, is_start = labels.shape[1], np.zeros(labels.shape, np.bool_)
     for index, sequence in enumerate(sequences):
         labels[index, length - sequence.padding_token_count :] = IGNORED_LABEL

@@ -41,6 +41,8 @@ def _compute_mean(values: Sequence[float], sources: Sequence[SourceSettings]) ->
     weights = [source.weight for source in sources]
     if not any(weights):  # All sources were added after step 0.
         weights = [1.0] * len(sources)
+    if sum(weights) * max(1, *values) == math.inf:
+        weights = [weight / max(weights) for weight in weights]
     return math.fsum(map(operator.mul, values, weights)) / math.fsum(weights)
 
 

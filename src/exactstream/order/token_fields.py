@@ -114,7 +114,7 @@ def build_fields(
             values = column[offset : offset + stop - start]
             output[start : start + len(values)] = values
             if start + len(values) < stop and len(column):
-                is_target = is_label and int(column[-1]) != IGNORED_LABEL
+                is_target = is_label and column[-1].item() != IGNORED_LABEL
                 output[stop - 1] = token_ids[stop - 1] if is_target else column[-1]
             start = stop
     return fields
