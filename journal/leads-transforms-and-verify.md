@@ -11,5 +11,8 @@ an array with a view of it, a broadcast array, and a BeautifulSoup string.
 | A change of the filter or of `columns` discards the sample rows. | Reproduced for a filter, and [fixed](filter-change-hid-another-tokenizer.md). Other `columns` may change the tokens on purpose, so no comparison can decide. |
 | Faults of database and RPC clients, and `queue.Empty`, make good rows bad. | Reproduced with real servers, and [fixed](service-faults.md). |
 | `None` in `sys.path` raises `TypeError`. | Reproduced, and [fixed](interpreter-flags-of-children.md). |
+| An `except queue.Empty:` handler that raises through another function counts as a bad row. | Reproduced, and [fixed](queue-timeout-through-helper.md). |
+| A decoder's "Input/output error" for truncated media stops the job. | Reproduced with PyAV and FFmpeg, and [fixed](truncated-media-as-io-error.md). |
+| NaN `labels` raise a plain `ValueError`, and weights near 1e308 `OverflowError`. | Both reproduced, and [fixed](extreme-labels-and-weights.md). |
 | `foreign_entry_count` counts entries, not rows. | Not run. |
 | `_is_extended` may hide a gap until its epoch ends. | Not run. |

@@ -140,8 +140,10 @@ from exactstream.errors import TransformError
 
 location, process_count, call = sys.argv[1:]
 
+evaluate = eval  # A function that names `eval` would not be copied at all.
+
 def transform_row(row):
-    return eval(call) if row["id"] == 413 else os.getpid()  # A copy has other results.
+    return evaluate(call) if row["id"] == 413 else os.getpid()  # A copy has other results.
 
 options = LoaderOptions(
     transform=TransformOptions(process_count=eval(process_count), timeout_seconds=2)

@@ -125,3 +125,28 @@ def test_a_handled_exception_counts_only_if_its_handler_converts_it(probe):
     with ThreadPoolExecutor(1) as executor:
         kinds = executor.map(classify_call, [parse_in_fallback, convert_error])
         assert list(kinds) == [BAD_ROW, ENVIRONMENT]
+
+
+@pytest.mark.parametrize("queue_type", [queue.Queue, queue.SimpleQueue])
+def test_a_queue_timeout_counts_if_another_function_converts_it(queue_type):
+    def raise_error():
+        raise LookupError("no response")
+
+    def call_with_handler(get_item):
+        try:
+            get_item()
+        except queue.Empty:
+            raise_error()
+
+    getters = [lambda: queue_type().get(timeout=0.001), lambda: queue_type().get(block=False)]
+    kinds = [classify_call(lambda getter=getter: call_with_handler(getter)) for getter in getters]
+    assert kinds == [ENVIRONMENT, BAD_ROW]
+
+
+@pytest.mark.parametrize(("path", "kind"), [(None, BAD_ROW), ("/mnt/a.mkv", ENVIRONMENT)])
+def test_ffmpeg_reports_truncated_media_as_an_io_error(path, kind):
+    """These are the errors of PyAV 19 and FFmpeg 9 for the first 100 bytes of a Matroska file."""
+    error_type = type("OSError", (OSError,), {"__module__": "av.error"})
+    assert classify_error(error_type(5, "Input/output error", path or "<none>")).kind is kind
+    text = f"Error opening input file {path or '-'}.\nError opening input files: Input/output error"
+    assert classify_error(RuntimeError(f"File ended prematurely\n{text}")).kind is kind

@@ -1,15 +1,24 @@
-"""Recognizes the standard library's errors about a value that have an environment error's class."""
+"""Recognizes errors about a value that have an environment error's class."""
 
 import errno
+import re
 import traceback
 import zoneinfo
 from functools import cache
 
+from exactstream.errors import format_message
+
+_FFMPEG_PIPE_ERROR = re.compile(
+    r"(?s)File ended prematurely.{0,1000}"
+    r"Error opening input file (-|pipe:0?)\.\s+Error opening input files: Input/output error"
+)
 _HEADER_PARSERS = {"parse_headers", "HTTPResponse.begin"}
 
 
 def is_data_error(error: BaseException) -> bool:
     """Return whether only the arguments of the failed call can have caused `error`."""
+    if isinstance(error, OSError) and is_truncated_media_error(error):
+        return True
     if isinstance(error, OSError) and (
         error.errno == errno.ENAMETOOLONG or (error.errno == errno.EOVERFLOW and not error.filename)
     ):
@@ -27,6 +36,14 @@ def is_data_error(error: BaseException) -> bool:
     return module_name == "http.cookies" or (
         module_name == "http.client" and entry_point in _HEADER_PARSERS
     )
+
+
+def is_truncated_media_error(error: BaseException) -> bool:
+    """FFmpeg reports a truncated Matroska header as EIO. It has read no file in these cases."""
+    if isinstance(error, OSError):
+        is_from_pyav = type(error).__module__ == "av.error"
+        return is_from_pyav and (error.errno, error.filename) == (errno.EIO, "<none>")
+    return bool(_FFMPEG_PIPE_ERROR.search(format_message(error)))
 
 
 @cache

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 from exactstream.errors import format_message, redact_secrets
 from exactstream.memory_errors import find_memory_phrase
-from exactstream.transform.data_errors import is_data_error
+from exactstream.transform.data_errors import is_data_error, is_truncated_media_error
 from exactstream.transform.program_code import find_program_module
 from exactstream.transform.request_errors import is_request_error
 from exactstream.transform.service_errors import find_system_error_phrase, is_service_error
@@ -113,7 +113,8 @@ def _needs_main_thread(error: BaseException) -> bool:
 def _has_selected_fallback(context: BaseException, error: BaseException) -> bool:
     """Return whether `context` is a routine exception whose handler did the work that has failed.
 
-    A handler that has a `raise` statement of its own converts the exception instead.
+    A handler that has a `raise` statement of its own converts the exception instead. So does
+    any `raise` statement after a wait that timed out.
     """
     is_routine = type(context).__name__ in _QUEUE_STATE_NAMES or _needs_main_thread(context)
     handler, origin = context.__traceback__, error.__traceback__
@@ -122,7 +123,18 @@ def _has_selected_fallback(context: BaseException, error: BaseException) -> bool
     while origin.tb_next:
         origin = origin.tb_next
     is_raise = origin.tb_frame.f_code.co_code[origin.tb_lasti] == dis.opmap["RAISE_VARARGS"]
-    return not (is_raise and origin.tb_frame is handler.tb_frame)
+    return not (is_raise and (origin.tb_frame is handler.tb_frame or _has_waited(context)))
+
+
+def _has_waited(error: BaseException) -> bool:
+    """Return whether a queue raised `error` because a timeout passed."""
+    *_, (frame, _) = traceback.walk_tb(error.__traceback__)
+    code = frame.f_code
+    if frame.f_globals.get("__name__") in ("queue", "multiprocessing.queues"):
+        return bool(frame.f_locals.get("block") and frame.f_locals.get("timeout"))
+    # `SimpleQueue.get` has no frame, so this is its caller's.
+    is_polling = "get_nowait" in code.co_names or any(c is False for c in code.co_consts)
+    return type(error).__name__ == "Empty" and "get" in code.co_names and not is_polling
 
 
 def _is_exit(error: BaseException) -> bool:
@@ -155,7 +167,11 @@ def _find_memory_text(chain: list[BaseException]) -> str:
     error = chain[0]
     if type(error) is ValueError and error.__suppress_context__ and len(chain) == 1:
         return ""  # `raise ValueError(...) from None` skips the row, whatever the message.
-    messages = (format_message(part) for part in chain if not _is_about_value(part))
+    messages = (
+        format_message(part)
+        for part in chain
+        if not (_is_about_value(part) or is_truncated_media_error(part))
+    )
     phrases = (find_memory_phrase(text) or find_system_error_phrase(text) for text in messages)
     return next(filter(None, phrases), "")
 
