@@ -580,6 +580,26 @@ def test_superseded_run_changes_no_model_on_an_object_store(
     assert plugin.load_checkpoint(url)["global_step"] == 2
 
 
+def test_run_whose_backup_a_successor_deleted_is_superseded(
+    create_loader, create_trainer, model_url
+):
+    def save_before_takeover(*arguments, **keywords):
+        save(*arguments, **keywords)
+        if trainer.global_step == 4:
+            successor = create_trainer(callbacks=create_callback())
+            take_over = partial(create_loader, supersede=True)
+            fit_until_failure(successor, RowCounter(5), take_over, ckpt_path="last")
+
+    create_callback = partial(
+        ModelCheckpoint, model_url, "last", every_n_train_steps=2, enable_version_counter=False
+    )
+    trainer = create_trainer(callbacks=create_callback())
+    save = (plugin := trainer.strategy.checkpoint_io).save_checkpoint
+    plugin.save_checkpoint = save_before_takeover
+    with pytest.raises(RunSupersededError):
+        trainer.fit(RowCounter(), LoaderDataModule(create_loader))
+
+
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_late_request_does_not_lose_the_model_of_a_successor(
     create_loader, create_trainer, expected_counts, model_url, is_deleted

@@ -210,8 +210,12 @@ class CheckpointWriter:
             model = self._open_object(path)
             if str(path) in self._resumable_paths:
                 save(checkpoint, backup_url := model.create_backup_url(), **kwargs)
-                self._confirm_file(backup_url, state["checkpoint_id"])
-                model.publish_backup(backup_url)
+                try:
+                    self._confirm_file(backup_url, state["checkpoint_id"])
+                    model.publish_backup(backup_url)
+                except Exception:
+                    self._check_fence()  # A successor deletes this run's backups.
+                    raise
                 mark_model_saved(self._loader, state, path)
                 self._delete_other_backups(path, backup_url)
             else:
