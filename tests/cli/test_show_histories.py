@@ -223,3 +223,18 @@ def test_other_token_count_is_refused_before_the_end_of_an_epoch(job, cli, has_s
     assert shown_steps == {step: steps[step] for step in steps if step >= 3 * has_skip}
     arguments = *get_show_arguments(job, selection), *get_data_options(tokenize_one_row_longer)
     assert "does not reproduce the next checkpoint" in cli.get_error(*arguments)
+
+
+def test_mixture_that_checkpoint_format_2_ended_before_a_later_weight(tmp_path, cli):
+    job = ConsumeJob(tmp_path).generate_source("first", 90).generate_source("late", 70)
+    with (
+        patch.object(resume, "ORDER_VERSION", 2),
+        patch("exactstream.order.changes.find_weight_step", lambda _, __, step: step),
+        patch("exactstream.order.transitions_v2.find_weight_step", lambda _, __, step: step),
+        patch("exactstream.coordination.collector.compute_shares"),  # Omits `has_ended`.
+    ):
+        job.run_threads(1, "", {"first": 1, "late": "0:1,2:0,50:1"})
+    steps = read_delivered_steps(job)
+    assert sum(map(len, steps.values())) < 120
+    options = "--read-data", "--transform", job.transform
+    assert show_steps(cli, job, f"0:{len(steps)}", *options) == steps

@@ -20,6 +20,7 @@ from exactstream.errors import CheckpointError, ConfigurationError
 from exactstream.index import Index
 from exactstream.order import step_rows
 from exactstream.order.resume import create_initial_state
+from exactstream.order.schedule_base import compute_shares
 from exactstream.order.state import JobSettings, JobState, get_job_epoch
 from exactstream.order.steps import Step
 from exactstream.replay.interval_replay import IntervalReplay
@@ -154,7 +155,9 @@ class StepReplayer:
         first_index = self._lineage.index(self._retained[index - 1]) + 1 if index else 0
         entries = self._lineage[first_index : self._lineage.index(entry) + 1]
         steps = range(steps.start, min(steps.stop, stop.step))
-        return Interval(change.settings, start, stop, skips, steps, entries)
+        return Interval(
+            _remove_unused_weights(change.settings, stop), start, stop, skips, steps, entries
+        )
 
     def _find_unsaved_interval(self, steps: range) -> Interval:
         """Use the order in which a rollback would skip the first of `steps`."""
@@ -221,6 +224,19 @@ class StepReplayer:
         for bad_row in iterate_segments(self._store, entries):
             row_ids[bad_row.source, bad_row.epoch].add(bad_row.row_id)
         return row_ids
+
+
+def _remove_unused_weights(settings: JobSettings, stop: JobState) -> JobSettings:
+    """In checkpoint format 2, a mixture ended although a paused source had a later weight."""
+    if stop.has_ended or compute_shares(stop.phase.sources):
+        return settings
+    paused_names = {s.settings.name for s in stop.phase.sources if not s.settings.weight}
+    sources = list(settings.sources)
+    for index, source in enumerate(sources):
+        if source.name in paused_names:
+            changes = tuple((step, w * (step < stop.step)) for step, w in source.weight_changes)
+            sources[index] = msgspec.structs.replace(source, weight_changes=changes)
+    return msgspec.structs.replace(settings, sources=tuple(sources))
 
 
 def _create_expiry_error(step: int, change_step: int) -> CheckpointError:
