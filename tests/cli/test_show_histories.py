@@ -238,3 +238,20 @@ def test_mixture_that_checkpoint_format_2_ended_before_a_later_weight(tmp_path, 
     assert sum(map(len, steps.values())) < 120
     options = "--read-data", "--transform", job.transform
     assert show_steps(cli, job, f"0:{len(steps)}", *options) == steps
+
+
+def test_source_was_omitted_after_an_expired_checkpoint_of_step_0(tmp_path, cli):
+    job = ConsumeJob(tmp_path).generate_source("code", 70).generate_source("web", 90)
+    expected_steps = {}
+    for names, step_count in [(["code", "web"], 0), (["code"], 0), (["web"], 3)]:
+        with Loader(
+            {name: Source(job.index_locations[name]) for name in names},
+            global_batch_size=6,
+            checkpoint_location=job.checkpoint_location,
+            options=LoaderOptions(retained_checkpoint_count=1),
+        ) as loader:
+            for batch in islice(loader, step_count):
+                entries = zip(batch.split_ids, batch.source_names, batch.row_ids, strict=True)
+                expected_steps[batch.step] = sorted(entries)
+            loader.save_checkpoint()
+    assert show_steps(cli, job, "0:3", "--read-data") == expected_steps

@@ -13,13 +13,13 @@ from exactstream.checkpoint.branch_selection import BranchSelector
 from exactstream.checkpoint.exclusions import read_exclusions
 from exactstream.checkpoint.history import CheckpointHistory
 from exactstream.checkpoint.log import read_records
-from exactstream.checkpoint.manifest import read_manifest
+from exactstream.checkpoint.manifest import read_manifest, read_settings_changes
 from exactstream.checkpoint.records import CheckpointEntry, Skip, find_fork_record
 from exactstream.checkpoint.skips import RunOrder, SkipStore, list_saved_skips
 from exactstream.errors import CheckpointError, ConfigurationError
 from exactstream.index import Index
 from exactstream.order import step_rows
-from exactstream.order.resume import create_initial_state
+from exactstream.order.resume import create_initial_state, create_resumed_state
 from exactstream.order.schedule_base import compute_shares
 from exactstream.order.state import JobSettings, JobState, get_job_epoch
 from exactstream.order.steps import Step
@@ -146,8 +146,13 @@ class StepReplayer:
             msgspec.structs.replace(s, is_passed=False) for s in list_saved_skips(entry, stop)
         )
         if previous is None:
-            saved_settings = change.settings
-            state = create_initial_state(change.settings, stop.phase.order_version)
+            # Each earlier change has saved a checkpoint of step 0, which has expired.
+            all_settings = [c.settings for c in read_settings_changes(self._store, following)]
+            saved_settings = all_settings[0]
+            state = create_initial_state(saved_settings, stop.phase.order_version)
+            for settings in all_settings[1:-1]:
+                state = create_resumed_state(settings, saved_settings, state)
+                saved_settings = settings
         else:
             saved_settings, state = previous.settings, previous.state
         run = RunOrder(state.step, change.settings, exclusions, skips)
