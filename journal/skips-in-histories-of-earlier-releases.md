@@ -13,6 +13,8 @@ from a retained checkpoint of that run or of a descendant. Without one, they are
 that match its description. If those give different rows, the skip is refused with a remedy. Nothing records a change
 that only such a run made, and that its description omits.
 
+A later lead showed that the last run of 0.1 still got the settings before it, with nothing to confirm them: all 8 skipped rows were delivered. That is now refused too.
+
 **Cost.** The first resume with such a skip reads a few log records for each run since its checkpoint.
 
 **Test.** `tests/compatibility/test_changed_jobs.py`, on locations that the two releases wrote.

@@ -93,3 +93,12 @@ def test_unknown_settings_are_refused_until_a_run_supplies_them(version):
         run_number = loader.run_number
     roll_back_job(location, SKIPPED_STEPS, run_number=run_number)
     check_remaining_rows("unsaved", location, SKIPPED_STEPS)
+
+
+@pytest.mark.parametrize("version", [1])
+def test_a_new_skip_does_not_guess_the_settings_of_a_run_without_a_checkpoint(version):
+    with pytest.raises(ConfigurationError, match="If it changed no setting, `--run-number 1`"):
+        roll_back_job("unsaved", SKIPPED_STEPS)
+    roll_back_job("unsaved", range(5, 6), run_number=1)
+    with Loader(**get_arguments("unsaved", False), checkpoint_location="unsaved") as loader:
+        assert [batch.step for batch in loader] == [4, 6, 7]

@@ -94,15 +94,18 @@ class RunOrderReader:
             if settings and has_description(settings, description)
         ]
         steps = range(run.resumed.step, stop_step)
-        if candidates and have_same_rows(
+        is_confirmed = len(candidates) > (description is None)  # By a description or by each other.
+        if is_confirmed and have_same_rows(
             candidates[0], candidates[-1], self._manifest.state, steps
         ):
             return candidates[0]
+        previous_number = (run.parent or run).record.number
         raise ConfigurationError(
             f"the rows of skip_steps are unknown: an earlier release did not record the settings "
             f"of run {run.record.number}{f' beyond {description}' if description else ''}, and no "
             "checkpoint has them. Run `exactstream rollback --cancel-skips`, start the job once "
-            "with that run's settings, and repeat --skip-steps with the new run's --run-number"
+            "with that run's settings, and repeat --skip-steps with the new run's --run-number. If "
+            f"it changed no setting, `--run-number {previous_number}` needs no such start"
         )
 
     def _find_next_settings(self, run: PastRun) -> JobSettings | None:
