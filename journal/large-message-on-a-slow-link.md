@@ -5,6 +5,9 @@ saved checkpoint after 90 s. That rate is a worker's share of 570 Mbit/s in a jo
 
 **Cause.** Only a complete frame counted as an answer. After 12 s (20 s in 4c9f779), the worker opened a new connection, on which the transfer began again.
 
-**Fix.** Every part of a frame extends the worker's deadline. This costs nothing. A worker's own messages still have that limit; no job that reaches it is known.
+**Fix.** Every part of a frame extends the worker's deadline. This costs nothing.
 
-**Test.** `tests/coordination/test_cut_connections.py::test_message_that_outlasts_the_answer_timeout_arrives`.
+A worker's own messages had the same limit: at 200 kbit/s, a report of 2,100 bad rows never arrived. The timeout is now at least a second per 10 kB of unacknowledged messages.
+Above 120 kB, that delays the reconnection after a silent cut, so a reset on rank 0's side alone can end the run during such a transfer.
+
+**Test.** `tests/coordination/test_cut_connections.py::test_message_that_outlasts_the_answer_timeout_arrives`, and the test after it.

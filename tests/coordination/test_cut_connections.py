@@ -78,6 +78,18 @@ def test_message_that_outlasts_the_answer_timeout_arrives(arguments, proxy, star
         assert worker.wait() == 0
 
 
+def test_report_that_outlasts_the_answer_timeout_arrives(arguments, proxy, start_rank_1):
+    proxy.seconds_per_byte = 8e-6
+    worker = start_rank_1(
+        f"import exactstream.loader; {HEARTBEAT_CONSTANT} = 0.6\n",
+        "exactstream.loader.encode_metadata = lambda _: ' ' * 1_000_000",  # Like many bad rows.
+        SAVING_PROGRAM,
+    )
+    with Loader(**arguments, rank=0) as loader:
+        loader.save_checkpoint(after_batch=next(loader)).result(60)
+        assert worker.wait() == 0
+
+
 def test_worker_reconnects_to_the_host_that_answered_late(arguments, start_worker, monkeypatch):
     hosts = ("127.0.0.1", "127.0.0.2")
     program = f"""

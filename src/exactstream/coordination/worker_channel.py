@@ -1,5 +1,7 @@
 """The states of a worker's connection. docs/architecture.md lists those of both sides."""
 
+import msgspec
+
 from exactstream.coordination import close_reasons
 from exactstream.coordination.channel import (
     Channel,
@@ -14,6 +16,7 @@ from exactstream.options import TimeoutOptions
 NO_ANSWER_PROBLEM = "it does not answer"
 # A coordinator listens for as long as it lives, so after a refusal it has most likely exited.
 _REFUSAL_SECONDS = 10.0
+_MIN_UPLOAD_BYTES_PER_SECOND = 10_000
 
 
 class WorkerChannel(Channel):
@@ -100,7 +103,7 @@ class WorkerChannel(Channel):
     def check_timers(self, now: float) -> None:
         if not (self.connection or self._admitted_connection):
             self._remaining_seconds -= now - self._timer_time
-        elif not self.needs_connection and now > self._answer_deadline:
+        elif not self.needs_connection and self._is_answer_overdue(now):
             self.is_admitted, self._is_silent, self.problem = False, True, NO_ANSWER_PROBLEM
         self._timer_time = now
 
@@ -112,6 +115,14 @@ class WorkerChannel(Channel):
             return "has exited"
         seconds = get_partition_timeout_seconds(self._timeouts)
         return f"has been unreachable for {seconds:g} s; a larger reconnect_seconds waits longer"
+
+    def _is_answer_overdue(self, now: float) -> bool:
+        """Heartbeats wait behind large messages, whose transfer a new connection would restart."""
+        if (seconds := now - self._answer_deadline) <= 0 or not self.is_admitted:
+            return seconds > 0
+        sizes = (len(msgspec.msgpack.encode(message)) for message in self._unacknowledged)
+        upload_seconds = sum(size // _MIN_UPLOAD_BYTES_PER_SECOND for size in sizes)
+        return seconds + get_answer_timeout_seconds(self._timeouts) > upload_seconds
 
     def _limit_remaining_time(self, seconds: float) -> None:
         self._remaining_seconds = min(self._remaining_seconds, seconds)
