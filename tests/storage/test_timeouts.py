@@ -1,5 +1,6 @@
 """A hung file system raises `StorageError`, and a paused process does not."""
 
+import errno
 import fcntl
 import os
 import signal
@@ -106,6 +107,44 @@ def test_hung_mount_fails_the_build(tmp_path, monkeypatch):
             DaemonThreadPool(None, "build").submit_task(build).result(60)
     finally:
         is_released.set()
+
+
+def intercept_stat(monkeypatch, directory, inject_fault):
+    def call_after_fault(function, path, **options):
+        if str(path).startswith(str(directory)) and not str(path).endswith("/."):
+            inject_fault()
+        return function(path, **options)
+
+    for name in ("stat", "lstat"):
+        monkeypatch.setattr(os, name, partial(call_after_fault, getattr(os, name)))
+
+
+def test_hang_after_the_lookup_of_an_absent_object_times_out(tmp_path, monkeypatch):
+    store, is_released = open_store(tmp_path, SHORT_TIMEOUTS), threading.Event()
+    store.write_object("a", b"")
+    intercept_stat(monkeypatch, tmp_path, is_released.wait)
+    try:
+        with pytest.raises(StorageError, match="did not answer"):
+            DaemonThreadPool(None, "read").submit_task(partial(store.read_object, "b")).result(30)
+    finally:
+        is_released.set()
+
+
+@pytest.mark.parametrize("failure_count", range(1, 9))
+def test_failed_stat_is_no_absence(tmp_path, monkeypatch, failure_count):
+    def inject_fault():
+        if next(failures, False):
+            raise OSError(errno.EIO, "injected")
+
+    (store := open_store(tmp_path)).write_object("a", b"")
+    (tmp_path / "link").symlink_to("missing")
+    monkeypatch.setattr("exactstream.storage.retry.MAX_BACKOFF_SECONDS", 0.01)
+    failures = iter([True] * failure_count)
+    intercept_stat(monkeypatch, tmp_path, inject_fault)
+    store.write_object("b", b"")
+    failures = iter([True] * failure_count)
+    with pytest.raises(StorageError, match="broken symbolic link"):
+        store.read_object("link/a")
 
 
 FINALIZER_SCRIPT = """

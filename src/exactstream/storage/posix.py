@@ -33,7 +33,7 @@ from exactstream.storage.retry import (
     create_snapshot_error,
     timeout_handler,
 )
-from exactstream.storage.snapshot import TreeSnapshot, has_broken_link, read_entry_status
+from exactstream.storage.snapshot import TreeSnapshot, has_broken_link, read_entry_status, read_mode
 from exactstream.storage.watchdog import Watchdog
 
 _TRANSIENT_ERROR_NUMBERS = frozenset(
@@ -63,6 +63,10 @@ _TRANSIENT_ERROR_NUMBERS = frozenset(
 class _ListedFile(NamedTuple):
     entry: ObjectVersion
     inode: tuple[int, int]  # The device and the inode number.
+
+
+class _BrokenLinkError(FileNotFoundError):
+    """The object may exist on a volume that is missing."""
 
 
 class PosixStore(RetryingStore):
@@ -144,7 +148,7 @@ class PosixStore(RetryingStore):
 
         def walk_tree(progress: list[None]) -> list[ObjectVersion]:
             mount = self._find_mount()
-            files = snapshot.walk_tree(progress)
+            files = _run_with_link_check(partial(snapshot.walk_tree, progress))
             _check_mounted(mount)
             return files
 
@@ -177,7 +181,8 @@ class PosixStore(RetryingStore):
 
         def add_files(files: list[_ListedFile]) -> None:
             mount = self._find_mount()
-            files.extend(_walk_directory(directory, f"{prefix}/" if prefix else "", ()))
+            walk = _walk_directory(directory, f"{prefix}/" if prefix else "", ())
+            _run_with_link_check(partial(files.extend, walk))
             _check_mounted(mount)
 
         def list_files() -> list[ObjectVersion]:
@@ -265,8 +270,8 @@ class PosixStore(RetryingStore):
                 # Another process may have created these directories without syncing them yet.
                 sync_ancestors(directory, self.location if self._is_location_durable else "/")
             except (FileNotFoundError, FileExistsError) as error:
-                is_obstructed = os.path.isfile(directory) or has_broken_link(directory)
-                if os.path.isdir(self.location) and not is_obstructed:
+                is_obstructed = stat.S_ISREG(read_mode(directory)) or has_broken_link(directory)
+                if stat.S_ISDIR(read_mode(self.location)) and not is_obstructed:
                     raise TransientError(f"a concurrent delete interfered: {error}") from error
                 raise
             self._is_location_durable = True
@@ -286,7 +291,8 @@ class PosixStore(RetryingStore):
         def run_attempt() -> Result:
             with suppress(FileNotFoundError):
                 return self._run_on_mount(partial(read, path))
-            return read(path)  # The file system may have been mounted just before the check.
+            # The file system may have been mounted just before the check.
+            return _run_with_link_check(partial(read, path))
 
         if is_watched:
             return self._run_with_retries("read", name, run_attempt)
@@ -303,7 +309,8 @@ class PosixStore(RetryingStore):
         path = self._get_path(name)
 
         def run_attempt(report_progress: Callable[[], None]) -> Result:
-            return self._run_on_mount(partial(change, path, report_progress))
+            operation = partial(change, path, report_progress)
+            return self._run_on_mount(partial(_run_with_link_check, operation))
 
         run_write = partial(self.watchdog.run_write, run_attempt, byte_count)
         return self._run_with_retries(verb, name, run_write)
@@ -318,19 +325,13 @@ class PosixStore(RetryingStore):
             raise
 
     def _is_absent(self, name: str, error: Exception) -> bool:
-        return isinstance(error, FileNotFoundError) and not has_broken_link(self._get_path(name))
+        return isinstance(error, FileNotFoundError) and not isinstance(error, _BrokenLinkError)
 
     def _is_location_missing(self, error: Exception) -> bool:
         return isinstance(error, FileNotFoundError | NotADirectoryError)
 
     def _is_transient(self, error: Exception) -> bool:
         return isinstance(error, OSError) and error.errno in _TRANSIENT_ERROR_NUMBERS
-
-    def _describe_error(self, error: Exception) -> str:
-        path = getattr(error, "filename", None)
-        if isinstance(path, str) and has_broken_link(path):
-            return f"{path} leads through a broken symbolic link"
-        return str(error)
 
 
 class SequentialReader:
@@ -404,6 +405,16 @@ def _check_mounted(mount: Mount) -> None:
     """Keep a missing file system from being taken for an empty location."""
     if not mount.is_mounted():
         raise TransientError(_describe_missing_mount(mount.path))
+
+
+def _run_with_link_check(operation: Callable[[], Result]) -> Result:
+    """Tell a broken link from an absent file. That can fail or hang, like `operation` itself."""
+    try:
+        return operation()
+    except (FileNotFoundError, FileExistsError) as error:
+        if isinstance(path := error.filename, str) and has_broken_link(path):
+            raise _BrokenLinkError(f"{path} leads through a broken symbolic link") from None
+        raise
 
 
 def _open_file(path: str, flags: int) -> int:

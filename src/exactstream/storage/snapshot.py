@@ -137,6 +137,14 @@ def read_entry_status(entry: os.DirEntry[str]) -> os.stat_result | None:
 
 def has_broken_link(path: str) -> bool:
     """Return whether `path` or an ancestor is a symbolic link whose target is missing."""
-    while path and not os.path.lexists(path):
+    while path and not (mode := read_mode(path, follow_symlinks=False)):
         path = os.path.dirname(path)
-    return os.path.islink(path) and not os.path.exists(path)
+    return bool(path) and stat.S_ISLNK(mode) and not read_mode(path)
+
+
+def read_mode(path: str, *, follow_symlinks: bool = True) -> int:
+    """Return `st_mode`, or 0 if `path` is absent. Unlike `os.path`, raise for an outage."""
+    try:
+        return os.stat(path, follow_symlinks=follow_symlinks).st_mode
+    except (FileNotFoundError, NotADirectoryError, PermissionError):
+        return 0
