@@ -9,6 +9,8 @@
 | `globals()[name]` and `__subclasses__()` found nothing. A factory of `__main__` had 300 good rows listed as bad. | A copy has only the objects that its bytecode names. | The trainer runs such code. |
 | `module.name = value` did not reach the module's functions. | Their globals were not the copied module's `__dict__`. | They are now. |
 
+The same model then showed `hash` as an attribute's value and `import_module(__name__)`, which now count too.
+
 **Cost.** Such a transform competes for the trainer's GIL, even if its lookup is harmless or in an unused function of a copied module.
 
 **Still open** with a `process_count` of 1 or more, which forbids the trainer: `hash`, `eval`, `exec` and `__subclasses__`. No interface passes

@@ -43,6 +43,12 @@ def use_key(row):
 def use_hash(row):
     return HASHES.get(hash(f"row {row['id']}"))
 
+def use_hash_argument(row, hash_text=hash):
+    return HASHES.get(hash_text(f"row {row['id']}"))
+
+def use_import(row):
+    return row["id"] == 513 and __import__(__name__).label
+
 def use_globals(row):
     return globals().get(f"find_{row['id']}", list)()
 
@@ -63,8 +69,11 @@ def module(tmp_path, monkeypatch):
     del sys.modules["own_cleaners"]
 
 
-@pytest.mark.parametrize("lookup", ["key", "hash", "globals", "modules", "subclasses"])
+@pytest.mark.parametrize(
+    "lookup", ["key", "hash", "hash_argument", "import", "globals", "modules", "subclasses"]
+)
 def test_dynamic_lookup_has_the_trainers_result(arguments, module, lookup, caplog):
+    module.label = "found"
     assert read_rows(arguments, getattr(module, f"use_{lookup}"))[513] == "found"
     assert (FALLBACK_MESSAGE in caplog.text) == (lookup != "key")
 

@@ -45,9 +45,11 @@ _DESCRIPTOR_FUNCTION_NAMES = {
     "fdopen",
     "dup",
 }
-_DYNAMIC_NAMES = {"globals", "eval", "exec", "hash", "modules", "__subclasses__"}
+_DYNAMIC_NAMES = {"globals", "eval", "exec", "hash", "__hash__", "__subclasses__"}
+_MODULE_GETTER_NAMES = {"modules", "import_module", "__import__", "__main__"}
 _NAMESPACE_LOOKUPS = {"globals", "eval", "exec"}  # They work if the whole module is copied.
-_MODULE_LOOKUPS = {"globals", "sys.modules[__name__]"}  # Other lookups are often harmless.
+_OWN_MODULE = "its own module by name"
+_MODULE_LOOKUPS = {"globals", _OWN_MODULE}  # Other lookups are often harmless.
 _CACHE_WRAPPER_TYPE = type(functools.cache(len))
 _registry_lock = threading.Lock()  # cloudpickle's list of by-value modules is global.
 
@@ -85,14 +87,20 @@ def _list_dynamic_lookups(function: FunctionType) -> set[str]:
     """Name the function's uses of process state that its pickle may lack."""
     lookups = set()
     for code in iterate_code(function.__code__):
-        if _DYNAMIC_NAMES.isdisjoint(code.co_names):
+        if (_DYNAMIC_NAMES | _MODULE_GETTER_NAMES).isdisjoint(code.co_names):
             continue
         instructions = list(dis.get_instructions(code))
         names = {i.argval for i in instructions if i.opname == "LOAD_GLOBAL"}
-        lookups |= (names & _DYNAMIC_NAMES) - function.__globals__.keys() - {"modules"}
+        lookups |= (names & _DYNAMIC_NAMES) - function.__globals__.keys()
         lookups |= {"__subclasses__"}.intersection(code.co_names)
-        if "modules" in code.co_names and "__name__" in names:
-            lookups.add("sys.modules[__name__]")
+        if "__hash__" in code.co_names:
+            lookups.add("hash")
+        operands = (i.argval for i in instructions if isinstance(i.argval, str))
+        if "__main__" in code.co_names or any(
+            first in _MODULE_GETTER_NAMES and second in ("__name__", "__main__")
+            for first, second in pairwise(operand for operand in operands if operand != "get")
+        ):
+            lookups.add(_OWN_MODULE)
     if function.__name__ == "__hash__" or _has_fixed_hash_seed():
         lookups.discard("hash")  # Unpickling rebuilds each dict and set.
     return lookups
@@ -180,10 +188,13 @@ class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._registered_modules: list[ModuleType] = []
         self._copies_program = False
         self._empty_modules: dict[int, _Call] = {}  # By the ID of the original's `__dict__`.
+        self._holds_hash = False
         self._copied_namespace_ids: set[int] = set()
 
     def check_lookups(self, *, can_fall_back: bool) -> None:
         """Refuse a copied function of the program that may look up what was not copied."""
+        if can_fall_back and self._holds_hash and not _has_fixed_hash_seed():
+            raise pickle.PicklingError("it holds hash, which has other results in a child process")
         for function in self.definitions:
             is_own = function.__module__ == "__main__" or find_program_module(
                 function.__module__, self._own_packages
@@ -224,6 +235,8 @@ class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
                 self._copied_namespace_ids.add(id(vars(value)))
                 members = {k: v for k, v in vars(value).items() if k != "__builtins__"}
                 return fill_module, (self._get_empty_module(vars(value)), members)
+        elif value is hash:
+            self._holds_hash = True
         elif type(value) is io.TextIOWrapper:
             _check_text_file(value)
         elif isinstance(value, type | FunctionType):
