@@ -19,7 +19,7 @@ Nothing is copied, no step is collated twice, and all calls stay in one thread, 
 No count shows the owner of the memory behind `torch.from_numpy`, which is too common to treat as shared. Its first eight steps are collated on request
 and kept, so overlapping addresses prove reuse. Comparing only start addresses missed a left-padding `collate`, as the same model showed.
 The first step stays for good, because a longer ring of buffers returns to it. A later recurrence that changes
-a batch in use raises at the following `next()`. The loop may have trained on that batch by then.
+a batch in use raises at the following `next()`. The loop may have trained on that batch by then, which **is still open**.
 
 Two microbatches of a step, or a batch and the one read ahead of it, must exist at once. A digest before and after the call refuses a buffer there.
 

@@ -23,3 +23,6 @@ and a fork inside a native call handles `terminate()` only when that call return
 of `multiprocessing` ignored a signal without its flag. The writer survived. But a model that tested it found three hangs of the trainer:
 `terminate()` of a child that is stuck in native code, the exit's own termination of a daemon child, and `os.kill` followed by `join`.
 The last has no remedy, because that signal equals the scheduler's in all that a Python handler sees. A refused checkpoint is the smaller harm.
+
+**A third attempt** moved each such fork into its own process group. Both tests passed. But the fork then survived SIGKILL to the job's group,
+and a scheduler that signals every process would still end it. It was not kept.

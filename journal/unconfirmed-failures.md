@@ -15,6 +15,10 @@ cause, on a good one. Only the first two were confirmed, and the third was liste
 It was not kept. Each row passes through the one coordinator, here at about 3,000 a second. By that rate, two minutes of prefetch of the reference job with 20% bad
 rows would delay its checkpoints by about 20 s at each start, and a rebalance waits until no request is pending. That was not run on 1,024 workers.
 It is also no complete fix: all workers of a job can share the faulty host, and then nothing distinguishes the fault from bad data.
-A limit of confirmations per evaluated row could cover low rates, and was not built.
+
+**A second prototype** confirmed every failure up to 1% of a worker's rows, and passed the test. On eight workers with 0.2% bad rows and a 1 s call in
+every 1,000, the median checkpoint took 1.26-1.33 s instead of 0.98-1.18 s, in two alternating runs. It was not kept either. A checkpoint with
+an unconfirmed failure waits until no confirmation is pending in the whole job. Today their rate halves with each doubling of the run's length.
+At a constant rate, 1,024 workers with slow calls might never reach that state. That size was not run.
 
 **Test,** expected to fail: `test_a_row_that_fails_on_one_worker_only_is_not_listed` in `tests/loader/test_transform_failures.py`.

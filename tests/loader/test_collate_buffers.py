@@ -224,3 +224,19 @@ def test_late_reuse_of_foreign_memory_raises(arguments):
         with pytest.raises(TransformError, match="the batch of step 11, at step 12"):
             next(loader)
     assert all(batch.collated.tolist() == batch.row_ids for batch in batches)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reuse shows only after the call")
+def test_late_reuse_of_foreign_memory_spares_the_current_batch(arguments):
+    get_buffer, calls, may_continue = cache(lambda _: np.zeros(8, int)), [], threading.Event()
+
+    def collate(rows):
+        calls.append(None)
+        assert len(calls) < 13 or may_continue.wait(60)
+        return torch.from_numpy(fill_buffer(get_buffer(min(len(calls), 12)), rows))
+
+    with Loader(**arguments, collate=collate) as loader:
+        *_, batch = islice(loader, 12)
+        may_continue.set()
+        wait_until(lambda: loader._resources.collator.error)
+        assert batch.collated.tolist() == batch.row_ids

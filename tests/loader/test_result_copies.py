@@ -504,3 +504,15 @@ def test_the_loop_may_recycle_and_modify_collated_arrays(index_location):
             assert batch.collated[0][: len(batch.rows)].tolist() == batch.row_ids
             free_buffers.append(batch.collated[0])
             weights *= 0.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a callable is not copied")
+def test_a_reused_buffer_inside_a_callable_is_copied(arguments):
+    buffer = []
+
+    def transform_row(row):
+        buffer[:] = [row["id"]]
+        return buffer.copy
+
+    results = read_rows(arguments, transform_row, process_count=0)
+    assert all(get_ids() == [row_id] for row_id, get_ids in results.items())

@@ -111,3 +111,18 @@ def test_a_row_that_fails_on_one_worker_only_is_not_listed(arguments):
     with suppress(TransformError):  # Rank 0 has all three rows.
         job.run_workers([create_worker_with({157, 158, 159}), create_worker_with({157, 158})])
     assert 159 not in dict(job.list_failures())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error equals that of bad data")
+def test_a_fault_of_an_unknown_client_makes_no_row_bad(arguments):
+    class ShardError(Exception):
+        pass
+
+    def fetch_value(row):
+        if row["id"] == 159:
+            raise ShardError("shard 3 is restarting")
+
+    job = TransformJob(arguments)
+    with suppress(TransformError):
+        job.run_workers([{"transform": fetch_value}])
+    assert 159 not in dict(job.list_failures())
