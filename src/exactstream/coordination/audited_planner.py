@@ -4,7 +4,7 @@ import logging
 from collections.abc import Callable
 
 from exactstream.coordination.auditor import TransformAuditor
-from exactstream.order.events import AuditEvent, PlannerEvent, SequencerEvent
+from exactstream.order.events import AuditEvent, PlannerEvent, PrefetchFailure, SequencerEvent
 from exactstream.order.planner import Planner
 from exactstream.order.state import JobSettings, JobState
 from exactstream.order.transitions import Transition
@@ -25,11 +25,14 @@ class AuditedPlanner(Planner):
     ) -> None:
         super().__init__(settings, state, world_size, send_event, replica_count)
         self.auditor = TransformAuditor(settings, state, world_size, self._worker_count, send_event)
+        self.prefetch_failures: dict[int, PrefetchFailure] = {}  # By worker.
 
     def handle_event(self, worker: int, event: SequencerEvent) -> None:
         self.auditor.add_worker(worker)
         if isinstance(event, AuditEvent):
             self.auditor.handle_event(worker, event)
+        elif isinstance(event, PrefetchFailure):
+            self.prefetch_failures[worker] = event
         super().handle_event(worker, event)
 
     def list_awaited_workers(self) -> list[int]:

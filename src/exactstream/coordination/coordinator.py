@@ -387,6 +387,10 @@ class Coordinator:
             self._collector.release_phases(*heartbeat.oldest_boundary)
         if heartbeat.is_failing:
             self.remove_exited_workers(now, is_urgent=True)
+        if heartbeat.is_waiting_for_peers and self._planner and self._planner.prefetch_failures:
+            worker, failure = min(self._planner.prefetch_failures.items())
+            message = f"on {self._settings.describe_workers([worker])}, {failure.message}"
+            raise ErrorDescription(failure.error_type, message).to_error()
         awaited = ""
         if self._planner is None or heartbeat.is_waiting_for_peers:
             if self._awaited is None:

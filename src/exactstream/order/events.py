@@ -104,6 +104,16 @@ class ProbeFailure(Message, frozen=True):
     message: str
 
 
+class PrefetchFailure(Message, frozen=True):
+    """The worker's prefetch has failed, and others need it for rounds that it has assembled.
+
+    A consumer that waits for them in a collective would never reach the error.
+    """
+
+    error_type: str
+    message: str
+
+
 class Confirmation(Message, frozen=True):
     """The current phase includes all rounds before `confirmed_round`."""
 
@@ -130,5 +140,5 @@ class PhaseChange(Message, frozen=True):
 
 
 AuditEvent = TransformNotice | AcceptedRow | CauseReport | BadRowSurge | ProbeReport | ProbeFailure
-SequencerEvent = Progress | SummaryReport | AuditEvent
+SequencerEvent = Progress | SummaryReport | PrefetchFailure | AuditEvent
 PlannerEvent = Confirmation | SummaryRequest | PhaseChange | ProbeRequest

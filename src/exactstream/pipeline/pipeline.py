@@ -15,7 +15,16 @@ from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
-from exactstream.order.events import PlannerEvent, ProbeRequest, SequencerEvent, TransformNotice
+from exactstream.errors import format_message
+from exactstream.order.events import (
+    PhaseChange,
+    PlannerEvent,
+    PrefetchFailure,
+    ProbeRequest,
+    SequencerEvent,
+    SummaryRequest,
+    TransformNotice,
+)
 from exactstream.order.packing import PackedSequences
 from exactstream.order.state import JobState
 from exactstream.order.steps import SOURCE_INDEX, Step, StepBoundary
@@ -124,6 +133,8 @@ class Pipeline:
         self.consumed_step_count = self._released_step_count = self._released_item_count = 0
         self._token_counts: list[float] = []
         self._event_count = 0
+        self._failure: PrefetchFailure | None = None
+        self._failure_round = 0  # The `assembled_round` at that time.
         self._resume_block_step_count = -1  # The released steps at their last update.
         self._status_time = 0.0
         self._wake_time = math.inf  # When the thread last stopped waiting. Infinite while it waits.
@@ -166,9 +177,17 @@ class Pipeline:
             self._probes.answer_requests(includes_samples=True)
             if isinstance(event := self._inbox.get(), ProbeRequest):
                 self._probes.add_request(event)
+            elif isinstance(event, SummaryRequest):
+                self._report_failure(event.round_index)
+            elif isinstance(event, PhaseChange):
+                self._report_failure(event.phase.first_round)
         del self._probes
         self._inbox = SimpleQueue()
         release_free_memory()
+
+    def _report_failure(self, awaited_round: int) -> None:
+        if self._failure and awaited_round < self._failure_round:
+            self._send_event(self._failure)
 
     def _produce_steps(self) -> None:
         try:
@@ -190,6 +209,8 @@ class Pipeline:
                 self._scheduler.flush_progress()
                 step_count = len(self._unreleased_steps)
                 logger.error("Prefetch failed with %d steps queued: %s", step_count, error)
+                self._failure = PrefetchFailure(type(error).__name__, format_message(error))
+                self._failure_round = self._scheduler.sequencer.assembled_round
                 self._end_steps(error)
         finally:
             self._has_stopped.set()

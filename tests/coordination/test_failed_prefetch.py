@@ -1,0 +1,46 @@
+"""A rank whose prefetch has failed behind its queued steps does not leave the others waiting."""
+
+import json
+
+import pytest
+
+from exactstream import Loader, LoaderOptions, TimeoutOptions, TransformOptions, build_index
+from exactstream.errors import TransformError
+from tests.support.loader_jobs import wait_until
+
+
+def transform_row(row):
+    if row["id"] == 330:
+        raise MemoryError("a fault of the host")
+    if 40 <= row["id"] < 135:  # Split 0 then needs a rebalance at step 105.
+        raise ValueError
+    return row
+
+
+def test_rank_that_needs_a_rebalance_gets_the_error_of_a_failed_prefetch(tmp_path, caplog):
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data/rows.jsonl").write_text("\n".join(json.dumps({"id": i}) for i in range(400)))
+    build_index(tmp_path / "data", tmp_path / "index")
+    arguments = {
+        "index_location": tmp_path / "index",
+        "checkpoint_location": tmp_path / "checkpoints",
+        "global_batch_size": 2,
+        "split_count": 2,
+        "world_size": 2,
+        "shuffle": False,
+        "transform": transform_row,
+        "options": LoaderOptions(
+            timeouts=TimeoutOptions(peer_seconds=20), transform=TransformOptions(process_count=0)
+        ),
+    }
+    loaders = [
+        Loader(**arguments, rank=rank, prefetch_rows=count) for rank, count in enumerate((4, 100))
+    ]
+    with (
+        pytest.raises(TransformError, match=r"(?s)on rank 1.*a fault of the host"),
+        loaders[0],
+        loaders[1],
+    ):
+        for batch, _ in zip(*loaders, strict=True):  # As a collective would synchronize them.
+            if batch.step == 90:
+                wait_until(lambda: "Prefetch failed" in caplog.text, 60)
