@@ -4,7 +4,7 @@ A model ran these against the real loader, unless a row says otherwise.
 
 | Lead | Outcome |
 |---|---|
-| Ranks load different states | Reproduced with two processes, in five combinations. Two earlier states are refused at once. If one is the latest, its rank continues the first run while the other waits for a second one: up to `join_seconds`. A read-only rank 0 was still waiting after 25 minutes; by the code, its limit is `peer_seconds`. Nothing is committed. The error now names the cause. The wait is open: ending it needs a barrier in `load_state_dict`, which was not built. |
+| Ranks load different states | Reproduced and [fixed](ranks-with-different-states.md). |
 | A kill between the constructor and `load_state_dict` | Reproduced with new row IDs after a rebuild, by closing the loader there. [Now refused](ambiguous-row-ids.md). |
 | A repeated fork compares only the ID | Reproduced and [fixed](fork-after-refused-launch.md). |
 | The exit aborts a collected loader's callbacks | Reproduced and [fixed](callback-of-a-collected-loader.md). |
@@ -21,7 +21,17 @@ A model ran these against the real loader, unless a row says otherwise.
 | A failed launch deletes markers | Read only. A launch deletes its own once its late workers have joined or timed out, and another's only after its start record. At worst, a worker of a launch that has already failed or been superseded misses the cause. |
 | A source that a job of 503a2e6 omitted does not inherit what the others excluded meanwhile | Intended, judged from a tester's stored job. That release gave each source its own exclusions, and would deliver those rows too. Inheriting them would [lose a division](format-2-division.md), which the location cannot tell from this case. The changelog now says so. |
 | A launch without faults was refused for a missing filter | Intended, judged from a tester's stored job: it removed the filter directly after a skip of filtered steps. The next launch had it, and started. |
+| A new skip over a run of 0.1 without a checkpoint | Reproduced with that release, and [refused](skips-in-histories-of-earlier-releases.md). |
+| A killed run leaves no sample rows | [Fixed](skip-replayed-with-another-filter.md). |
+| `bad-rows` and `fork` fail after "create an empty object" | Reproduced and [fixed](live-backup-without-bad-rows.md). |
+| `fork` takes over a live job | Reproduced and [fixed](fork-into-a-live-job.md). |
+| A large message has 12 s | Reproduced on a link of 200 kbit/s, and [fixed](large-message-on-a-slow-link.md). |
+| A firewall's rejection | Reproduced and [fixed](firewall-rejection.md). |
+| An unanswered `SummaryRequest` | Reproduced with two processes and a barrier, and [fixed](failed-prefetch-and-rebalance.md). |
+| A hung DNS lookup | Only a delay. With a name server that never answers, a launch took 12 s, and the relaunch after a kill 17 s. Rank 0 looks up no name if `EXACTSTREAM_HOST` is an address. |
+| Packing and mixtures on hundreds of workers | Not reproduced. A packed mixture with bad rows ran on 384 ranks and resumed on 256, as threads of four processes. Every token arrived once. 1,024 ranks were not run. |
+| Process groups under faults | The loss of the store is [fixed](process-group-store-failure.md), and so is a [leak](process-group-client-leak.md). |
+| Job 124: a rank hangs after rank 0 raised with `commit_after` pending | Not reproduced in six launches of two processes. |
+| Relayed launches under load | Read only. The campaign sets `peer_seconds=12`, which a first step exceeded on overloaded cores. |
 
-Not run: a fork that suppresses `ConfigurationError` for `skip_settings`, a new skip over a run of 0.1 without a checkpoint, a large message's
-12 s, a hung DNS lookup, a firewall's rejection, an unanswered `SummaryRequest`, process groups under faults, packing on hundreds of workers,
-and the unexplained job 124, lifecycle 510, relayed launches under load, 4,096 waiting workers and excesses of `max_bytes`.
+Not run: lifecycle 510, whose stopped process probably got its shell's SIGHUP, and the wait of 4,096 workers, which needs many machines.
