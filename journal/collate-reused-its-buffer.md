@@ -22,6 +22,7 @@ The first step stays for good, because a longer ring of buffers returns to it. A
 a batch in use raises at the following `next()`. The loop may have trained on that batch by then, which **is still open**.
 
 Two microbatches of a step, or a batch and the one read ahead of it, must exist at once. A digest before and after the call refuses a buffer there.
+It ignores a batch that another thread reads during the call: a model that tested the fix had a loop with a prefetch thread refused.
 
 **Cost.** The inspection takes 0.05 to 0.1 ms for a few tensors, and 0.4 to 0.8 ms for a result that refers to the arrays of 32 rows. `PackedCollator` is exempt.
 A `collate` that returns a cached constant no longer overlaps with the training step.

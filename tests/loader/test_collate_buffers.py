@@ -191,6 +191,21 @@ def test_batch_that_is_overwritten_before_its_first_use_raises(arguments, view_n
         assert all(batch.collated[1:] == batch.rows for batch in list(loader))
 
 
+def test_batch_may_be_modified_while_another_thread_reads_ahead(arguments):
+    batches = []
+
+    def collate(rows):
+        if batches:  # This stands for the training thread.
+            batches[-1].collated.pop("ids")
+        return {"ids": torch.from_numpy(fill_buffer(np.zeros(8, int), rows))}
+
+    with Loader(**arguments, collate=collate) as loader:
+        earlier_batch = next(loader)
+        batches.append(next(loader))
+        next(loader)
+    assert earlier_batch.collated["ids"].tolist() == earlier_batch.row_ids
+
+
 @pytest.mark.parametrize("buffer_name", [*BUFFERS, "from_numpy"])
 def test_microbatches_of_one_step_cannot_share_a_buffer(arguments, buffer_name):
     buffer, constant = BUFFERS.get(buffer_name, BUFFERS["strided"])(), torch.ones(8)

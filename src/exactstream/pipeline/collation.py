@@ -228,15 +228,17 @@ class CollationQueue:
     def _collate_on_request(self, step: Step) -> Any:
         """Also invalidate the unread batches that the call changes, as in a loop that reads ahead.
 
-        The consumer is waiting, so it cannot have caused the change.
+        The consumer is waiting, but another thread can read a batch and then modify it.
         """
         self._shared_results = list(map(weakref.ref, self._list_unread_results()))
         queues = filter(None, (reference() for reference in _open_queues.valuerefs()))
         groups = [results for queue in queues if (results := queue._list_unread_results())]
-        digests = list(map(_compute_group_digest, groups))
+        # A reused buffer is in the newest result, and the next one of a ring in the oldest.
+        compared = [(result, results) for results in groups for result in {results[0], results[-1]}]
+        digests = [compute_result_digest(result.value) for result, _ in compared]
         value = self._collate_step(step)
-        for results, digest in zip(groups, digests, strict=True):
-            if _compute_group_digest(results) != digest:
+        for (sample, results), digest in zip(compared, digests, strict=True):
+            if compute_result_digest(sample.value) != digest and not sample.is_read:
                 for result in results:
                     result.error = _create_overwrite_error(step.step, "a batch that was read ahead")
         return value
@@ -244,8 +246,3 @@ class CollationQueue:
     def _list_unread_results(self) -> list[SharedResult]:
         results = (reference() for reference in self._shared_results)
         return [result for result in results if result and not result.is_read]
-
-
-def _compute_group_digest(results: list[SharedResult]) -> list[int]:
-    """A reused buffer is in the newest result, and the next one of a ring in the oldest."""
-    return [compute_result_digest(result.value) for result in results[:1] + results[1:][-1:]]
