@@ -7,7 +7,12 @@ from pathlib import Path
 import pytest
 
 from exactstream import Loader, fork_checkpoint, list_checkpoints, roll_back_to_checkpoint
+from exactstream.checkpoint.log import read_last_record
+from exactstream.checkpoint.manifest import read_manifest
+from exactstream.checkpoint.skip_definition import upgrade_skips
+from exactstream.checkpoint.skips import SkipStore
 from exactstream.errors import ConfigurationError, DamagedCheckpointError
+from exactstream.storage import open_store
 from tests.compatibility.generate_changed_jobs import ROW_COUNT, SKIPPED_STEPS, get_arguments
 
 JOBS = [(1, "size"), (1, "epochs"), (2, "size"), (2, "epochs"), (2, "exclusion")]
@@ -102,3 +107,17 @@ def test_a_new_skip_does_not_guess_the_settings_of_a_run_without_a_checkpoint(ve
     roll_back_job("unsaved", range(5, 6), run_number=1)
     with Loader(**get_arguments("unsaved", False), checkpoint_location="unsaved") as loader:
         assert [batch.step for batch in loader] == [4, 6, 7]
+
+
+@pytest.mark.parametrize(("version", "job_name"), JOBS)
+def test_an_upgraded_run_does_not_redefine_the_skip_of_another_checkpoint(job_name):
+    store = open_store(location := f"{job_name}-skipped")
+    entry = read_last_record(store).latest  # A run converts only the entry that it resumes.
+
+    def define_skips():
+        manifest = read_manifest(store, entry)
+        return upgrade_skips(SkipStore(store), entry, manifest, read_last_record(store)).skips
+
+    expected = define_skips()
+    check_remaining_rows(job_name, location, SKIPPED_STEPS, global_batch_size=3)
+    assert define_skips() == expected

@@ -44,6 +44,14 @@ class BranchSelector:
         self._orders = RunOrderReader(skip_store, last, self._runs, manifest, loader_settings)
         self._read_progress = cache(partial(read_progress, skip_store))
 
+    def ignore_upgraded_runs(self) -> None:
+        """Select only runs before format 3. All others started after any skip of such a format."""
+        first, *later = self._past_runs
+        upgraded = (r.record.number for r in later if getattr(r.record, "settings", None))
+        stop_number = next(upgraded, sys.maxsize)
+        self._past_runs = [first, *(run for run in later if run.record.number < stop_number)]
+        self._runs = list_recent_runs(self._past_runs, self._entry.step)
+
     def select_branch(self, steps: range, run_number: int | None = None) -> Branch:
         """Return the branch of the run `run_number`, or else of the last run that reached `steps`.
 

@@ -36,6 +36,7 @@ def upgrade_skips(
     skips = list(entry.skips)
     if last and (bounds := _list_undefined_steps(entry.step, skips, entry.skipped_steps)):
         selector = BranchSelector(skip_store, last, entry, manifest, loader_settings)
+        selector.ignore_upgraded_runs()
         for steps in starmap(range, bounds):
             numbers = [run.record.number for run in selector.list_candidates(steps)]
             branch = selector.select_branch(steps, run_number if run_number in numbers else None)
