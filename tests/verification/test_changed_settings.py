@@ -2,7 +2,7 @@
 
 import pytest
 
-from exactstream import fork_checkpoint, iterate_bad_rows, list_checkpoints
+from exactstream import fork_checkpoint, iterate_bad_rows, list_checkpoints, roll_back_to_checkpoint
 from exactstream.errors import ConfigurationError
 from exactstream.testing.verification import verifier
 from tests.cli.test_changed_job import NEW_TRANSFORM
@@ -284,3 +284,17 @@ def test_fork_inherits_a_skip_that_two_orders_reached(job, fork_count):
     options += [f"--original-location={location}" for location in locations]
     run_command("verify", job.log_directory, *options).check_returncode()
     check_with_originals(job, locations)
+
+
+def test_converted_skip_keeps_its_rows_at_a_later_rollback(job, monkeypatch):
+    job.run_threads(1, "--stop-step 15")
+    with monkeypatch.context() as context:  # Checkpoint formats 1 and 2 store only step numbers.
+        context.setattr("exactstream.checkpoint.skip_definition._align_bounds", lambda *_: ())
+        roll_back_job(job, 5, skip_steps=range(11, 13))
+    checkpoint_id = get_checkpoint_id(job, 10)
+    job.run_threads(1, "--stop-step 15 --excluded-row-ids " + ",".join(map(str, range(0, 300, 9))))
+    roll_back_to_checkpoint(job.checkpoint_location, checkpoint_id)
+    job.run_threads(1)
+    roll_back_job(job, 5, skip_steps=range(16, 17))
+    job.run_threads(1)
+    assert not get_violation_kinds(job)

@@ -144,12 +144,13 @@ class _RunHistory:
         self._apply_rollbacks(join.run_number or sys.maxsize)
         resumed, start = join.resumed_checkpoint, self._starts.get(join.run_number)
         parent = self._runs_by_number.get(resumed.run_number) if resumed else None
-        skip_origins = [
-            (range(skip.start, skip.stop), self._skip_origins.get(skip.key))
-            for skip in (start.latest.skips if start and start.latest else ())
-        ]
+        skips = start.latest.skips if start and start.latest else ()
+        skip_origins = [(range(s.start, s.stop), self._skip_origins.get(s.key)) for s in skips]
         previous = self._previous_run if join.run_number else parent
         run = LoggedRun(logs, parent, previous, self._recent_runs, skip_origins)
+        for skip in skips:
+            if skip.key not in self._skip_origins:  # The run converted a skip of format 1 or 2.
+                self._skip_origins[skip.key] = run.infer_skip_origin(skip.start)
         if run.number:
             if parent and parent is not self._recent_runs[-1]:
                 self._select_checkpoint(parent, run.start_step)

@@ -1,0 +1,10 @@
+# `verify` failed a correct history with a skip of 925260f or 503a2e6
+
+**Found by** the model that tested the operator's tools. It reported gaps and duplicates after another branch had delivered the skipped steps.
+
+**Cause.** Such a skip gets its key from the first upgraded run. `verify` took that key for a new skip of the next rollback, and so for
+the other branch's rows.
+
+**Fix.** A key that first appears in a start record gets its origin there.
+
+**Test.** `test_converted_skip_keeps_its_rows_at_a_later_rollback` in `tests/verification/test_changed_settings.py`.
