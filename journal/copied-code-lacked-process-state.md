@@ -10,6 +10,7 @@
 | `module.name = value` did not reach the module's functions. | Their globals were not the copied module's `__dict__`. | They are now. |
 
 The same model then showed `hash` as an attribute's value and `import_module(__name__)`, which now count too.
+Another showed that `"name" not in globals()` was refused, although a copy answers it equally. It is exempt.
 
 **Cost.** Such a transform competes for the trainer's GIL, even if its lookup is harmless or in an unused function of a copied module.
 

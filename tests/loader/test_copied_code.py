@@ -90,6 +90,11 @@ def test_required_process_imports_a_function_that_uses_globals(arguments, module
     assert read_rows(arguments, module.use_globals, process_count=1)[513] == "found"
 
 
+def test_copied_factory_may_test_whether_a_global_exists(arguments):
+    factory = TransformFactory(lambda: lambda _: "table" not in globals())
+    assert all(read_rows(arguments, factory, process_count=1).values())
+
+
 def test_copied_factory_may_use_globals(arguments):
     factory = TransformFactory(lambda: lambda row: row["id"] == 513 and globals()["MODULE_TEXT"])
     with pytest.raises(ConfigurationError, match="uses globals"):

@@ -18,7 +18,7 @@ import threading
 from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
-from types import FunctionType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import cloudpickle  # type: ignore[import-untyped]
@@ -91,6 +91,8 @@ def _list_dynamic_lookups(function: FunctionType) -> set[str]:
             continue
         instructions = list(dis.get_instructions(code))
         names = {i.argval for i in instructions if i.opname == "LOAD_GLOBAL"}
+        if _only_tests_globals(instructions, function, code):
+            names.discard("globals")
         lookups |= (names & _DYNAMIC_NAMES) - function.__globals__.keys()
         lookups |= {"__subclasses__"}.intersection(code.co_names)
         if "__hash__" in code.co_names:
@@ -104,6 +106,20 @@ def _list_dynamic_lookups(function: FunctionType) -> set[str]:
     if function.__name__ == "__hash__" or _has_fixed_hash_seed():
         lookups.discard("hash")  # Unpickling rebuilds each dict and set.
     return lookups
+
+
+def _only_tests_globals(
+    instructions: list[dis.Instruction], function: FunctionType, code: CodeType
+) -> bool:
+    """Return whether each `globals()` is in a `"name" in globals()` that a copy answers equally."""
+    ignored_names = ("PUSH_NULL", "PRECALL", "CALL", "EXTENDED_ARG")
+    operations = [i for i in instructions if i.opname not in ignored_names]
+    return all(
+        (key.opname, following.opname) == ("LOAD_CONST", "CONTAINS_OP")
+        and (key.argval not in function.__globals__ or key.argval in code.co_names)
+        for key, current, following in zip(operations, operations[1:], operations[2:], strict=False)
+        if (current.opname, current.argval) == ("LOAD_GLOBAL", "globals")
+    )
 
 
 @functools.cache
