@@ -24,6 +24,9 @@ a batch in use raises at the following `next()`. The loop may have trained on th
 Two microbatches of a step, or a batch and the one read ahead of it, must exist at once. A digest before and after the call refuses a buffer there.
 It ignores a batch that another thread reads during the call: a model that tested the fix had a loop with a prefetch thread refused.
 
+That model also found that the kept steps starved a pool whose buffers return when their tensor is freed. A call that blocks for 5 s now releases them.
+And a validation loader with the same `collate` overwrote the training loader's undelivered first result, which a copy now replaces.
+
 **Cost.** The inspection takes 0.05 to 0.1 ms for a few tensors, and 0.4 to 0.8 ms for a result that refers to the arrays of 32 rows. `PackedCollator` is exempt.
 A `collate` that returns a cached constant no longer overlaps with the training step.
 

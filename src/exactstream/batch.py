@@ -70,6 +70,7 @@ class SharedResult:
 
     def __init__(self, value: Any) -> None:
         self.value = value
+        self.backup: Any = None  # If set, it replaces an overwritten `value`.
         self.is_read = False
         self.error: TransformError | None = None
 

@@ -2,7 +2,9 @@
 
 import array
 import itertools
+import queue
 import threading
+import weakref
 from collections import deque
 from functools import cache
 from itertools import islice
@@ -152,6 +154,31 @@ def test_two_loaders_may_share_a_buffer(arguments):
             assert batch.collated == batch.row_ids
             check_batches(validation_loader)
         check_batches(training_loader)
+
+
+def test_another_loader_may_use_the_buffer_before_the_first_step(arguments):
+    buffer = [0] * 8
+    arguments = arguments | {"collate": lambda rows: fill_buffer(buffer, rows)}
+    with Loader(**arguments) as training_loader:
+        wait_until(lambda: training_loader._run.delivery.step_queue._entries)
+        with Loader(**arguments, seed=5) as validation_loader:
+            check_batches(validation_loader)
+        check_batches(training_loader)
+
+
+def test_pool_may_wait_until_a_tensor_is_freed(arguments, monkeypatch):
+    monkeypatch.setattr("exactstream.pipeline.collation._TRIAL_CALL_SECONDS", 0.1, raising=False)
+    pool = queue.SimpleQueue()
+    for _ in range(3):
+        pool.put(np.zeros(8, int))
+
+    def collate(rows):
+        buffer = fill_buffer(pool.get(timeout=30), rows)
+        weakref.finalize(tensor := torch.from_numpy(buffer), pool.put, buffer)
+        return tensor
+
+    with Loader(**arguments, collate=collate) as loader:
+        check_batches(loader)
 
 
 def test_skipped_steps_do_not_overwrite_the_batch_before_them(arguments, tmp_path):

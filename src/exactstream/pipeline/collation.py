@@ -4,12 +4,16 @@ Steps are collated ahead while each result is private. After one that may be sha
 waits until `next()` requests its step. See journal/collate-reused-its-buffer.md.
 """
 
+import copy
 import logging
+import math
 import threading
+import time
 import weakref
 from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 from exactstream.batch import MicrobatchCollator, SharedResult, collate_step
@@ -28,6 +32,7 @@ from exactstream.transform.tokenizer_locks import install_tokenizer_locks
 
 # So many steps with foreign arrays are collated on request and kept, to see if an address recurs.
 _TRIAL_STEP_COUNT = 8
+_TRIAL_CALL_SECONDS = 5.0
 _FOREIGN_SAMPLE_SIZE = 1024  # The elements of each foreign array that are hashed at every step.
 
 logger = logging.getLogger(__name__)
@@ -67,6 +72,8 @@ class Collator:
         function = collate.collate if type(collate) is MicrobatchCollator else collate
         self._is_trusted = type(function) is PackedCollator
         self._shares_data = self._has_result = False
+        self.function = function
+        self._call_start_time = math.inf
         self._trial_step_count = 0
         self._trial_arrays: list[list[Any]] = []  # By step. No allocator can reuse their addresses.
         self._foreign_ranges: list[_ForeignRange] = []  # Ascending and disjoint.
@@ -106,12 +113,26 @@ class Collator:
             del self._trial_arrays[1:]  # A longer ring of buffers returns to its first one.
         return collated, self._shares_data or is_trial
 
+    def end_blocked_trial(self) -> None:
+        """Assume reuse if a call is slow: it may be waiting for a kept array to be freed."""
+        is_blocked = time.monotonic() > self._call_start_time + _TRIAL_CALL_SECONDS
+        if is_blocked and 0 < self._trial_step_count == len(self._trial_arrays):
+            self._shares_data = True
+            self._trial_arrays.clear()
+            logger.warning(
+                "collate has not returned for %g s, and may be waiting for an earlier result to be "
+                "freed. Each further step is collated only when next() requests it",
+                _TRIAL_CALL_SECONDS,
+            )
+
     def _inspect_call(self, rows: list[Any]) -> tuple[Any, ResultSharing]:
         # `collate` can store its buffer in a row. Only the first call pays for ruling that out.
         is_first, self._has_result = not self._has_result, True
         row_parts = collect_row_parts(rows) if is_first else {id(row): row for row in rows}
         row_parts[id(rows)] = rows
+        self._call_start_time = time.monotonic()
         holder = [self._collate(rows)]
+        self._call_start_time = math.inf
         try:
             sharing = inspect_result(holder, row_parts, searches_rows=is_first)
             if sharing.shared_type_name and not is_first:
@@ -231,7 +252,10 @@ class CollationQueue:
         The consumer is waiting, but another thread can read a batch and then modify it.
         """
         self._shared_results = list(map(weakref.ref, self._list_unread_results()))
-        queues = filter(None, (reference() for reference in _open_queues.valuerefs()))
+        queues = list(filter(None, (reference() for reference in _open_queues.valuerefs())))
+        for queue in queues:
+            if queue is not self and queue.collator.function is self.collator.function:
+                queue._back_up_first_result()
         groups = [results for queue in queues if (results := queue._list_unread_results())]
         # A reused buffer is in the newest result, and the next one of a ring in the oldest.
         compared = [(result, results) for results in groups for result in {results[0], results[-1]}]
@@ -240,8 +264,23 @@ class CollationQueue:
         for (sample, results), digest in zip(compared, digests, strict=True):
             if compute_result_digest(sample.value) != digest and not sample.is_read:
                 for result in results:
-                    result.error = _create_overwrite_error(step.step, "a batch that was read ahead")
+                    if result.backup is not None:
+                        result.value = result.backup
+                    else:
+                        result.error = _create_overwrite_error(
+                            step.step, "a batch that was read ahead"
+                        )
         return value
+
+    def _back_up_first_result(self) -> None:
+        """Copy a result that was collated before the other loader existed, and is undelivered."""
+        for result in self._list_unread_results() if self.collator.delivered_step < 0 else ():
+            if result.backup is None:
+                with suppress(Exception):  # It has a generator or a lock.
+                    parts = collect_row_parts([result.value])
+                    result.backup = copy.deepcopy(
+                        result.value, {id(p): p for p in parts.values() if callable(p)}
+                    )
 
     def _list_unread_results(self) -> list[SharedResult]:
         results = (reference() for reference in self._shared_results)

@@ -202,6 +202,7 @@ class StepQueue(ABC):
             while not pending.is_done:
                 self._consumer_wakeups.get(timeout=timeout_seconds)
         except Empty:
+            self._collation.collator.end_blocked_trial()
             self._check_read_timeouts(timeout_seconds)
             raise
         self._wait_start_time = math.inf
