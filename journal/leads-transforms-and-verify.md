@@ -14,5 +14,7 @@ an array with a view of it, a broadcast array, and a BeautifulSoup string.
 | An `except queue.Empty:` handler that raises through another function counts as a bad row. | Reproduced, and [fixed](queue-timeout-through-helper.md). |
 | A decoder's "Input/output error" for truncated media stops the job. | Reproduced with PyAV and FFmpeg, and [fixed](truncated-media-as-io-error.md). |
 | NaN `labels` raise a plain `ValueError`, and weights near 1e308 `OverflowError`. | Both reproduced, and [fixed](extreme-labels-and-weights.md). |
-| `foreign_entry_count` counts entries, not rows. | Not run. |
-| `_is_extended` may hide a gap until its epoch ends. | Not run. |
+| `foreign_entry_count` counts entries, not rows. | Reproduced with an edited log, and [fixed](verify-excused-rows-beyond-a-partial-epoch.md). |
+| `_is_extended` may hide a gap until its epoch ends. | As documented: a gap is one of a finished epoch. `test_other_epoch_count_after_a_finished_partial_epoch` shows that it is then reported. |
+| `verify` reported a gap in a history across three releases. | Right, judged from the logs. An abandoned run of 4c9f779 had lost the row, after a second rollback to a skip of 925260f. |
+| `show --step` blamed the transform for a mixture of 503a2e6. | Reproduced, and [fixed](show-of-a-mixture-that-ended-early.md). |

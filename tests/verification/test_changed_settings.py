@@ -298,3 +298,15 @@ def test_converted_skip_keeps_its_rows_at_a_later_rollback(job, monkeypatch):
     roll_back_job(job, 5, skip_steps=range(16, 17))
     job.run_threads(1)
     assert not get_violation_kinds(job)
+
+
+def test_skipped_row_of_many_sequences_excuses_only_one_row_of_a_partial_epoch(job):
+    options = "--sequence-length 4 --global-batch-size 256"
+    job.run_threads(1, f"{options} --epoch-count 2")
+    step = list_checkpoints(job.checkpoint_location)[-1].step - 5
+    roll_back_job(job, 5, skip_steps=range(step, step + 1))
+    job.run_threads(1, f"{options} --epoch-count 1.9")
+    assert not get_kinds(job)
+    with edit_logs(job) as logs:
+        logs.last_log[1]["settings"]["sources"][0]["epoch_count"] = 1.5
+    assert "excluded_row_delivered" in get_kinds(job)

@@ -38,7 +38,8 @@ class DeliveryCounter:
         # Undelivered rows that some run of the epoch filters, and that none omits otherwise.
         self.filtered_row_ids: Column = np.empty(0, np.int64)
         self.unlogged_row_ids: Column = np.empty(0, np.int64)  # Attributed to unlogged skips.
-        self.foreign_entry_count = 0  # Skipped with another `epoch_count`, so maybe not selected.
+        # Skipped with another `epoch_count`, so maybe not selected.
+        self.foreign_row_ids: set[int] = set()
         self.stop_step: int | None = None  # The step after the batch with `is_last_in_epoch`.
         self._forbidden_row_ids: list[Column] = [np.empty(0, np.int64)]
         self.first_step, self.last_step = sys.maxsize, -1
@@ -209,7 +210,7 @@ class DeliveryCounter:
         ]:
             yield from create_violations(kind, f"{self}: {description}", row_ids)
         count, limit = np.count_nonzero(self._unit_counts), self.summary.partial_row_count
-        if limit is not None and count > limit + self.foreign_entry_count:
+        if limit is not None and count > limit + len(self.foreign_row_ids):
             message = f"{self}: {count} rows delivered, but epoch_count allows {limit}"
             yield Violation(ViolationKind.EXCLUDED_ROW_DELIVERED, message)
 

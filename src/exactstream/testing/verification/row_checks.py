@@ -113,7 +113,8 @@ class _LineageChecker:
                 if not is_moved:
                     counter.add_steps(steps)
                 elif span.run.epoch_counts != self._lineage.last_run.epoch_counts:
-                    counter.foreign_entry_count += len(steps)
+                    row_ids = log_slice.get_entries(log_slice.log.entries.row_ids)[selection]
+                    counter.foreign_row_ids.update(row_ids.tolist())
                 row_count = counter.add_entries(
                     log_slice,
                     selection,
