@@ -375,3 +375,18 @@ def test_padding_microbatch_with_labels_that_are_no_tensor(create_trainer, small
 
     (trainer := create_trainer(DetectionTrainer, save_strategy="no")).train()
     assert_trained_two_epochs(trainer, small_corpus)
+
+
+def test_zero_types_stay_loadable_when_auto_find_batch_size_starts_over(
+    create_trainer, monkeypatch
+):
+    stages = pytest.importorskip("deepspeed.runtime.zero.config").ZeroStageEnum
+
+    def start_over(trainer, directory):
+        trainer.current_batch = next(trainer._get_loader())
+        trainer.get_train_dataloader()
+        return torch.serialization.get_safe_globals()
+
+    monkeypatch.setattr("transformers.Trainer.train", start_over)
+    (trainer := create_trainer()).is_deepspeed_enabled = True
+    assert stages in trainer.train()

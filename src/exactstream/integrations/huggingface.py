@@ -157,12 +157,11 @@ class LoaderTrainer(Trainer):
             RolledBackError: A rollback discarded the checkpoint, and it is not replaced.
             CheckpointError: The job's newest model is not among the directories.
         """
-        with self._cleanup:
+        zero_types = list_zero_types() if self.is_deepspeed_enabled else []
+        with self._cleanup, torch.serialization.safe_globals(zero_types):
             self._loader = self.current_batch = self._applied_batch = self._next_epoch_batch = None
             directory = self._select_checkpoint(resume_from_checkpoint)
             self._saved_directory = Path(directory).resolve() if directory else None
-            if self.is_deepspeed_enabled:
-                self._cleanup.enter_context(torch.serialization.safe_globals(list_zero_types()))
             return super().train(directory, *args, **kwargs)
 
     def get_train_dataloader(self) -> Any:
