@@ -17,6 +17,11 @@ Megatron-LM was ff7fe98d15. torchtitan 0.5.0 was installed without its pins: `at
 | `step_broadcast`'s timeout | [Fixed](step-broadcast-sender-timeout.md) for the sender. A receiver's `close` still waits for the sender's. |
 | torchtitan's `exclude_from_loading`, and its exit at the data's end | Already fixed: `test_torchtitan_settings` passed. |
 | A kill during Megatron's tracker write | Refuted. Kills that truncated either tracker file hit only the staging directory, and the job resumed. So did 96 kills of `token_counts megatron`. |
-| `TorchCheckpointingManager` | Not run: it needs `torch_checkpointing` 0.1.2. By reading, its `state_dict` call marks nothing as saved. But neither do its saves, so a restart that finds no model can begin at step 0. |
+| `TorchCheckpointingManager` | [Fixed](torchtitan-native-checkpoint-manager.md) |
 | A hook's loader binds new row IDs to another build | Not run. By reading, it needs one job with checkpoints of two builds, and a restart that names a model of the earlier one. |
-| Megatron's `--async-save` | Not run. |
+| Megatron's `--async-save` | Not run: it needs `nvidia-resiliency-ext` 0.7.1, and the newest for this Python was 0.6.0. |
+| `save_strategy="epoch"` | [Fixed](huggingface-epoch-strategies.md) |
+| A DDP save hung in Lightning's SIGTERM handler | [Fixed](lightning-sigterm-during-a-save.md) |
+| Lightning's `ReduceLROnPlateau` | Lightning's own behavior. With and without the adapter, resumes from the same checkpoints differed from an uninterrupted run, for three metrics and intervals, and every step and epoch of four epochs. |
+| Lightning's `StochasticWeightAveraging` | [Fixed](lightning-weight-averaging.md) within an epoch. A resume of a finished job does not transfer the average, with or without the adapter. |
+| `BackboneFinetuning` | Not reproduced: a resume from each of 16 checkpoints was exact. Without the adapter, 3 of them raised or differed. |

@@ -15,6 +15,7 @@ REQUIRED_MODULES = {
     "megatron": "pretrain_gpt",
     "torchtitan": "torchtitan",
     "torchtitan_async": "torchtitan",
+    "torchtitan_native": "torchtitan",  # With `TorchCheckpointingManager`.
 }
 NEW_NAMESPACE = ["unshare", "--mount", "--propagation=private"]
 
@@ -50,7 +51,9 @@ def test_confirmed_model_survives_a_disk_fault(run_case, tmp_path, case):
 
 
 @pytest.mark.parametrize(
-    "run_case", ["huggingface", "lightning", "megatron", "torchtitan"], indirect=True
+    "run_case",
+    ["huggingface", "lightning", "megatron", "torchtitan", "torchtitan_native"],
+    indirect=True,
 )
 @pytest.mark.parametrize("case", ["older_model", "interrupted_replacement"])
 def test_restart_after_a_launch_that_went_back(run_case, case):

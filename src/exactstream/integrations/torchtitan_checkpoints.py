@@ -90,8 +90,10 @@ class TorchtitanCheckpoints:
                 "_purge_stale_checkpoints": self._purge_models,
                 "dcp_save": self._save_model,
             }
+            if not hasattr(manager, "dcp_save"):
+                wrappers["_save"] = self._save_step
             for name, wrapper in wrappers.items():
-                if hasattr(manager, name):  # No state of another kind of manager is marked.
+                if hasattr(manager, name):
                     setattr(manager, name, partial(wrapper, getattr(manager, name)))
         if not filesystem.is_remote(manager.folder):
             run_in_first_process(partial(restore_replaced_models, manager.folder))
@@ -147,13 +149,7 @@ class TorchtitanCheckpoints:
         state, directory = state_dict[DATALOADER].state_dict(), self._directory
         name = checkpoint_id.rpartition("/")[2]
         staging_directory = directory.get_staging_directory(state) if directory else None
-
-        def publish_model() -> None:
-            if directory and staging_directory:
-                directory.publish_entries(staging_directory, name)
-            mark_model_saved(self._loader, state, checkpoint_id)
-            self._model_path = checkpoint_id
-
+        publish_model = partial(self._publish_model, state, checkpoint_id, staging_directory)
         save = partial(save, {**state_dict, DATALOADER: state}, **kwargs)
         if staging_directory:
             result = save(checkpoint_id=str(staging_directory / name))
@@ -172,6 +168,35 @@ class TorchtitanCheckpoints:
         else:
             run_in_first_process(publish_model)
         return result
+
+    def _save_step(self, save: Any, step: int, last_step: bool = False) -> Any:
+        """For `TorchCheckpointingManager`, which has no method that takes a model's path."""
+        manager, directory = self._manager, self._directory
+        is_export = last_step and (manager.last_save_model_only or manager.last_save_in_hf)
+        if is_export or not manager._should_save(step, last_step):
+            return save(step, last_step)
+        manager.maybe_wait_for_saving()
+        source, checkpoint_id = manager.states[DATALOADER], manager._create_checkpoint_id(step)
+        state = source.state_dict()
+        staging_directory = directory.get_staging_directory(state) if directory else None
+        create_path = partial(manager._create_checkpoint_id, folder=str(staging_directory or ""))
+        with (
+            override_attribute(source, "state_dict", lambda: state),
+            override_attribute(manager, "_create_checkpoint_id", create_path),
+        ):
+            result = save(step, last_step)
+        publish_model = partial(self._publish_model, state, checkpoint_id, staging_directory)
+        if manager.save_future:
+            manager.save_future = _extend_upload(manager.save_future, publish_model)
+        else:
+            run_in_first_process(publish_model)
+        return result
+
+    def _publish_model(self, state: Any, path: str, staging_directory: Path | None) -> None:
+        if self._directory and staging_directory:
+            self._directory.publish_entries(staging_directory, path.rpartition("/")[2])
+        mark_model_saved(self._loader, state, path)
+        self._model_path = path
 
 
 def _extend_upload(upload: Future[Any], publish_model: Callable[[], None]) -> Future[Any]:

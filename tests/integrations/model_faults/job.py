@@ -27,6 +27,7 @@ TRAINER_MODULES = {
     "megatron": "token_counts.megatron_job",
     "torchtitan": "token_counts.torchtitan_job",
     "torchtitan_async": "token_counts.torchtitan_job",
+    "torchtitan_native": "token_counts.torchtitan_job",
 }
 _ROW_COUNT = 170
 _PROCESS_COUNT = 2
@@ -157,5 +158,6 @@ class ModelJob:
         if mode == "async" and launch.step_count:
             launch.kill_stage = -1  # Never reached. The job then waits for each upload.
         settings = {"step_count": self.step_count, "load_step": step or -1}
+        settings["is_native"] = self.trainer_name == "torchtitan_native"
         settings["keep_latest_k"] = 0 if keeps_models else 2
         return module.train_model(launch, async_mode=mode, **settings | self.torchtitan_settings)

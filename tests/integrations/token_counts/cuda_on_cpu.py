@@ -47,13 +47,17 @@ class _IdleStream:
         return lambda *arguments, **keywords: 0
 
 
-def redirect_cuda_to_cpu():
-    """Replace the device, its random generator, its streams and its memory statistics."""
-    os.environ["CUDA_DEVICE_MAX_CONNECTIONS"] = "1"
+def redirect_tensors_to_cpu():
     for name in _FACTORY_NAMES:
         setattr(torch, name, _wrap_function(getattr(torch, name)))
     torch.Tensor.to = _wrap_function(torch.Tensor.to)
     torch.Tensor.cuda = torch.Tensor.pin_memory = lambda tensor, *_, **__: tensor
+
+
+def redirect_cuda_to_cpu():
+    """Replace the device, its random generator, its streams and its memory statistics."""
+    os.environ["CUDA_DEVICE_MAX_CONNECTIONS"] = "1"
+    redirect_tensors_to_cpu()
     results = dict.fromkeys(["set_device", "synchronize", "empty_cache", "reset_peak_memory_stats"])
     results |= {
         "current_device": torch.device("cpu"),

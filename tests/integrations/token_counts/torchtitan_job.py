@@ -5,7 +5,10 @@ from types import SimpleNamespace
 
 import torch
 
-from tests.integrations.token_counts.torchtitan_on_cpu import adapt_torchtitan
+from tests.integrations.token_counts.torchtitan_on_cpu import (
+    adapt_torchtitan,
+    import_native_manager,
+)
 
 adapt_torchtitan()
 
@@ -57,7 +60,8 @@ class UnusedTokenizer(Configurable):
         pass
 
 
-def create_config(launch, step_count, async_mode, **checkpointer_settings):
+def create_config(launch, step_count, async_mode, is_native=False, **checkpointer_settings):
+    manager_type = import_native_manager() if is_native else CheckpointManager
     parallelism = ParallelismConfig(
         tensor_parallel_degree=TENSOR_PARALLEL_SIZE, enable_sequence_parallel=False
     )
@@ -86,7 +90,7 @@ def create_config(launch, step_count, async_mode, **checkpointer_settings):
             disable_accelerator_graphs=True,
         ),
         dataloader=TorchtitanLoader.Config(create_loader=launch.create_loader),
-        checkpointer=CheckpointManager.Config(
+        checkpointer=manager_type.Config(
             interval=launch.save_interval,
             async_mode=async_mode,
             **{"keep_latest_k": 2} | checkpointer_settings,
@@ -104,6 +108,9 @@ def train_model(launch, step_count, async_mode="disabled", **checkpointer_settin
     engine, train_step = trainer.engine, trainer.train_step
     (model,), mesh = engine.model_parts, engine.parallelism_context.get_optional_mesh("dp")
     token_counts = engine.checkpointer.states["token_counts"] = torch.zeros(VOCABULARY_SIZE)
+    if checkpointer_settings.get("is_native"):  # That manager restores only stateful objects.
+        counter = engine.checkpointer.states["token_counts"] = torch.nn.Module()
+        counter.register_buffer("counts", token_counts)
     model.register_forward_pre_hook(
         lambda _, inputs: count_tokens(token_counts, inputs[0], mesh and mesh.get_group())
     )

@@ -1,7 +1,10 @@
 """Lets torchtitan, which needs a GPU and a nightly build of PyTorch, run on CPUs with 2.13."""
 
+import sys
 from contextlib import nullcontext
+from dataclasses import replace
 from importlib import import_module
+from importlib.util import find_spec
 from types import SimpleNamespace
 
 import torch
@@ -10,6 +13,8 @@ from torch.distributed.fsdp import FSDPModule, MixedPrecisionPolicy
 from torch.distributed.fsdp._fully_shard._fsdp_param import FSDPParam
 from torch.distributed.tensor import DTensor, Replicate, Shard
 from torchtitan.tools import utils
+
+from tests.integrations.token_counts.cuda_on_cpu import redirect_tensors_to_cpu
 
 
 def adapt_torchtitan():
@@ -27,6 +32,26 @@ def adapt_torchtitan():
     distributed.set_timeout = distributed.distributed_c10d._set_pg_timeout
     torch.optim.preserve_state_dtype_on_load = nullcontext  # All state is float32.
     _adapt_fsdp(import_module("torchtitan.distributed.fsdp"))
+
+
+def import_native_manager():
+    """`torch_checkpointing` 0.1.1 lacks a module that `TorchCheckpointingManager` uses for URLs."""
+    if not find_spec(name := "torch_checkpointing.storage.fsspec_storage"):
+        sys.modules[name] = SimpleNamespace(FsspecStorageConfig=None)
+    redirect_tensors_to_cpu()
+    module = import_module("torchtitan.components.checkpointer.torch_checkpointing")
+    # Its direct writes are unaligned, which some file systems reject.
+    module._storage_config = lambda path: module.LocalFileSystemStorageConfig(use_direct_io=False)
+    saver_type = import_module("torch_checkpointing.checkpoint_saver").SyncCheckpointSaver
+
+    def prepare_write(saver, checkpoint, prepare=saver_type._prepare_checkpoint_write_info):
+        """That version's synchronous saver omits `metadata.pkl` after its first save."""
+        info = prepare(saver, checkpoint)
+        saver.metadata = info.serialized_distributed_metadata or saver.metadata
+        return replace(info, serialized_distributed_metadata=saver.metadata)
+
+    saver_type._prepare_checkpoint_write_info = prepare_write
+    return module.TorchCheckpointingManager
 
 
 def _adapt_fsdp(fsdp):
