@@ -22,6 +22,7 @@ A model ran these against the real loader, unless a row says otherwise.
 | A source that a job of 503a2e6 omitted does not inherit what the others excluded meanwhile | Intended, judged from a tester's stored job. That release gave each source its own exclusions, and would deliver those rows too. Inheriting them would [lose a division](format-2-division.md), which the location cannot tell from this case. The changelog now says so. |
 | A launch without faults was refused for a missing filter | Intended, judged from a tester's stored job: it removed the filter directly after a skip of filtered steps. The next launch had it, and started. |
 | A new skip over a run of 0.1 without a checkpoint | Reproduced with that release, and [refused](skips-in-histories-of-earlier-releases.md). |
+| A fork suppresses `ConfigurationError` for `skip_settings` | Reproduced with 503a2e6: two runs without checkpoints had different batch sizes, and the fork took that of the one that never reached the steps. It now keeps a description only if that covers all runs since the checkpoint. Otherwise, start the original once before the fork. The test is `test_a_fork_keeps_no_description_that_omits_a_run_of_the_skipped_steps`. |
 | A killed run leaves no sample rows | [Fixed](skip-replayed-with-another-filter.md). |
 | `bad-rows` and `fork` fail after "create an empty object" | Reproduced and [fixed](live-backup-without-bad-rows.md). |
 | `fork` takes over a live job | Reproduced and [fixed](fork-into-a-live-job.md). |

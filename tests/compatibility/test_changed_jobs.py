@@ -7,8 +7,9 @@ from pathlib import Path
 import pytest
 
 from exactstream import Loader, fork_checkpoint, list_checkpoints, roll_back_to_checkpoint
-from exactstream.checkpoint.log import read_last_record
+from exactstream.checkpoint.log import append_record, read_last_record
 from exactstream.checkpoint.manifest import read_manifest
+from exactstream.checkpoint.records import StartRecord
 from exactstream.checkpoint.skip_definition import upgrade_skips
 from exactstream.checkpoint.skips import SkipStore
 from exactstream.errors import ConfigurationError, DamagedCheckpointError
@@ -121,3 +122,13 @@ def test_an_upgraded_run_does_not_redefine_the_skip_of_another_checkpoint(job_na
     expected = define_skips()
     check_remaining_rows(job_name, location, SKIPPED_STEPS, global_batch_size=3)
     assert define_skips() == expected
+
+
+@pytest.mark.parametrize("version", [2])
+def test_a_fork_keeps_no_description_that_omits_a_run_of_the_skipped_steps(version):
+    last = read_last_record(store := open_store("unsaved-skipped"))
+    description = last.latest.skip_settings | {"global_batch_size": "4"}
+    start = StartRecord(last.number + 1, "killed", 0, last.latest, step_settings=description)
+    append_record(store, start)
+    with pytest.raises(ConfigurationError, match="did not record the settings of run"):
+        fork_checkpoint("unsaved-skipped", last.latest.checkpoint_id, "fork")

@@ -188,7 +188,17 @@ def _define_skips(
     try:
         return upgrade_skips(skip_store, entry, manifest, last)
     except ConfigurationError:
-        if not entry.skip_settings:  # The fork's first run can have the described settings.
+        if not (entry.skip_settings and last):
+            raise
+        # The fork's first run can have the described settings, but only from `entry` on.
+        selector = BranchSelector(skip_store, last, entry, manifest)
+        selector.ignore_upgraded_runs()
+        steps = range(entry.step, max(stop for _, stop in entry.skipped_steps))
+        if any(
+            run.resumed.step > entry.step
+            or getattr(run.record, "step_settings", None) != entry.skip_settings
+            for run in selector.list_candidates(steps)
+        ):
             raise
         return entry
 
