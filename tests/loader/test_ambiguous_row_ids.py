@@ -157,3 +157,18 @@ def test_new_row_ids_in_a_fork_from_before_their_source(arguments, index, tmp_pa
     fork_checkpoint(origin, first_id, fork)
     with open_loader(fork, excluded_row_ids=[50]) as loader:
         assert ALL_IDS - {row["id"] for batch in loader for row in batch.rows} == {50}
+
+
+def test_source_with_weight_0_provides_the_replaced_build_of_a_list(arguments, index, tmp_path):
+    def list_omitted_ids(**sources):
+        with closing(Loader(**arguments | {"index_location": sources})) as loader:
+            loader.load_state_dict(None)
+            return ALL_IDS - {row["id"] for batch in loader for row in batch.rows}
+
+    compile_excluded_row_ids(index, [7], tmp_path / "old-list")
+    list_omitted_ids(web=Source(index, excluded_row_ids=tmp_path / "old-list"))
+    rebuild_index(index)
+    build_index(tmp_path / "data", moved := tmp_path / "moved", previous_index=index)
+    with pytest.raises(ConfigurationError, match="weight=0"):
+        list_omitted_ids(web=Source(moved))
+    assert list_omitted_ids(web=Source(moved), old=Source(index, weight=0)) == {7}

@@ -257,7 +257,7 @@ class SequentialModel(BaseModel):
     def start_job_epoch(self):
         stop_item = self.next_item
         self.next_item += -self.next_item % self.split_count
-        if self.weight_changes or (self.order_version >= 4 and self.settings.batch_size_changes):
+        if self.weight_changes or (self.order_version >= 4 and self.settings):
             step, item = self.reference
             while item < stop_item:
                 item += self.count_step_items(step)

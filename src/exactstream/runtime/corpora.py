@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache, partial
 
@@ -11,7 +12,7 @@ from exactstream.checkpoint.corpora import CorpusFiles, FindTable, JobExclusions
 from exactstream.checkpoint.encoding import compute_checksum
 from exactstream.checkpoint.exclusions import get_inactive_key
 from exactstream.checkpoint.names import get_file_table_name
-from exactstream.errors import ConfigurationError
+from exactstream.errors import ConfigurationError, StorageError
 from exactstream.index import Index, describe_corpus_difference
 from exactstream.index.erased_rows import check_erased_rows, select_erased_aliases
 from exactstream.index.exclusion_transfer import ExclusionTransfer
@@ -195,13 +196,19 @@ class _Corpus:
         return latest_index.find_build(source.fingerprint) or latest_index
 
     def _find_build(self, source: SourceSettings, name: str, fingerprint: str) -> Index | None:
-        """Search the locations of source `name` and of `source`, and then all latest builds."""
+        """Search the locations of source `name` and of `source`, and then those of all sources."""
         indexes = self._latest_indexes
         builds = (
             indexes[key].find_build(fingerprint) for key in (name, source.name) if key in indexes
         )
         latest_builds = (index for index in indexes.values() if index.fingerprint == fingerprint)
-        return next(filter(None, builds), None) or next(latest_builds, None)
+        if build := next(filter(None, builds), None) or next(latest_builds, None):
+            return build
+        for index in (index for key, index in indexes.items() if key not in (name, source.name)):
+            with suppress(StorageError):  # A server may answer 403 for an absent root.
+                if build := index.find_build(fingerprint):
+                    return build
+        return None
 
     def _find_files(
         self, source: SourceSettings, name: str, fingerprint: str, find_table: FindTable
