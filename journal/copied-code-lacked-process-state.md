@@ -11,10 +11,11 @@
 
 The same model then showed `hash` as an attribute's value and `import_module(__name__)`, which now count too.
 Another showed that `"name" not in globals()` was refused, although a copy answers it equally. It is exempt.
+It also found a regression: with a `process_count`, a refused copy was imported by name, and lost the trainer's module state. Such code is now copied or refused.
 
 **Cost.** Such a transform competes for the trainer's GIL, even if its lookup is harmless or in an unused function of a copied module.
 
-**Still open** with a `process_count` of 1 or more, which forbids the trainer: `hash`, `eval`, `exec` and `__subclasses__`. No interface passes
+**Still open** with a `process_count` of 1 or more, which forbids the trainer: `hash`, `eval`, `exec`, `import_module` and `__subclasses__`. No interface passes
 a random hash seed to a child. A refusal would stop valid jobs, such as one that seeds a generator with `hash((seed, row_id))`.
 
 **Tests:** `tests/loader/test_copied_code.py`.

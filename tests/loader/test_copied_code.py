@@ -86,8 +86,12 @@ def test_copied_module_is_the_namespace_of_its_functions(arguments, module):
     assert read_rows(arguments, transform, process_count=2)[513] == (True, "found")
 
 
-def test_required_process_imports_a_function_that_uses_globals(arguments, module):
-    assert read_rows(arguments, module.use_globals, process_count=1)[513] == "found"
+@pytest.mark.parametrize("lookup", ["globals", "import"])
+def test_required_process_keeps_the_state_of_a_module_with_a_lookup(arguments, module, lookup):
+    module.label = "assigned"
+    functions = module.use_globals, module.get_label, getattr(module, f"use_{lookup}")
+    rows = read_rows(arguments, lambda row: (functions[0](row), functions[1]()), process_count=1)
+    assert rows[513] == ("found", "assigned")
 
 
 def test_copied_factory_may_test_whether_a_global_exists(arguments):
@@ -97,7 +101,7 @@ def test_copied_factory_may_test_whether_a_global_exists(arguments):
 
 def test_copied_factory_may_use_globals(arguments):
     factory = TransformFactory(lambda: lambda row: row["id"] == 513 and globals()["MODULE_TEXT"])
-    with pytest.raises(ConfigurationError, match="uses globals"):
+    with pytest.raises(ConfigurationError, match="uses the globals of"):
         read_rows(arguments, factory, process_count=1)
     assert read_rows(arguments, factory)[513] == MODULE_TEXT
 

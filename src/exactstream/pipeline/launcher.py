@@ -177,26 +177,27 @@ class PipelineLauncher:
             self._pickled_caller = b""
 
     def _pickle_transform(self, caller: TransformCaller) -> None:
-        from exactstream.transform.serialization import pickle_transform
+        from exactstream.transform.serialization import IncompleteCopyError, pickle_transform
 
         can_fall_back = not self._options.transform.process_count
         try:
-            self._pickled_caller, self._definitions = pickle_transform(
-                caller, can_fall_back=can_fall_back
-            )
-            return
+            try:
+                pickled = pickle_transform(caller, can_fall_back=can_fall_back)
+            except Exception as error:
+                if can_fall_back or isinstance(error, IncompleteCopyError):
+                    raise  # An import by name would lose the modules' state, which can be copied.
+                pickled = pickle_transform(caller, copies_program=False)
+            self._pickled_caller, self._definitions = pickled
         except Exception as error:
-            if can_fall_back:
-                self._uses_process = False
-                self._close_unused_process()
-                log_fallback(f"it cannot be pickled ({describe_error(error)})")
-                return
-        try:
-            self._pickled_caller, self._definitions = pickle_transform(caller, copies_program=False)
-        except Exception as error:
-            self.close()
-            message = f"process_count needs a picklable transform: {error}"
-            raise ConfigurationError(message) from error
+            if not can_fall_back:
+                self.close()
+                raise ConfigurationError(
+                    f"process_count needs a picklable transform: {error}. Pass a TransformFactory "
+                    "of an importable module, or omit process_count"
+                ) from error
+            self._uses_process = False
+            self._close_unused_process()
+            log_fallback(f"it cannot be pickled ({describe_error(error)})")
 
     def _start_in_child(self, settings: PipelineSettings, state: JobState) -> PipelineHandle:
         handle, self._unused_handle = self._unused_handle, None

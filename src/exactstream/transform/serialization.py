@@ -49,9 +49,14 @@ _DYNAMIC_NAMES = {"globals", "eval", "exec", "hash", "__hash__", "__subclasses__
 _MODULE_GETTER_NAMES = {"modules", "import_module", "__import__", "__main__"}
 _NAMESPACE_LOOKUPS = {"globals", "eval", "exec"}  # They work if the whole module is copied.
 _OWN_MODULE = "its own module by name"
-_MODULE_LOOKUPS = {"globals", _OWN_MODULE}  # Other lookups are often harmless.
 _CACHE_WRAPPER_TYPE = type(functools.cache(len))
 _registry_lock = threading.Lock()  # cloudpickle's list of by-value modules is global.
+
+
+class IncompleteCopyError(pickle.PicklingError):
+    """The transform can be pickled, but its copy may give other results."""
+
+    module: ModuleType | None = None  # That of the function with the lookup.
 
 
 class PickledTransform(NamedTuple):
@@ -137,13 +142,12 @@ def _has_fixed_hash_seed() -> bool:
     return seed.isdigit() and seed == _read_initial_hash_seed()
 
 
-def _check_text_file(file: io.TextIOWrapper) -> None:
+def _has_other_offsets(file: io.TextIOWrapper) -> bool:
     """cloudpickle copies a file as a `StringIO`, whose offsets count characters and not bytes."""
     _, (copy, *_) = cloudpickle.Pickler.dispatch_table[io.TextIOWrapper](file)
-    if isinstance(copy, io.StringIO):
-        text = copy.getvalue()
-        if "\r" in text or len(text) != os.fstat(file.fileno()).st_size:
-            raise pickle.PicklingError(f"it holds the open text file {file.name!r}")
+    if not isinstance(copy, io.StringIO):
+        return False
+    return "\r" in (text := copy.getvalue()) or len(text) != os.fstat(file.fileno()).st_size
 
 
 def _create_cached_function(function: Any, parameters: dict[str, Any]) -> Any:
@@ -205,25 +209,36 @@ class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._copies_program = False
         self._empty_modules: dict[int, _Call] = {}  # By the ID of the original's `__dict__`.
         self._holds_hash = False
+        self._text_file: io.TextIOWrapper | None = None
         self._copied_namespace_ids: set[int] = set()
 
     def check_lookups(self, *, can_fall_back: bool) -> None:
         """Refuse a copied function of the program that may look up what was not copied."""
         if can_fall_back and self._holds_hash and not _has_fixed_hash_seed():
-            raise pickle.PicklingError("it holds hash, which has other results in a child process")
-        for function in self.definitions:
-            is_own = function.__module__ == "__main__" or find_program_module(
-                function.__module__, self._own_packages
+            raise IncompleteCopyError("it holds hash, which has other results in a child process")
+        functions = [value for value in self.definitions if isinstance(value, FunctionType)]
+        codes = (code for function in functions for code in iterate_code(function.__code__))
+        if self._text_file and (can_fall_back or any("seek" in code.co_names for code in codes)):
+            raise IncompleteCopyError(f"it holds the open text file {self._text_file.name!r}")
+        for function in functions:
+            is_main = function.__module__ == "__main__"
+            module = (
+                None if is_main else find_program_module(function.__module__, self._own_packages)
             )
-            if isinstance(function, FunctionType) and is_own:
-                lookups = _list_dynamic_lookups(function)
-                if id(function.__globals__) in self._copied_namespace_ids:
-                    lookups -= _NAMESPACE_LOOKUPS
-                if lookups := lookups if can_fall_back else lookups & _MODULE_LOOKUPS:
-                    raise pickle.PicklingError(
-                        f"{function.__qualname__} uses {min(lookups)}, which can have another "
-                        "result in a copy"
-                    )
+            lookups = _list_dynamic_lookups(function) if is_main or module else set()
+            if id(function.__globals__) in self._copied_namespace_ids:
+                lookups -= _NAMESPACE_LOOKUPS
+            if (
+                not can_fall_back
+            ):  # The others are often harmless, or fail for the trainer to retry.
+                lookups &= {"globals", _OWN_MODULE} if is_main else {"globals"}
+            if lookups:
+                error = IncompleteCopyError(
+                    f"{function.__qualname__} uses {min(lookups)}, which can have another result "
+                    "in a copy"
+                )
+                error.module = module
+                raise error
 
     def dump_by_value(self, value: object) -> None:
         """Like `dump`, but copy the program's modules, and limit the size."""
@@ -253,8 +268,8 @@ class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
                 return fill_module, (self._get_empty_module(vars(value)), members)
         elif value is hash:
             self._holds_hash = True
-        elif type(value) is io.TextIOWrapper:
-            _check_text_file(value)
+        elif type(value) is io.TextIOWrapper and _has_other_offsets(value):
+            self._text_file = value
         elif isinstance(value, type | FunctionType):
             if self._register_module(value.__module__) and isinstance(value, FunctionType):
                 _check_imports(value, self._own_packages)
@@ -310,10 +325,28 @@ def pickle_transform(
     limit: the child imports each of the program's modules except `__main__`. `can_fall_back` means
     that the trainer runs a refused transform, so a doubtful one is refused too.
     """
+    modules: list[ModuleType] = []  # Copied in full, for their functions' `globals()`.
+    while True:
+        try:
+            return _pickle_caller(caller, modules, copies_program, can_fall_back)
+        except IncompleteCopyError as error:
+            if can_fall_back or not copies_program or not error.module or error.module in modules:
+                raise
+            modules.append(error.module)
+        except Exception as error:
+            if not modules:
+                raise
+            message = f"it uses the globals of {modules[-1].__name__!r}, which fail with: {error}"
+            raise IncompleteCopyError(message) from error
+
+
+def _pickle_caller(
+    caller: TransformCaller, modules: list[ModuleType], copies_program: bool, can_fall_back: bool
+) -> PickledTransform:
     plain_callables = list(filter(is_plain_callable, caller.list_functions()))
     pickler = _TransformPickler(set(map(find_own_package, plain_callables)))
     with _registry_lock:  # Each pickle refers to the objects of the earlier ones.
-        pickler.dump_by_value(plain_callables if copies_program else None)
+        pickler.dump_by_value([*plain_callables, *modules] if copies_program else None)
         pickler.dump(caller)
         pickler.dump(pickler.native_attributes.copy())
         pickler.dump(definitions := name_definitions(pickler.definitions))
