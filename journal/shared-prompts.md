@@ -25,7 +25,12 @@ copy is found even if its own file is too small to show the prompts. A hash of a
 This deletes the exception of `--cleaned-path`, which restored an erased text with another title or UUID, and the refusal of bulk copies
 with new IDs, whose rows now inherit their own subset values. A short last chunk of keys is classified with the rows before it.
 
-**Cost.** A row has up to eleven keys instead of six. Unused ones are zeros, which compress.
+**A wrong guess.** At first any other text replaced a system prompt, even a common question, and the hash of a conversation included its roles.
+A comparison of both rules on 15 generated shapes showed that erased rows with a document in their system prompt then returned.
+
+**Cost.** A row has up to eleven keys instead of six. Unused ones are zeros, which compress. In three alternating runs of
+`experiments.rebuild_cost` at a load average near 50, a first build of 200,000 short rows took 5.9 to 6.6 s instead of 4.4 to 5.2 s, and one
+of 3,000 tiny files 15 to 19 s instead of 12 to 18 s. The index sizes were equal.
 
 **Open.** A prompt in a column of another name, in a file where such values do not recur, still identifies its row. With its columns renamed to
 `text` and `title`, the same file restores an erased text, so the build refuses it: `test_rows_that_share_only_a_prompt_do_not_match`.

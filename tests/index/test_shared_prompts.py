@@ -141,3 +141,21 @@ def test_boilerplate_identifies_no_row_of_a_short_last_chunk(monkeypatch):
     remove_copies("index", row_ids=[50])
     write_file("b.jsonl")
     assert rebuild_index().row_count == 102
+
+
+@pytest.mark.parametrize("has_messages", [False, True])
+def test_document_in_a_system_prompt_identifies_a_row_with_a_common_question(has_messages):
+    def write_file(name, names, **columns):
+        pairs = [(create_text(i, 900), create_text(i % 20, 30)[::-1]) for i in range(400)]
+        rows = [create_messages(p, q, "yes", names) for p, q in pairs]
+        for row in rows if columns else ():
+            row["messages"][1]["from"] = "human"
+        rows = rows if has_messages else [{"system": p, "q": q} for p, q in pairs[:100]]
+        write_rows(name, [row | columns for row in rows])
+
+    write_file("a.jsonl", ("role", "content"))
+    rebuild_index()
+    remove_copies("index", row_ids=[7])
+    write_file("b.jsonl", ("from", "value"), note="A new column")
+    with pytest.raises(DataError, match=r"indices \[7\]"):
+        rebuild_index()

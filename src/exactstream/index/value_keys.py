@@ -26,14 +26,16 @@ _MIN_SHARED_FRACTION = 0.1  # Of the distinct values of a column of prompts.
 # A tag is the hash of a column, above `_SYSTEM_FLAG` and the kind of the value.
 _TEXT, _IDENTIFIER, _NUMBERS = range(3)
 _KIND_MASK, _SYSTEM_FLAG, _COLUMN_SHIFT = 3, 4, 3
-_OWN_RANK, _SHARED_RANK, _SYSTEM_RANK = range(3)
 
 # An ID or a hash, a path or a URL, or a timestamp. A copy of a row often gets new ones.
 _match_identifier = re.compile(
     rb"[!-~]{,72}|(?=[^/]{,72}/)[!-~]{,1024}|.{,20}\d:\d\d:\d\d.{,20}"
 ).fullmatch
 _find_system_column = re.compile(r"/'(system(_?(prompt|message|instruction))?|tools)'", re.I).search
-_match_role_column = re.compile(r"((.*/)\d+/)'(?:role|from)'").fullmatch
+# The groups are the paths of a message and of its list, and the name of a role's column.
+_match_message_column = lru_cache(256)(
+    re.compile(r"((.*?/)\d+/)'(?:(role|from)|value|content(?:'/\d+/'text)?)'").fullmatch
+)
 _SYSTEM_ROLES = (b"system", b"developer")
 
 Value = tuple[bytes, str, int]
@@ -48,12 +50,18 @@ def list_candidates(
     The *text key* is the sum of `short_key` and the digests of the distinctive texts.
     """
     candidates, system_prefixes = dict[int, tuple[int, int, int]](), tuple[str, ...]()
-    for (value, column, _), _ in values:
-        if value in _SYSTEM_ROLES and (match := _match_role_column(column)):
-            if not system_prefixes:  # The whole conversation stands in for turns that are short.
-                key = sum(digest for v, digest in values if v[1].startswith(match[2])) & KEY_MASK
-                candidates[key] = (1, key, _compute_column_tag(match[2]) | _TEXT)
-            system_prefixes = (*system_prefixes[:CANDIDATE_COUNT], match[1])
+    conversation_keys, conversations = dict[str, int](), set[str]()
+    for (value, column, _), digest in values:
+        if (match := _match_message_column(column)) and match[3]:
+            conversations.add(match[2])
+            if value in _SYSTEM_ROLES:
+                system_prefixes = (*system_prefixes[:CANDIDATE_COUNT], match[1])
+        elif match:
+            conversation_keys[match[2]] = conversation_keys.get(match[2], 0) + digest & KEY_MASK
+    for column in conversations.intersection(conversation_keys):
+        # A whole conversation is a text too, which stands in for turns that are short.
+        key = conversation_keys[column]
+        candidates[key] = (1, key, _compute_column_tag(column) | _TEXT)
     for (value, column, length), digest in values:
         if length:
             tag, key = _compute_column_tag(column), digest & KEY_MASK
@@ -92,31 +100,30 @@ def select_value_keys(
     is_boilerplate, is_shared = _classify_values(
         values[is_present], tags[is_present] >> _COLUMN_SHIFT, row_keys[rows], text_sums[rows]
     )
-    ranks = np.zeros(values.shape, np.int8)
-    ranks[is_present] = np.where(is_shared, _SHARED_RANK, _OWN_RANK)
-    ranks[tags & _SYSTEM_FLAG != 0] = _SYSTEM_RANK
+    is_prompt = tags & _SYSTEM_FLAG != 0
+    is_prompt[is_present] |= is_shared
     values[is_present] *= ~is_boilerplate
     order = (values == 0).argsort(axis=1, kind="stable")
-    kinds = (tags & _KIND_MASK).astype(np.int8)
     values = np.take_along_axis(values, order, axis=1)
-    kinds, ranks = (np.take_along_axis(array, order, axis=1) for array in (kinds, ranks))
+    kinds = np.take_along_axis(tags & _KIND_MASK, order, axis=1)
+    is_prompt = np.take_along_axis(is_prompt, order, axis=1)
     # The key of a row's short values counts only without a distinctive one.
     values[:, 1:][values[:, 1:] == content_keys[:, None]] = 0
 
-    is_preferred = (values != 0) & (ranks < ranks[:, :1])
+    is_preferred = (values != 0) & is_prompt[:, :1] & ~is_prompt
     has_preferred_text = (is_preferred & (kinds == _TEXT)).any(axis=1)
     has_prompt = np.isin(values[:, :1], values[has_preferred_text, 0])
-    order = np.lexsort([ranks, kinds != _TEXT, ~is_preferred])[:, :1]
+    order = np.lexsort([kinds != _TEXT, ~is_preferred])[:, :1]
     own_keys = np.take_along_axis(values * is_preferred, order, axis=1)
-    # Without another distinctive value, the short strings tell apart the rows of one prompt.
+    # Without another distinctive value, all its texts tell apart the rows of one prompt.
     own_keys = np.where(own_keys, own_keys, ~text_keys[:, None] & KEY_MASK) * has_prompt
 
     # Prompts and a tokenizer's columns can be longer than all values that identify a copy.
     is_longest, is_list = np.arange(values.shape[1]) < _LONGEST_VALUE_COUNT, kinds == _NUMBERS
     values *= is_longest | (kinds == _TEXT) | (~is_list & ((~is_list).cumsum(axis=1) == 1))
     is_further_list = is_list & (is_list.cumsum(axis=1) > 1)
-    order = np.lexsort([ranks * ~is_longest, is_further_list, values == 0])[:, :VALUE_KEY_COUNT]
-    keys = np.take_along_axis(values, order, axis=1)
+    order = np.lexsort([is_prompt & ~is_longest, is_further_list, values == 0])
+    keys = np.take_along_axis(values, order[:, :VALUE_KEY_COUNT], axis=1)
     padding = np.zeros((len(keys), VALUE_KEY_COUNT - keys.shape[1]), np.int64)
     return np.hstack([own_keys, keys, padding])
 
