@@ -25,3 +25,9 @@ def test_histories_deliver_exactly_the_expected_tokens(first_seed):
 def test_history_with_a_filtered_divided_row_is_not_refused():
     outcome = run_history(2096)
     assert outcome.failure_kind is None, outcome.report
+
+
+@pytest.mark.parametrize("seed", [140, 191])
+def test_history_confirms_the_deletion_of_an_erased_file(seed):
+    outcome = run_history(seed)
+    assert outcome.failure_kind is None, outcome.report

@@ -9,6 +9,7 @@ from exactstream import remove_copies
 from exactstream.errors import DataError
 from exactstream.storage import open_store
 from exactstream.storage.remnants import clean_remnants
+from tests.index.test_shared_prompts import check_erased_copy, create_questions
 from tests.storage.test_error_text import create_options
 from tests.support.credential_server import run_http_server
 from tests.support.rebuilds import (
@@ -43,3 +44,8 @@ def test_rows_that_share_only_a_prompt_do_not_match():
     remove_copies("index", row_ids=[200])
     write_keys("c.jsonl", B[1:2], prompt="Answer briefly. " * 9)
     rebuild_index(always_copy=True)
+
+
+@expect_failure(raises=pytest.fail.Exception, reason="it looks like another question")
+def test_short_question_is_found_with_another_text():
+    check_erased_copy(create_questions(), note="A long note on the question {}".format)

@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import struct
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -27,6 +28,7 @@ from tests.support.rebuilds import (
     run_killed_command,
     write_keys,
 )
+from tests.token_formats.files import write_mds
 
 A, B, C = map(list_keys, "abc")
 build_copy = partial(build_and_confirm, build=rebuild_index, always_copy=True)
@@ -441,13 +443,19 @@ def test_cleaned_path_refuses_an_erased_text_with_another_id(ids):
         build_copy(cleaned_paths="b.jsonl")
 
 
-@pytest.mark.parametrize("has_ids", [False, True])
+@pytest.mark.parametrize("id_length", [0, 10, 36])
 @pytest.mark.parametrize("duplicate_count", [16, 150])
-def test_exclusion_follows_a_row_with_many_duplicates(duplicate_count, has_ids):
+def test_exclusion_follows_a_row_with_many_duplicates(duplicate_count, id_length):
     def write_file(name, keys):
         write_keys(name, keys)
         rows = map(json.loads, Path("data", name).read_text().splitlines())
-        write_rows(name, [r | {"id": f"{name}{i}"} if has_ids else r for i, r in enumerate(rows)])
+        write_rows(
+            name,
+            [
+                r | {"id": f"{name}{i:<36}".replace(" ", "-")[:id_length] or None}
+                for i, r in enumerate(rows)
+            ],
+        )
 
     write_file("b.jsonl", ["a7"] * duplicate_count + B)
     build_copy()
@@ -524,3 +532,38 @@ def test_conversion_of_an_excluded_file_refuses_no_ordinary_duplicate():
     write_keys("c.jsonl", [*C, "a7"])
     rebuild_index()
     assert read_new_source() == {*B, *C, "a7"}
+
+
+@pytest.mark.parametrize("name", ["b.jsonl", "b.parquet"])
+@pytest.mark.parametrize("step", [1, -1])
+def test_takedown_reports_a_file_that_moved_in_two_builds(name, step):
+    first = build_copy().fingerprint
+    write_rows(name, list(map(json.loads, Path("data/a.jsonl").read_text().splitlines())))
+    build_copy()
+    named, other = [first, build_copy(exclude="a.jsonl").fingerprint][::step]
+    with pytest.raises(IncompleteTakedownError, match=rf"{other} has 1 matching row.*\[7\]"):
+        remove_copies("index", row_ids=[7], fingerprint=named)
+    remove_copies("index", row_ids=[7], fingerprint=other)
+    assert find_markers("index") == set(A) - {"a7"}
+
+
+def test_takedown_of_a_path_and_of_row_ids_names_a_remedy_that_works():
+    write_keys("b.jsonl", B)
+    old = build_copy().fingerprint
+    write_keys("0.jsonl", C)
+    build_copy()
+    with pytest.raises(ConfigurationError, match="separate call"):
+        remove_copies("index", paths=["b.jsonl"], row_ids=[7], fingerprint=old)
+    remove_copies("index", paths=["b.jsonl"])
+    remove_copies("index", row_ids=[7], fingerprint=old)
+    assert find_markers("index") == {*A, *C} - {"a7"}
+
+
+def test_erased_image_is_refused_with_another_id():
+    image = struct.pack("<3I", 8, 8, 1) + b"L" + bytes(range(64))
+    write_mds(Path("data/shard.00000.mds"), [image], "pil")
+    build_copy(paths=["a.jsonl", "shard.00000.mds"])
+    remove_copies("index", row_ids=[200])
+    write_rows("b.parquet", [{"id": 1, "image": image}])
+    with pytest.raises(DataError, match=r"indices \[0\]"):
+        build_copy(paths=["a.jsonl", "b.parquet", "shard.00000.mds"])

@@ -145,17 +145,58 @@ def test_boilerplate_identifies_no_row_of_a_short_last_chunk(monkeypatch):
 
 @pytest.mark.parametrize("has_messages", [False, True])
 def test_document_in_a_system_prompt_identifies_a_row_with_a_common_question(has_messages):
-    def write_file(name, names, **columns):
+    def write_file(name, is_copy):
         pairs = [(create_text(i, 900), create_text(i % 20, 30)[::-1]) for i in range(400)]
-        rows = [create_messages(p, q, "yes", names) for p, q in pairs]
-        for row in rows if columns else ():
-            row["messages"][1]["from"] = "human"
+        rows = [create_messages(prompt, question, "yes") for prompt, question in pairs]
+        for row in rows:
+            row["messages"][1]["role"] = "human" if is_copy else "user"
         rows = rows if has_messages else [{"system": p, "q": q} for p, q in pairs[:100]]
-        write_rows(name, [row | columns for row in rows])
+        notes = (create_text(f"note {i}", 99) if is_copy else i for i in range(400))
+        write_rows(name, [row | {"note": next(notes)} for row in rows])
 
-    write_file("a.jsonl", ("role", "content"))
+    write_file("a.jsonl", is_copy=False)
     rebuild_index()
     remove_copies("index", row_ids=[7])
-    write_file("b.jsonl", ("from", "value"), note="A new column")
+    write_file("b.jsonl", is_copy=True)
     with pytest.raises(DataError, match=r"indices \[7\]"):
         rebuild_index()
+
+
+def check_erased_copy(rows, **columns):
+    """Erase row 10, and copy all rows with `columns`, which are functions of the index."""
+    write_rows("a.jsonl", rows)
+    rebuild_index()
+    remove_copies("index", row_ids=[10])
+    write_rows("b.jsonl", [r | {n: f(i) for n, f in columns.items()} for i, r in enumerate(rows)])
+    with pytest.raises(DataError, match=r"indices \[10\]"):
+        rebuild_index()
+
+
+def create_questions():
+    """Five rows share each context, and the first of them has no other distinctive value."""
+    questions = (create_text(f"question {i}", 45 if i % 5 else 18) for i in range(100))
+    return [{"context": create_text(i // 5, 900), "q": q} for i, q in enumerate(questions)]
+
+
+def test_ordinary_duplicates_do_not_make_a_text_a_prompt():
+    texts = (create_text(i - (i % 4 == 1), 900) for i in range(100))
+    rows = [{"text": text, "title": f"The title of article {i}"} for i, text in enumerate(texts)]
+    check_erased_copy(rows, title="Another title of article {}".format)
+
+
+def test_shared_examples_do_not_hide_the_own_text_of_a_row():
+    examples = [create_text(f"example {i}", 300) for i in range(20)]
+    rows = [{"examples": examples, "q": create_text(i, 50)} for i in range(100)]
+    check_erased_copy(rows, score=int)
+
+
+def test_short_question_is_found_with_another_short_column():
+    check_erased_copy(create_questions(), quality=lambda _: "very good")
+
+
+def test_value_without_spaces_identifies_a_row_with_a_frequent_prompt():
+    prompts = (create_text(i * (i % 5 > 0), 300) for i in range(100))
+    rows = [
+        {"task": p, "formula": random.Random(i).randbytes(20).hex()} for i, p in enumerate(prompts)
+    ]
+    check_erased_copy(rows, note=lambda i: create_text(f"note {i}", 99))

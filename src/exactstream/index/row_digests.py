@@ -4,6 +4,7 @@ The *digest* of a file's first n rows is the XXH3-64 of row n, seeded with the d
 before it. It depends on neither the file's path and compression, nor its blocks and copies.
 """
 
+import re
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from functools import cache
 from itertools import repeat
@@ -13,7 +14,7 @@ import msgspec
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from exactstream.formats.base import Block, BlockDecoder, Payload, ReadOptions
+from exactstream.formats.base import Block, BlockDecoder, FileRecord, Payload, ReadOptions
 from exactstream.formats.json_rows import WHITESPACE, JsonLinesDecoder, decode_line
 from exactstream.formats.registry import load_format, remove_extension
 from exactstream.formats.sized_rows import SampleDecoder
@@ -98,8 +99,7 @@ class RowHasher:
         if isinstance(decoder, JsonLinesDecoder):
             self.add_lines(decoder.extract_lines(block, payload))
         elif isinstance(decoder, SampleDecoder):
-            # Without the path, which a WebDataset row would have as a value.
-            codec = decoder.get_codec(msgspec.structs.replace(block.file, path=""))
+            codec = decoder.get_codec(_describe_hashed_samples(block.file))
             rows = decoder.split_block(block, payload)
             if isinstance(codec, TokenLayout):
                 dtype = codec.dtype
@@ -151,6 +151,19 @@ class RowHasher:
                 self.head_digests += (digest & 0xFFFFFFFF,)
                 self._next_head_row_count *= 16
         self.digest, self.row_count = digest, row_count
+
+
+def _describe_hashed_samples(file: FileRecord) -> FileRecord:
+    """Omit the path, which a WebDataset row would have as a value, and keep MDS images as bytes."""
+    context = file.context
+    if file.format_name == "mds":
+        columns = msgspec.msgpack.decode(context)
+        columns["column_encodings"] = [
+            "bytes" if re.search("jpeg|png|pil", name) else name
+            for name in columns["column_encodings"]
+        ]
+        context = msgspec.msgpack.encode(columns)
+    return msgspec.structs.replace(file, path="", context=context)
 
 
 @cache

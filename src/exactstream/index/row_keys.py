@@ -20,7 +20,6 @@ from exactstream.errors import DataError
 from exactstream.formats.base import IntArray
 from exactstream.index.layout import KEY_DIRECTORY, decode_object, encode_object, get_key_name
 from exactstream.index.value_keys import (
-    CANDIDATE_COUNT,
     KEY_MASK,
     VALUE_KEY_COUNT,
     Value,
@@ -35,7 +34,6 @@ from exactstream.threads import map_requests
 SCHEMA_KEY, ROW_KEY, CONTENT_KEY, TEXT_KEY, OWN_KEY, FIRST_VALUE_KEY = range(6)
 KEY_COUNT = FIRST_VALUE_KEY + VALUE_KEY_COUNT
 _CHUNK_ROW_COUNT = 1 << 16
-_DIGEST_COUNT = OWN_KEY + 2 * CANDIDATE_COUNT
 _MIN_DISTINCTIVE_VALUE_BYTES = 20  # Shorter values, such as counters, recur in unrelated rows.
 _MIN_DISTINCTIVE_STEP_CHANGE_COUNT = 10  # Masks and positions tell little more than their length.
 # These bound the memory for a row with millions of values.
@@ -117,7 +115,7 @@ def _encode_numbers(item: Any, column: str) -> Value:
 
 
 def _iterate_values(items: Iterable[tuple[Any, Any]], prefix: str) -> Iterator[Value]:
-    """Yield each string, number and list of numbers. Raises `TypeError` for images."""
+    """Yield each string, number and list of numbers. Raises `TypeError` for other values."""
     for name, item in items:
         column = f"{prefix}/{name!r}"
         if isinstance(item, str):
@@ -147,30 +145,34 @@ class KeyWriter:
     def __init__(self, store: Store) -> None:
         self._store = store
         self._chunk_hashes: list[int] = []
-        self._previous_digests, self._digests = array("q"), array("q")
+        self._digests, self._lengths = array("q"), array("q")
+        self._pending_row_count = 0
 
     def add_row(self, digests: list[int]) -> None:
         """Add a result of `compute_value_digests`."""
-        if len(self._digests) == _CHUNK_ROW_COUNT * _DIGEST_COUNT:
+        if self._pending_row_count == _CHUNK_ROW_COUNT:
             data = encode_object(([], self._encode_chunk()))
             self._chunk_hashes.append(xxh3_64_intdigest(data))
             self._store.write_object(get_key_name(self._chunk_hashes[-1]), data)
-            self._previous_digests, self._digests = self._digests, array("q")
-        self._digests.fromlist(digests + [0] * (_DIGEST_COUNT - len(digests)))
+            self._pending_row_count = 0
+        self._digests.fromlist(digests)
+        self._lengths.append(len(digests))
+        self._pending_row_count += 1
 
     def finish_file(self, file_digest: int) -> None:
-        if self._digests:
+        if self._pending_row_count:
             data = encode_object((self._chunk_hashes, self._encode_chunk()))
             self._store.write_object(get_key_name(file_digest), data)
 
     def _encode_chunk(self) -> bytes:
-        # A short last chunk alone would not show which values its file's rows share.
-        context = self._previous_digests[len(self._digests) :]
-        digests = np.frombuffer(context + self._digests, np.int64).reshape(-1, _DIGEST_COUNT)
-        digests[:, OWN_KEY:KEY_COUNT] = select_value_keys(
-            digests[:, OWN_KEY:], *digests[:, [ROW_KEY, CONTENT_KEY, TEXT_KEY]].T
-        )
-        keys = digests[len(context) // _DIGEST_COUNT :, :KEY_COUNT]
+        # A short last chunk needs the rows before it to show which values its file's rows share.
+        del self._lengths[:-_CHUNK_ROW_COUNT]
+        del self._digests[: -sum(self._lengths)]
+        lengths, width = np.array(self._lengths), max(OWN_KEY + 2, max(self._lengths))
+        digests = np.zeros((len(lengths), width), np.int64)
+        digests[np.arange(width) < lengths[:, None]] = self._digests
+        values = select_value_keys(digests[:, OWN_KEY:], *digests[:, [ROW_KEY, CONTENT_KEY]].T)
+        keys = np.hstack([digests[:, :OWN_KEY], values])[-self._pending_row_count :]
         return zstandard.compress(keys.T.astype("<i8").tobytes(), 1)
 
 

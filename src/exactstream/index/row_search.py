@@ -128,8 +128,7 @@ def _select_match_keys(keys: IntArray) -> IntArray:
     """
     first, second = keys[:, FIRST_VALUE_KEY], keys[:, FIRST_VALUE_KEY + 1]
     own_keys, text_keys = keys[:, OWN_KEY], keys[:, TEXT_KEY]
-    has_detail = (first != 0) & (text_keys != 0) & ((text_keys != first) | (own_keys != 0))
-    detail_keys = (first * _PAIR_SALT + text_keys) * has_detail
+    detail_keys = (first * _PAIR_SALT + text_keys) * ((first != 0) & (text_keys != 0))
     has_pair = (second != 0) & ((own_keys == 0) | (own_keys == second))
     pair_keys = (first * _PAIR_SALT + second) * has_pair
     first = np.where(own_keys, own_keys, first)

@@ -286,7 +286,8 @@ def _select_published_files(
         suffix = (
             ", or pass the fingerprint of the build in which paths name only the intended files"
         )
-        suffix = ", and omit fingerprint" if fingerprint else suffix
+        if fingerprint:
+            suffix = ", and omit fingerprint. If row_ids need it, take them down in a separate call"
         raise ConfigurationError(
             f"{sorted(sharing_paths)[:10]} have the same content as one of paths, and need its "
             f"copy; add them to paths and to excluded_paths{suffix}"

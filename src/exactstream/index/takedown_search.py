@@ -113,6 +113,8 @@ class VersionSearch:
             own = _Build("", select_longest_versions(f for b in builds[::-1] for f in b.files))
             named, own_counts = select_file_rows(own.files, group), own.map_row_counts()
             for number, other in enumerate(self._builds):
+                if number not in numbers:
+                    self._find_file_duplicates(own, named, other)
                 if number not in numbers and (added := select_rows_after(other.files, own_counts)):
                     self._compare_keys(own, named, other, added, erases_equal_rows)
                     self._find_rewritten_rows(own, named, other, added)
@@ -177,6 +179,29 @@ class VersionSearch:
                 other.files, convert_to_ranges(found.group_indices(is_suspect))
             )
             self._suspects += (_Suspects(other, part, True) for part in parts)
+
+    def _find_file_duplicates(self, own: _Build, named: list[FileRows], other: _Build) -> None:
+        """A file can move in two steps, so that one build has it beside its copy or conversion."""
+        rows: dict[int, RowRanges] = {}
+        for file, indices in named:
+            rows |= merge_tombstones(
+                {key: rows[key] for key in _list_content_keys(file) if key in rows},
+                dict.fromkeys(_list_content_keys(file), indices),
+            )
+        shared_ids = own.map_row_counts().keys() - {part.file.file_id for part in named}
+        parts = (
+            FileRows(file, rows[key].slice_rows(0, file.row_count))
+            for file in other.files
+            for key in [key for key in _list_content_keys(file) if key in rows][:1]
+            if file.file_id in shared_ids
+        )
+        candidates = self._select_keyed(subtract_file_rows(parts, self._erased_rows))
+        for found in find_rows(self._store, self._select_keyed(named), candidates):
+            indices_by_id = convert_to_ranges(found.group_indices(found.indices >= 0))
+            self._suspects += (
+                _Suspects(other, part, True)
+                for part in select_file_rows(other.files, indices_by_id)
+            )
 
     def _find_rewritten_rows(
         self, own: _Build, named: list[FileRows], other: _Build, added: list[FileRows]
@@ -271,6 +296,11 @@ class VersionSearch:
             missing_count -= sum(part.rows.row_count for part in parts)
         self.equal_rows = merge_tombstones(self.equal_rows, rows)
         return equal_counts.keys() == named_counts.keys() and not ambiguous and missing_count <= 0
+
+
+def _list_content_keys(file: IndexedFile) -> list[int]:
+    """Return the digests that `file` shares with its copies, appended or not, and conversions."""
+    return list(filter(None, [*file.head_digests[1:2], file.sample_digest]))
 
 
 def _list_unfinished_builds(groups: list[list[IndexedFile]], rows: Tombstones) -> list[_Build]:

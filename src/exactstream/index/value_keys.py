@@ -1,7 +1,8 @@
 """Chooses the values by which a row is found. Changing a result requires a new index version.
 
 A row's longest distinctive value *identifies* it, unless that is a *prompt*: a system prompt, or a
-value of a column that rows with different texts share. The *own key*, of another text, then does.
+value of a column in which most rows share theirs with rows that have other texts. The *own key*, of
+another text, then does.
 The *value keys* are those of its longest values and strings, in which other rows are looked up.
 See journal/shared-prompts.md.
 """
@@ -18,10 +19,9 @@ from exactstream.formats.base import IntArray
 
 KEY_MASK = (1 << 63) - 1
 MAX_DUPLICATE_COUNT = 16  # What more rows share, such as a license, identifies none of them.
-CANDIDATE_COUNT = 8
+_CANDIDATE_COUNT = 32
 _LONGEST_VALUE_COUNT = 3
 VALUE_KEY_COUNT = 2 * _LONGEST_VALUE_COUNT
-_MIN_SHARED_FRACTION = 0.1  # Of the distinct values of a column of prompts.
 
 # A tag is the hash of a column, above `_SYSTEM_FLAG` and the kind of the value.
 _TEXT, _IDENTIFIER, _NUMBERS = range(3)
@@ -55,7 +55,7 @@ def list_candidates(
         if (match := _match_message_column(column)) and match[3]:
             conversations.add(match[2])
             if value in _SYSTEM_ROLES:
-                system_prefixes = (*system_prefixes[:CANDIDATE_COUNT], match[1])
+                system_prefixes = (*system_prefixes[:_CANDIDATE_COUNT], match[1])
         elif match:
             conversation_keys[match[2]] = conversation_keys.get(match[2], 0) + digest & KEY_MASK
     for column in conversations.intersection(conversation_keys):
@@ -80,7 +80,7 @@ def list_candidates(
             result[0] = result[0] + key & KEY_MASK
         if not tag & _SYSTEM_FLAG or (system_count := system_count + 1) <= _LONGEST_VALUE_COUNT:
             result += key, tag
-    return result[: 1 + 2 * CANDIDATE_COUNT]
+    return result[: 1 + 2 * _CANDIDATE_COUNT]
 
 
 @lru_cache(256)
@@ -89,19 +89,17 @@ def _compute_column_tag(column: str) -> int:
     return tag | _SYSTEM_FLAG if _find_system_column(column) else tag
 
 
-def select_value_keys(
-    candidates: IntArray, row_keys: IntArray, content_keys: IntArray, text_keys: IntArray
-) -> IntArray:
+def select_value_keys(candidates: IntArray, row_keys: IntArray, content_keys: IntArray) -> IntArray:
     """Return each row's own key and value keys, from the padded results of `list_candidates`."""
-    width = 2 * max(1, int(candidates[:, ::2].any(axis=0).sum()))
-    values, tags = candidates[:, :width:2].copy(), candidates[:, 1:width:2]
+    values, tags = candidates[:, ::2].copy(), candidates[:, 1::2]
     text_sums = (values * (tags & _KIND_MASK == _TEXT)).sum(axis=1)
     rows = (is_present := values != 0).nonzero()[0]
-    is_boilerplate, is_shared = _classify_values(
+    is_boilerplate, is_frequent, is_shared = _classify_values(
         values[is_present], tags[is_present] >> _COLUMN_SHIFT, row_keys[rows], text_sums[rows]
     )
     is_prompt = tags & _SYSTEM_FLAG != 0
-    is_prompt[is_present] |= is_shared
+    is_prompt[is_present] |= is_frequent | is_shared
+    frequent_values = values[is_present][is_frequent]
     values[is_present] *= ~is_boilerplate
     order = (values == 0).argsort(axis=1, kind="stable")
     values = np.take_along_axis(values, order, axis=1)
@@ -111,12 +109,13 @@ def select_value_keys(
     values[:, 1:][values[:, 1:] == content_keys[:, None]] = 0
 
     is_preferred = (values != 0) & is_prompt[:, :1] & ~is_prompt
-    has_preferred_text = (is_preferred & (kinds == _TEXT)).any(axis=1)
-    has_prompt = np.isin(values[:, :1], values[has_preferred_text, 0])
+    # A copy gets new IDs and tokens, so those replace only a value that too many rows have.
+    can_replace = (kinds == _TEXT) | np.isin(values[:, :1], frequent_values)
+    has_prompt = np.isin(values[:, :1], values[(is_preferred & can_replace).any(axis=1), 0])
     order = np.lexsort([kinds != _TEXT, ~is_preferred])[:, :1]
     own_keys = np.take_along_axis(values * is_preferred, order, axis=1)
-    # Without another distinctive value, all its texts tell apart the rows of one prompt.
-    own_keys = np.where(own_keys, own_keys, ~text_keys[:, None] & KEY_MASK) * has_prompt
+    # The rows that have only a prompt and short values match each other, but no row with a text.
+    own_keys = np.where(own_keys, own_keys, ~values[:, :1] & KEY_MASK) * has_prompt
 
     # Prompts and a tokenizer's columns can be longer than all values that identify a copy.
     is_longest, is_list = np.arange(values.shape[1]) < _LONGEST_VALUE_COUNT, kinds == _NUMBERS
@@ -130,8 +129,8 @@ def select_value_keys(
 
 def _classify_values(
     values: IntArray, columns: IntArray, row_keys: IntArray, text_sums: IntArray
-) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
-    """Return whether each value is boilerplate, and whether its column holds prompts."""
+) -> tuple[NDArray[np.bool_], ...]:
+    """Return whether each value is boilerplate, is frequent, and is in a column of prompts."""
     values, columns = (np.unique(array, return_inverse=True)[1] for array in (values, columns))
 
     def count_in_column(mask: NDArray[np.bool_]) -> IntArray:
@@ -143,11 +142,9 @@ def _classify_values(
     text_counts = count_distinct(text_sums)
     # Rows with the same texts are duplicates, unless the column holds little else.
     is_frequent = count_distinct(row_keys) > MAX_DUPLICATE_COUNT
-    is_frequent &= count_in_column(is_frequent) > count_in_column(~is_frequent)
-    is_distinct = _mark_distinct_pairs(values, columns)
-    shared_counts = count_in_column(is_distinct & (text_counts > 1))
-    is_shared = shared_counts >= _MIN_SHARED_FRACTION * count_in_column(is_distinct)
-    return is_frequent | (text_counts > MAX_DUPLICATE_COUNT), is_shared
+    is_boilerplate = is_frequent & (count_in_column(is_frequent) > count_in_column(~is_frequent))
+    is_shared = count_in_column(text_counts > 1) > count_in_column(text_counts == 1)
+    return is_boilerplate | (text_counts > MAX_DUPLICATE_COUNT), is_frequent, is_shared
 
 
 def _mark_distinct_pairs(numbers: IntArray, keys: IntArray) -> NDArray[np.bool_]:
