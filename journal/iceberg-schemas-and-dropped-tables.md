@@ -9,6 +9,11 @@ the printed command indexed the old rows and none of the new ones.
 table restarts at 0.
 
 **Fix.** A table is refused if a schema since its last complete overwrite has a field that the current one lacks or names differently.
-If the metadata files have several table UUIDs, the latest `last-updated-ms` decides.
+If the metadata files have several table UUIDs, the latest `last-updated-ms` decides. A second model then registered a table at an earlier
+metadata file, and got the abandoned branch's rows. That looks like a failed commit, so if the newest file is not the only one with the
+highest version, the command asks for the catalog's `metadata_location`.
 
-**Tests.** `test_iceberg_table_may_only_gain_columns`, `test_iceberg_command_names_the_table_that_replaced_a_dropped_one`.
+**Cost.** A dropped column refuses the table even if `columns` omits it. `--paths-from` reads no metadata.
+
+**Tests.** `test_iceberg_table_may_only_gain_columns`, `test_iceberg_command_names_the_table_that_replaced_a_dropped_one`,
+`test_iceberg_table_with_two_branches_needs_its_catalog`.

@@ -280,6 +280,15 @@ def test_iceberg_command_names_the_table_that_replaced_a_dropped_one(corpus, ind
         build_index(corpus.directory, index_directory)
 
 
+@pytest.mark.parametrize("version", [0, 1])
+def test_iceberg_table_with_two_branches_needs_its_catalog(corpus, index_directory, version):
+    layouts.write_iceberg_table(corpus, **{"last-updated-ms": 1})
+    name = f"{version:05}-{layouts.create_uuid(4)}.metadata.json"
+    corpus.write_json(f"metadata/{name}", {"last-updated-ms": 2}, None)
+    with pytest.raises(ConfigurationError, match=r"(?s)catalog.*METADATA_LOCATION \|"):
+        build_index(corpus.directory, index_directory)
+
+
 def test_iceberg_table_with_delete_files_is_refused(corpus, index_directory):
     layouts.write_iceberg_table(corpus, delete_file_count=1)
     with pytest.raises(ConfigurationError, match=r"delete files.*Export"):

@@ -7,7 +7,7 @@ import gzip
 import json
 import re
 import shlex
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cache
@@ -112,8 +112,8 @@ def _read_spark_sink(table: _Table) -> set[str]:
     return table.subtract_current_paths(current_paths)
 
 
-def _read_iceberg_metadata(table: _Table) -> tuple[str, Any]:
-    """Return the name and the content of the latest metadata file."""
+def _read_iceberg_metadata(table: _Table) -> dict[str, Any]:
+    """Return the metadata files that may be the current one, by name."""
 
     @cache
     def read_header(name: str) -> tuple[int, str]:
@@ -129,12 +129,15 @@ def _read_iceberg_metadata(table: _Table) -> tuple[str, Any]:
         for name in table.list_names("metadata/")
         if (match := re.fullmatch(r"v?(\d+)\b.*\.metadata\.json", name))
     }
-    names, counts = sorted(versions, key=versions.__getitem__), Counter(versions.values())
-    # A table that is dropped and created again restarts its version numbers beside the old files.
-    repeated_names = (name for name in names if counts[versions[name]] > 1)
-    if len({read_header(name)[1] for name in [names[0], names[-1], *repeated_names]}) == 1:
-        names = names[-counts[versions[names[-1]]] :]
-    return (name := max(reversed(names), key=read_header)), read_metadata(name)
+    names = sorted(versions, key=versions.__getitem__)
+    # Versions repeat after a failed commit, and for a table that is created or registered again.
+    uuids = {read_header(name)[1] for name in (names[0], names[-1])}
+    if len(uuids) == 1 and len(set(versions.values())) == len(names):
+        names = names[-1:]
+    newest = max(reversed(names), key=read_header)
+    names = [name for name in names if read_header(name)[1] == read_header(newest)[1]]
+    names = [newest, *(name for name in names if versions[name] == versions[names[-1]])]
+    return {name: read_metadata(name) for name in set(names)}
 
 
 def _iterate_iceberg_fields(field_type: Any) -> Iterator[tuple[int, str]]:
@@ -162,9 +165,8 @@ def _list_stale_iceberg_columns(metadata: Any) -> list[str]:
     return sorted({name for i in schema_ids for _, name in schemas[i] - current_fields})
 
 
-def _read_iceberg_table(table: _Table) -> set[str]:
-    """Accept a table whose latest snapshot has as many files and bytes as the directory."""
-    name, metadata = _read_iceberg_metadata(table)
+def _has_iceberg_files(table: _Table, metadata: Any, paths: Collection[str]) -> bool:
+    """Return whether the latest snapshot has as many files and bytes as `paths`."""
     if columns := _list_stale_iceberg_columns(metadata):
         description = f"an Iceberg table with the dropped or renamed columns {columns}"
         raise table.create_export_error(description, "iceberg")
@@ -172,25 +174,38 @@ def _read_iceberg_table(table: _Table) -> set[str]:
     summary = summaries.get(metadata.get("current-snapshot-id")) or {}
     if int(summary.get("total-delete-files", 0)):
         raise table.create_export_error("an Iceberg table with delete files", "iceberg")
+    totals = [int(summary.get(key, -1)) for key in ("total-data-files", "total-files-size")]
+    return totals == [len(paths), sum(table.file_sizes[path] for path in paths)]
+
+
+def _read_iceberg_table(table: _Table) -> set[str]:
+    """Accept a table whose directory has only the files of its latest snapshot."""
+    candidates = _read_iceberg_metadata(table)
     paths = [
         p for p in table.file_sizes if p.endswith(".parquet") and not p.startswith("metadata/")
     ]
-    totals = [int(summary.get(key, -1)) for key in ("total-data-files", "total-files-size")]
-    if totals == [len(paths), sum(table.file_sizes[path] for path in paths)]:
+    if {_has_iceberg_files(table, metadata, paths) for metadata in candidates.values()} == {True}:
         return table.subtract_current_paths(paths)
+    location, note = f"{table.location}/metadata/{min(candidates)}", ""
+    if len(candidates) > 1:
+        location = "METADATA_LOCATION"
+        note = (
+            f"Any of {sorted(candidates)} may be current, so replace {location} with the table's "
+            "metadata_location in its catalog. "
+        )
     program = (
         "import sys; from pyiceberg.table import StaticTable; "
         "table = StaticTable.from_metadata(sys.argv[1]); "
         "[print(task.file.file_path[len(table.location()) + 1 :]) "
         "for task in table.scan().plan_files()]"
     )
-    list_command = shlex.join(["python", "-c", program, f"{table.location}/metadata/{name}"])
+    list_command = shlex.join(["python", "-c", program, location])
     index_command = format_index_command(
         table.location, table.index_location, paths_from=["/dev/stdin"]
     )
     raise ConfigurationError(
         f"{table.location} is an Iceberg table whose files differ from those of its latest "
-        f"snapshot. With pyiceberg installed, index the snapshot's files:\n"
+        f"snapshot. {note}With pyiceberg installed, index the snapshot's files:\n"
         f"  {list_command} | {index_command}"
     )
 
