@@ -28,6 +28,7 @@ That model also found that the kept steps starved a pool whose buffers return wh
 And a validation loader with the same `collate` overwrote the training loader's undelivered first result, which a copy now replaces.
 
 **Cost.** The inspection takes 0.05 to 0.1 ms for a few tensors, and 0.4 to 0.8 ms for a result that refers to the arrays of 32 rows. `PackedCollator` is exempt.
+A result with 65,536 tuples took 220 ms, so only the first call now inspects long lists of containers. Reuse that starts there later **is still open**.
 A `collate` that returns a cached constant no longer overlaps with the training step.
 
 **Tests:** `tests/loader/test_collate_buffers.py`, and the last two of `tests/loader/test_result_copies.py`.

@@ -282,3 +282,27 @@ def test_late_reuse_of_foreign_memory_spares_the_current_batch(arguments):
         may_continue.set()
         wait_until(lambda: loader._resources.collator.error)
         assert batch.collated.tolist() == batch.row_ids
+
+
+@pytest.mark.parametrize(
+    "first_reuse_index",
+    [
+        0,
+        pytest.param(
+            5,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="later inspections are shallow"
+            ),
+        ),
+    ],
+)
+def test_collate_may_reuse_the_items_of_a_long_list(arguments, first_reuse_index):
+    buffer, call_indices = [0] * 8, itertools.count()
+
+    def collate(rows):
+        return 9 * [
+            fill_buffer(buffer if next(call_indices) >= first_reuse_index else [0] * 8, rows)
+        ]
+
+    with Loader(**arguments, collate=collate) as loader:
+        check_batches(loader, lambda collated: collated[0])

@@ -46,6 +46,19 @@ def _create_overwrite_error(step: int, overwritten_result: str) -> TransformErro
     )
 
 
+def _inspect_later_result(holder: list[Any], rows: dict[int, Any], is_deep: bool) -> ResultSharing:
+    """Start with the cheapest inspection. One that omits references can report false sharing."""
+    if not (sharing := inspect_result(holder, rows, is_shallow=not is_deep)).shared_type_name:
+        return sharing
+    for is_shallow in [False] if is_deep else [True, False]:
+        del sharing  # Its references would count.
+        row_parts = rows | collect_row_parts(list(rows.values()), is_shallow=is_shallow)
+        sharing = inspect_result(holder, row_parts, is_shallow=is_shallow)
+        if not sharing.shared_type_name:
+            break
+    return sharing
+
+
 class _ForeignRange(NamedTuple):
     start: int
     stop: int
@@ -71,7 +84,7 @@ class Collator:
         self._collate = copy_tokenizers(collate)
         function = collate.collate if type(collate) is MicrobatchCollator else collate
         self._is_trusted = type(function) is PackedCollator
-        self._shares_data = self._has_result = False
+        self._shares_data = self._has_result = self._has_many_foreign_arrays = False
         self.function = function
         self._call_start_time = math.inf
         self._trial_step_count = 0
@@ -134,11 +147,11 @@ class Collator:
         holder = [self._collate(rows)]
         self._call_start_time = math.inf
         try:
-            sharing = inspect_result(holder, row_parts, searches_rows=is_first)
-            if sharing.shared_type_name and not is_first:
-                del sharing  # Its references would count.
-                row_parts |= collect_row_parts([r for r in row_parts.values() if r is not rows])
-                sharing = inspect_result(holder, row_parts)
+            if is_first:
+                sharing = inspect_result(holder, row_parts, searches_rows=True)
+                self._has_many_foreign_arrays = len(sharing.foreign_arrays) > 8
+            else:
+                sharing = _inspect_later_result(holder, row_parts, self._has_many_foreign_arrays)
         except Exception:  # Raised by a subclass of a tensor or an array.
             sharing = ResultSharing(type(holder[0]).__name__, {})
         return holder[0], sharing

@@ -24,6 +24,7 @@ from exactstream.transform.result_references import IMMUTABLE_TYPES, get_attribu
 
 _MAX_DIGEST_VALUE_COUNT = 256  # Of each result.
 _MAX_DIGEST_CHILD_COUNT = 32  # The mutable items of each container.
+_MAX_SHALLOW_ITEM_COUNT = 8
 _GC_TYPE_FLAG = 1 << 14  # `Py_TPFLAGS_HAVE_GC`: instances can refer to other objects.
 _CONSTANT_TYPES = (type, ModuleType, CodeType, Enum, np.dtype, str, bytes, int, float)
 _READ_ONLY_TYPES = (tuple, frozenset, slice, FunctionType, MethodType, BuiltinFunctionType)
@@ -44,20 +45,25 @@ class ResultSharing(NamedTuple):
     foreign_arrays: dict[tuple[int, int], Any]
 
 
-def collect_row_parts(rows: list[Any]) -> dict[int, Any]:
+def collect_row_parts(rows: list[Any], *, is_shallow: bool = False) -> dict[int, Any]:
     """Return the objects in `rows` by ID, and their tensors also by the address of the storage."""
-    graph = _ObjectGraph(rows, (), False)
+    graph = _ObjectGraph(rows, (), False, is_shallow)
     return graph.values | {key: graph.values[ids[0]] for key, ids in graph.tensor_ids.items()}
 
 
 def inspect_result(
-    holder: list[Any], row_part_ids: Container[int], *, searches_rows: bool = False
+    holder: list[Any],
+    row_part_ids: Container[int],
+    *,
+    searches_rows: bool = False,
+    is_shallow: bool = False,
 ) -> ResultSharing:
     """Inspect a result, to which `holder` has the caller's only reference.
 
     Parts of the rows are never shared. `searches_rows` also finds what `collate` stored in them.
+    `is_shallow` omits the items of long lists, unless they are arrays or tensors.
     """
-    graph = _ObjectGraph(holder, row_part_ids, searches_rows)
+    graph = _ObjectGraph(holder, row_part_ids, searches_rows, is_shallow)
     return ResultSharing(graph.find_shared_type_name(), graph.find_foreign_arrays())
 
 
@@ -98,6 +104,13 @@ def _is_tensor(value: object) -> bool:
 
 def _is_array(value: object) -> bool:
     return issubclass(type(value), np.ndarray)
+
+
+def _is_long_list(value: Any) -> bool:
+    is_long = type(value) in (list, tuple) and len(value) > _MAX_SHALLOW_ITEM_COUNT
+    return is_long and not any(
+        _is_array(item) or _is_tensor(item) for item in (value[0], value[-1])
+    )
 
 
 def _may_change(value: object) -> bool:
@@ -159,7 +172,11 @@ class _ObjectGraph:
     """The mutable objects that `root` reaches, except for those with `excluded_ids`."""
 
     def __init__(
-        self, root: list[Any], excluded_ids: Container[int], searches_excluded: bool
+        self,
+        root: list[Any],
+        excluded_ids: Container[int],
+        searches_excluded: bool,
+        is_shallow: bool,
     ) -> None:
         self.values: dict[int, Any] = {0: object()}  # The first has no reference but this one.
         self.tensor_ids: dict[int, list[int]] = {}  # By the address of their storage object.
@@ -169,6 +186,8 @@ class _ObjectGraph:
         pending = deque([root])
         while pending:
             value: Any = pending.popleft()
+            if is_shallow and value is not root and _is_long_list(value):
+                continue
             if type(value) in (list, tuple, dict) and is_flat(value):
                 continue
             if is_tensor := _is_tensor(value):
