@@ -24,4 +24,5 @@ Megatron-LM was ff7fe98d15. torchtitan 0.5.0 was installed without its pins: `at
 | A DDP save hung in Lightning's SIGTERM handler | [Fixed](lightning-sigterm-during-a-save.md) |
 | Lightning's `ReduceLROnPlateau` | Lightning's own behavior. With and without the adapter, resumes from the same checkpoints differed from an uninterrupted run, for three metrics and intervals, and every step and epoch of four epochs. |
 | Lightning's `StochasticWeightAveraging` | [Fixed](lightning-weight-averaging.md) within an epoch. A resume of a finished job does not transfer the average, with or without the adapter. |
-| `BackboneFinetuning` | Not reproduced: a resume from each of 16 checkpoints was exact. Without the adapter, 3 of them raised or differed. |
+| `BackboneFinetuning` | [Fixed](lightning-finetuning-groups.md) |
+| Backups with SSE-C or archived objects | [Fixed](lightning-backups-of-encrypted-or-archived-models.md) |

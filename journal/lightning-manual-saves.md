@@ -16,3 +16,6 @@ manual save is newer, as in Lightning, and every row is still applied once.
 A save after `fit` had returned was not recorded either, because the loader was closed. It now opens the checkpoint location
 again. That save is not staged. At first, it was not recorded with an asynchronous or custom `CheckpointIO`. It now waits for an
 asynchronous write, and trusts a custom plugin as during `fit` (`test_save_after_fit_is_recorded`).
+
+A model that tested that change found that it raised `FileNotFoundError` for a plugin that writes under another name. Only an existing path is
+synced now (`test_save_after_fit_with_a_plugin_that_writes_elsewhere`).

@@ -5,6 +5,8 @@ import os
 import pickle
 import shutil
 import signal
+import subprocess
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -33,6 +35,8 @@ from exactstream import (
 from exactstream.errors import ConfigurationError, RunSupersededError
 from exactstream.integrations.lightning import LoaderDataModule
 from tests.integrations.jobs import run_workers
+from tests.support import minio
+from tests.support.loader_jobs import wait_until
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::FutureWarning")
 
@@ -813,4 +817,67 @@ def test_save_after_fit_may_replace_the_objects_of_a_model(
         trainer = create_trainer(callbacks=callback, plugins=ShardingPlugin(), max_steps=max_steps)
         trainer.fit(model := RowCounter(), LoaderDataModule(create_loader), ckpt_path="last")
         trainer.save_checkpoint(f"{model_url}/last.ckpt")
+    assert model.counts.tolist() == expected_counts
+
+
+def test_save_after_fit_with_a_plugin_that_writes_elsewhere(
+    create_loader, create_trainer, tmp_path
+):
+    class SuffixPlugin(TorchCheckpointIO):
+        def save_checkpoint(self, checkpoint, path, storage_options=None):
+            super().save_checkpoint(checkpoint, f"{path}.pt")
+
+    trainer = create_trainer(max_steps=2, enable_checkpointing=False, plugins=SuffixPlugin())
+    trainer.fit(RowCounter(), LoaderDataModule(create_loader))
+    trainer.save_checkpoint(tmp_path / "final.ckpt")
+    with pytest.raises(CheckpointError, match=r"final\.ckpt"):
+        create_trainer().fit(RowCounter(), LoaderDataModule(create_loader))
+
+
+def test_archived_model_is_deleted(create_loader, create_trainer, model_url, monkeypatch):
+    def copy_unless_archived(file_system, sources, targets):
+        if sources[0].endswith("step=2.ckpt"):
+            error = exceptions.ClientError({"Error": {"Code": "InvalidObjectState"}}, "CopyObject")
+            raise s3fs.errors.translate_boto_error(error)
+        file_system.cp_file(*sources, *targets)
+
+    s3fs = pytest.importorskip("s3fs")
+    exceptions = pytest.importorskip("botocore.exceptions")
+    file_system = fsspec.url_to_fs(model_url)[0]
+    monkeypatch.setattr(file_system, "copy", partial(copy_unless_archived, file_system))
+    callback = ModelCheckpoint(model_url, "{step}", every_n_train_steps=2)
+    create_trainer(callbacks=callback, max_steps=4).fit(
+        RowCounter(), LoaderDataModule(create_loader)
+    )
+    assert [Path(path).name for path in file_system.glob(f"{model_url}/*.ckpt")] == ["step=4.ckpt"]
+
+
+@pytest.mark.skipif(not shutil.which("openssl"), reason="SSE-C needs a TLS certificate")
+def test_model_with_a_customer_key(
+    create_loader, create_trainer, expected_counts, tmp_path, monkeypatch
+):
+    def create_bucket():
+        with suppress(Exception):  # The server is starting.
+            return fsspec.filesystem("s3").call_s3("create_bucket", Bucket="encrypted")
+
+    pytest.importorskip("s3fs").S3FileSystem.clear_instance_cache()
+    (certificates := tmp_path / ".minio/certs").mkdir(parents=True)
+    command = "openssl req -x509 -newkey rsa:2048 -nodes -keyout private.key -out public.crt "
+    command += "-subj /CN=127.0.0.1 -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run(command.split(), cwd=certificates, check=True)
+    server = minio.MinioServer(minio.find_free_port())
+    settings = {
+        "endpoint_url": f"https://127.0.0.1:{server.port}",
+        "key": minio.ACCESS_KEY,
+        "secret": minio.SECRET_KEY,
+        "client_kwargs": {"verify": str(certificates / "public.crt"), "region_name": minio.REGION},
+        "s3_additional_kwargs": {"SSECustomerAlgorithm": "AES256", "SSECustomerKey": "k" * 32},
+    }
+    monkeypatch.setitem(fsspec.config.conf, "s3", settings)
+    create_callback = partial(ModelCheckpoint, "s3://encrypted/model", every_n_train_steps=2)
+    with minio.start_process(server, tmp_path / "objects", tmp_path, None):
+        wait_until(create_bucket)
+        fit_until_failure(create_trainer(callbacks=create_callback()), RowCounter(5), create_loader)
+        trainer, model = create_trainer(callbacks=create_callback()), RowCounter(failing_step=3)
+        trainer.fit(model, LoaderDataModule(create_loader), ckpt_path="last")
     assert model.counts.tolist() == expected_counts

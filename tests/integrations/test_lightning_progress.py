@@ -8,6 +8,7 @@ import torch
 pytest.importorskip("lightning")
 
 from lightning.pytorch.callbacks import (
+    BackboneFinetuning,
     GradientAccumulationScheduler,
     ModelCheckpoint,
     OnExceptionCheckpoint,
@@ -139,3 +140,21 @@ def test_resume_during_weight_averaging(fit_model, tmp_path, step):
     callback = ModelCheckpoint(tmp_path, "{step}", save_top_k=-1, every_n_train_steps=1)
     expected = fit_averaged_model(None, callback)
     check_resumed_model(fit_averaged_model(tmp_path / f"step={step}.ckpt"), expected)
+
+
+def test_recorded_model_restores_the_groups_of_a_finetuning_callback(fit_model, tmp_path):
+    class FinetunedModule(RecordingModule):
+        def __init__(self):
+            super().__init__()
+            self.backbone = torch.nn.Linear(1, 1)
+
+        def configure_optimizers(self):
+            return torch.optim.SGD([self.counts], lr=1)
+
+    def fit_finetuned_model(path):
+        """Without `save_last`, Lightning finds no file, and the adapter loads the recorded one."""
+        callbacks = [BackboneFinetuning(1), ModelCheckpoint(tmp_path, every_n_train_steps=6)]
+        return fit_model(FinetunedModule(), path, callbacks)
+
+    expected = fit_finetuned_model(None)
+    check_resumed_model(fit_finetuned_model("last"), expected)

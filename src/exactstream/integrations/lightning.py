@@ -11,7 +11,11 @@ from typing import Any, cast
 
 import torch
 from lightning.pytorch import LightningDataModule, Trainer
-from lightning.pytorch.callbacks import GradientAccumulationScheduler, StochasticWeightAveraging
+from lightning.pytorch.callbacks import (
+    BaseFinetuning,
+    GradientAccumulationScheduler,
+    StochasticWeightAveraging,
+)
 from lightning.pytorch.plugins.environments import SLURMEnvironment  # type: ignore[attr-defined]
 from lightning.pytorch.trainer.connectors.signal_connector import _HandlersCompose
 from lightning.pytorch.trainer.states import TrainerFn
@@ -367,7 +371,7 @@ class LoaderDataModule(LightningDataModule):
         trainer, request = self.trainer, self._request
         is_forgotten = self._state and self._state["global_step"] and not trainer.global_step
         if is_forgotten and request.is_explicit and request.path:  # By the learning rate finder.
-            trainer._checkpoint_connector.restore(request.path, request.weights_only)
+            _restore_checkpoint(trainer, request.path, request.weights_only)
             return
         find_file = partial(find_checkpoint_file, trainer, error.loadable_ids, error.model_path)
         if (path := run_in_first_process(find_file)) is None:
@@ -375,7 +379,7 @@ class LoaderDataModule(LightningDataModule):
         is_automatic = not request.is_explicit and (request.asks_for_last or trainer.ckpt_path)
         if isinstance(error, DiscardedModelError) or not is_automatic:
             raise type(error)(f"pass ckpt_path={path!r} to Trainer.fit: {error}") from None
-        trainer._checkpoint_connector.restore(path, request.weights_only)
+        _restore_checkpoint(trainer, path, request.weights_only)
 
     def _iterate_validation_pass(self, create_loader: Callable[[], Loader]) -> Iterator[Batch]:
         self._validation_cleanup.close()  # `limit_val_batches` leaves the previous pass unfinished.
@@ -393,6 +397,17 @@ def _iterate_untracked_epoch(loader: Loader) -> Iterator[Batch]:
         yield batch
         if batch.is_last_in_epoch:
             return
+
+
+def _restore_checkpoint(trainer: Trainer, path: Any, weights_only: bool | None) -> None:
+    """Restore after `on_fit_start`, in which a finetuning callback adds its parameter groups."""
+    connector = trainer._checkpoint_connector
+    connector._restore_modules_and_callbacks(path, weights_only)
+    for callback in cast(Any, trainer).callbacks:
+        if isinstance(callback, BaseFinetuning):
+            BaseFinetuning.on_fit_start(callback, trainer, trainer.lightning_module)
+    connector.restore_training_state()
+    connector.resume_end()
 
 
 def _initialize_callbacks(trainer: Trainer) -> None:

@@ -348,7 +348,7 @@ class FinalSaveRecorder:
             return
         if is_standard and checkpoint_id.encode() not in read_pickle(filepath):
             return
-        if local_path:
+        if local_path and local_path.exists():  # Another plugin may write elsewhere.
             sync_tree(local_path)
             sync_entry(local_path)
         with closing(open_store(self._location, self._storage_options)) as store:

@@ -52,7 +52,7 @@ class ModelObject:
 
     def __init__(self, url: str, directory: str, loader: Loader) -> None:
         self._url = url
-        self._file_system = url_to_fs(url)[0]
+        self._file_system = _open_file_system(url)
         self._store, self._run_number = get_checkpoint_store(loader), loader.run_number
         self._directory = f"{directory.removesuffix(f'/{BACKUP_DIRECTORY}')}/{BACKUP_DIRECTORY}"
         self._prefix = f"{self._directory}/{get_job_tag(self._store)}-"
@@ -107,8 +107,12 @@ class ModelObject:
         """Keep the present object until the change is known to precede any takeover."""
         check_fence(self._store, self._run_number)
         backup_url = self.create_backup_url()
-        with suppress(FileNotFoundError):
+        try:
             self._copy_object(self._url, backup_url)
+        except OSError as error:  # No restart can load a model in S3's archive.
+            is_archived = "InvalidObjectState" in str(error.__cause__)
+            if not (is_archived or isinstance(error, FileNotFoundError)):
+                raise
         yield
         try:
             check_fence(self._store, self._run_number)
@@ -145,6 +149,16 @@ class ModelObject:
                         self._file_system.rm_file(path)
         except OSError as error:  # The next recorded save tries again.
             logger.warning("%s", redact_secrets(f"Deleting the backup {url} failed: {error}"))
+
+
+def _open_file_system(url: str) -> Any:
+    """With SSE-C, a copy needs the key a second time, for its source."""
+    file_system = url_to_fs(url)[0]
+    settings = getattr(file_system, "s3_additional_kwargs", {})
+    source_settings = {f"CopySource{k}": v for k, v in settings.items() if k.startswith("SSECust")}
+    if not source_settings:
+        return file_system
+    return url_to_fs(url, s3_additional_kwargs=source_settings | settings)[0]
 
 
 def is_object_url(path: Any) -> bool:
