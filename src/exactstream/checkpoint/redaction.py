@@ -69,7 +69,7 @@ def redact_location(store: Store, is_erased: Callable[[BadRow], bool]) -> Redact
     results = map_requests(redact_object, own_names, is_concurrent=store.has_high_latency)
     if errors:
         raise DamagedCheckpointError(
-            f"{'; '.join(sorted(errors))}. A damaged object can quote an erased row. Restore or "
+            f"{'; '.join(sorted(errors))}. A damaged object can quote an erased row. Restore it or "
             f"delete it, and repeat the takedown. {LOSS_REMEDY}, without `{names.REDACTED_PREFIX}`"
         )
     return Redaction(
