@@ -169,10 +169,16 @@ def roll_back(job, random):
         builds = {}
         for number, tokens in skips.items():
             steps = lineage.steps[state.step_count : number + 1]
-            if number not in steps[-1].skips:  # A repeated skip pins only its original builds.
-                sources = (pair for step in steps for pair in step.settings.sources.items())
-                job.skip_builds[number, tokens] = {name: source.build for name, source in sources}
-            builds |= job.skip_builds.get((number, tokens), {})
+            sources = (pair for step in steps for pair in step.settings.sources.items())
+            branch_builds = {name: source.build for name, source in sources}
+            origin_id, skip_builds = job.skip_builds.get((number, tokens), (None, {}))
+            if number not in steps[-1].skips:
+                origin_id, skip_builds = state.checkpoint_id, branch_builds
+            elif origin_id != state.checkpoint_id and tokens != state.skips.get(number):
+                # A skip that is repeated at an ancestor also has the order of the present branch.
+                origin_id, skip_builds = state.checkpoint_id, branch_builds | skip_builds
+            job.skip_builds[number, tokens] = origin_id, skip_builds
+            builds |= skip_builds
         states[-1] = state._replace(
             builds=builds | dict(state.builds),
             skips=dict(state.skips) | skips,

@@ -31,3 +31,9 @@ def test_history_with_a_filtered_divided_row_is_not_refused():
 def test_history_confirms_the_deletion_of_an_erased_file(seed):
     outcome = run_history(seed)
     assert outcome.failure_kind is None, outcome.report
+
+
+@pytest.mark.parametrize("seed", [150, 239, 1183, 2134, 2305, 2393])
+def test_history_that_once_failed(seed):
+    outcome = run_history(seed)
+    assert outcome.failure_kind is None, outcome.report

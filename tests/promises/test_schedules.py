@@ -13,7 +13,9 @@ def use_loopback_host(monkeypatch):
     monkeypatch.setenv("EXACTSTREAM_HOST", "127.0.0.1")
 
 
-@pytest.mark.parametrize("seed", [*range(3), 977, 1089])
+@pytest.mark.parametrize(
+    "seed", [*range(3), 18, 61, 178, 189, 277, 294, 368, 433, 455, 781, 977, 1089]
+)
 def test_job_keeps_the_promises(seed, tmp_path):
     counts = check_job(seed, tmp_path)
     assert counts["skipped_steps"] and counts["compared_steps"]
