@@ -27,6 +27,8 @@ It ignores a batch that another thread reads during the call: a model that teste
 That model also found that the kept steps starved a pool whose buffers return when their tensor is freed. A call that blocks for 5 s now releases them.
 And a validation loader with the same `collate` overwrote the training loader's undelivered first result, which a copy now replaces.
 
+It then hid a buffer behind a pointer, a sparse tensor, a callable and a tensor's attribute, which now count as shared or foreign.
+
 **Cost.** The inspection takes 0.05 to 0.1 ms for a few tensors, and 0.4 to 0.8 ms for a result that refers to the arrays of 32 rows. `PackedCollator` is exempt.
 A result with 65,536 tuples took 220 ms, so only the first call now inspects long lists of containers. Reuse that starts there later **is still open**.
 A `collate` that returns a cached constant no longer overlaps with the training step.

@@ -1,12 +1,14 @@
 """A `collate` that reuses its buffers gives the right batches, or else an error."""
 
 import array
+import ctypes
 import itertools
 import queue
 import threading
 import weakref
 from collections import deque
-from functools import cache
+from contextlib import suppress
+from functools import cache, partial
 from itertools import islice
 from types import SimpleNamespace
 
@@ -27,6 +29,7 @@ VIEWS = {
     "memoryview": memoryview,
     "from_numpy": torch.from_numpy,
     "from_dlpack": np.from_dlpack,
+    "pointer": lambda buffer: np.asarray((ctypes.c_int64 * 8).from_address(buffer.ctypes.data)),
     "arrow": pyarrow.array,
     "generator": lambda buffer: (buffer[index] for index in range(8)),
 }
@@ -111,6 +114,28 @@ def test_views_of_a_reused_array_may_start_at_different_offsets(arguments, view_
 
     with Loader(**arguments, collate=collate) as loader:
         check_batches(loader)
+
+
+def attach_to_tensor(ids):
+    tensor = torch.zeros(1)
+    tensor.ids = ids
+    return tensor
+
+
+@pytest.mark.filterwarnings("ignore:Sparse invariant checks")
+@pytest.mark.parametrize(
+    ("wrap_buffer", "get_ids"),
+    [
+        (attach_to_tensor, lambda result: result.ids),
+        (lambda ids: partial(list, ids), lambda result: result()),
+        (lambda ids: torch.sparse_coo_tensor(torch.arange(8)[None], ids), torch.Tensor.to_dense),
+    ],
+    ids=["attribute", "callable", "sparse"],
+)
+def test_collate_may_wrap_a_reused_tensor(arguments, wrap_buffer, get_ids):
+    buffer = torch.zeros(8)
+    with Loader(**arguments, collate=lambda rows: wrap_buffer(fill_buffer(buffer, rows))) as loader:
+        check_batches(loader, get_ids)
 
 
 def test_collate_may_store_its_buffer_in_a_row(arguments):
@@ -306,3 +331,14 @@ def test_collate_may_reuse_the_items_of_a_long_list(arguments, first_reuse_index
 
     with Loader(**arguments, collate=collate) as loader:
         check_batches(loader, lambda collated: collated[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a digest omits a callable's state")
+def test_batch_that_is_read_ahead_keeps_the_buffer_of_its_callable(arguments):
+    buffer = [0] * 8
+    with Loader(
+        **arguments, collate=lambda rows: partial(list, fill_buffer(buffer, rows))
+    ) as loader:
+        batch, _ = islice(loader, 2)
+    with suppress(TransformError):
+        assert batch.collated() == batch.row_ids

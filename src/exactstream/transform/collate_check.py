@@ -28,7 +28,8 @@ _MAX_SHALLOW_ITEM_COUNT = 8
 _GC_TYPE_FLAG = 1 << 14  # `Py_TPFLAGS_HAVE_GC`: instances can refer to other objects.
 _CONSTANT_TYPES = (type, ModuleType, CodeType, Enum, np.dtype, str, bytes, int, float)
 _READ_ONLY_TYPES = (tuple, frozenset, slice, FunctionType, MethodType, BuiltinFunctionType)
-_BUFFER_TYPES = (bytes, bytearray, array.array, memoryview)
+_OWNER_TYPES = (bytes, bytearray, array.array)
+_BUFFER_TYPES = (*_OWNER_TYPES, memoryview)
 _ARRAY_PROTOCOLS = ("__array__", "__dlpack__", "__arrow_c_array__", "__arrow_c_stream__")
 
 
@@ -83,8 +84,14 @@ def compute_result_digest(result: Any, sample_size: int = 1 << 16) -> int:
     """Hash about `sample_size` items of each array and container in `result`."""
     values, hashes = [result], []
     for value in islice(values, _MAX_DIGEST_VALUE_COUNT):
-        with suppress(Exception):  # A sparse tensor, or a dict that another thread resizes.
-            if _is_tensor(value) and not value.is_cpu:
+        with suppress(Exception):  # A tensor without a storage, or a dict that is being resized.
+            if _is_tensor(value) and vars(value):
+                values.append(vars(value))
+            if _is_sparse_tensor(value):
+                values.append(value._values() if value.is_sparse else value.values())
+            elif _is_array(value) and value.dtype.names:  # The padding bytes are undefined.
+                values += [value[name] for name in value.dtype.names]
+            elif _is_tensor(value) and not value.is_cpu:
                 hashes.append(value._version)  # Reading it would synchronize the device.
             elif (view := _view_as_array(value)) is not None:
                 sample = view.flat[:: view.size // sample_size | 1]
@@ -100,6 +107,14 @@ def compute_result_digest(result: Any, sample_size: int = 1 << 16) -> int:
 
 def _is_tensor(value: object) -> bool:
     return issubclass(type(value), getattr(sys.modules.get("torch"), "Tensor", ()))
+
+
+def _is_sparse_tensor(value: Any) -> bool:
+    return _is_tensor(value) and "sparse" in str(value.layout)
+
+
+def _is_callable_instance(value: object) -> bool:
+    return type(value) not in (FunctionType, MethodType, BuiltinFunctionType) and callable(value)
 
 
 def _is_array(value: object) -> bool:
@@ -145,10 +160,10 @@ def _list_referents(value: Any) -> list[Any]:
             return [value.base]
         return list(value.flat) if value.dtype == object else []
     if _is_tensor(value):
-        return [value._base]
+        return [value._base, vars(value) or None]
     if type(value) is FunctionType:
         return [value.__closure__, value.__defaults__]
-    if callable(value) and type(value) not in (MethodType, BuiltinFunctionType):
+    if _is_callable_instance(value):
         return []  # A model or a tokenizer.
     return gc.get_referents(value)
 
@@ -194,7 +209,7 @@ class _ObjectGraph:
                 with suppress(RuntimeError):  # It has no single storage.
                     self.tensor_ids.setdefault(value.untyped_storage()._cdata, []).append(id(value))
             for part in filter(_may_change, _list_referents(value)):
-                if is_tensor:
+                if is_tensor and _is_tensor(part):
                     self._view_base_ids.add(id(part))
                 else:
                     self._edge_counts[id(part)] += 1
@@ -212,7 +227,9 @@ class _ObjectGraph:
             expected_count, value_type = counts[0] + self._edge_counts[value_id], type(value)
             if value_id in self._view_base_ids:
                 expected_count += _measure_torch_references()[0]
-            if (count != expected_count and _is_writable(value)) or _is_opaque_array(value_type):
+            is_opaque = _is_opaque_array(value_type) or _is_sparse_tensor(value)
+            may_be_shared = count != expected_count or _is_callable_instance(value)
+            if is_opaque or (may_be_shared and _is_writable(value)):
                 return "variable" if value_type is CellType else value_type.__name__
         for key, ids in self.tensor_ids.items():
             use_count = _count_storage_uses(self.values[ids[0]]) - _measure_torch_references()[1]
@@ -224,7 +241,7 @@ class _ObjectGraph:
         arrays = {}
         for value in filter(_is_array, self.values.values()):
             base = value.base
-            has_known_owner = _is_array(base) or _is_tensor(base) or type(base) in _BUFFER_TYPES
+            has_known_owner = _is_array(base) or _is_tensor(base) or type(base) in _OWNER_TYPES
             if value.size and not (value.flags.owndata or has_known_owner):
                 arrays[get_memory_range(value)] = value
         for key, ids in self.tensor_ids.items():
