@@ -17,6 +17,7 @@ import pytest
 from exactstream import Loader, LoaderOptions, StorageOptions, build_index
 from exactstream.errors import StorageError
 from exactstream.storage import mounts, open_store
+from exactstream.storage.remnants import clean_remnants
 from exactstream.threads import DaemonThreadPool
 from tests.storage.test_moved_corpus import copy_objects
 from tests.support.jsonl_files import encode_rows
@@ -145,6 +146,26 @@ def test_failed_stat_is_no_absence(tmp_path, monkeypatch, failure_count):
     failures = iter([True] * failure_count)
     with pytest.raises(StorageError, match="broken symbolic link"):
         store.read_object("link/a")
+
+
+@pytest.mark.parametrize("is_hung", [False, True])
+def test_search_for_temporary_files_is_retried_and_times_out(tmp_path, monkeypatch, is_hung):
+    def fail_first_scan(directory):
+        if next(call_numbers) == 0:
+            is_released.wait(None if is_hung else 0)
+            raise OSError(errno.EIO, "injected")
+        return scan_directory(directory)
+
+    (path := tmp_path / "copies/a/.exactstream-temporary-0f").parent.mkdir(parents=True)
+    path.touch()
+    clean = partial(clean_remnants, open_store(tmp_path, SHORT_TIMEOUTS), ["copies/"])
+    scan_directory, call_numbers, is_released = os.scandir, count(), threading.Event()
+    monkeypatch.setattr(os, "scandir", fail_first_scan)
+    try:
+        error = DaemonThreadPool(None, "clean").submit_task(clean).exception(30)
+        assert isinstance(error, StorageError) if is_hung else not (error or path.exists())
+    finally:
+        is_released.set()
 
 
 FINALIZER_SCRIPT = """

@@ -3,6 +3,7 @@
 import errno
 import math
 import os
+import re
 import stat
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -19,6 +20,7 @@ from exactstream.storage.base import (
     check_object_size,
 )
 from exactstream.storage.durable_file import (
+    TEMPORARY_PREFIX,
     publish_file,
     sync_ancestors,
     sync_directory,
@@ -198,6 +200,26 @@ class PosixStore(RetryingStore):
             return sorted(file.entry for file in files)
 
         return self._run_with_retries("list", prefix, list_files)
+
+    def list_temporary_files(self, directory: str) -> list[str]:
+        """Return the names of unfinished writes under `directory`. No link below it is followed."""
+
+        def walk_directory(path: str) -> Iterator[str]:
+            with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+                for entry in list(os.scandir(path)):
+                    if entry.is_dir(follow_symlinks=False):
+                        yield from walk_directory(entry.path)
+                    else:
+                        yield entry.path
+
+        def list_files() -> list[str]:
+            paths: list[str] = []
+            walk = walk_directory(os.path.join(self.location, directory))
+            self.watchdog.run_read(partial(paths.extend, walk), paths)
+            pattern = re.compile(f"/{re.escape(TEMPORARY_PREFIX)}[0-9a-f][^/]*$")
+            return [os.path.relpath(path, self.location) for path in filter(pattern.search, paths)]
+
+        return self._run_with_retries("list", directory, list_files)
 
     def is_empty(self) -> bool:
         return not os.path.lexists(self.location)

@@ -3,13 +3,12 @@
 from collections.abc import Callable, Collection
 from contextlib import closing, suppress
 from functools import partial
-from pathlib import Path
 from typing import Any, NamedTuple
 
 from exactstream.errors import StorageError
 from exactstream.storage.aws_profile import call_without_botocore_logs
 from exactstream.storage.base import Store
-from exactstream.storage.durable_file import TEMPORARY_PREFIX
+from exactstream.storage.posix import PosixStore
 from exactstream.storage.remote import RemoteStore
 from exactstream.storage.retry import TransientError
 from exactstream.storage.s3_config import TRANSIENT_STATUS_CODES
@@ -30,11 +29,10 @@ def clean_remnants(store: Store, prefixes: Collection[str]) -> Remnants:
     Their earlier versions are only listed, because deleting one overrides the bucket's retention.
     """
     remnants = Remnants(set(), set())
-    if not isinstance(store, RemoteStore):
+    if isinstance(store, PosixStore):
         for directory in {prefix.rpartition("/")[0] for prefix in prefixes}:
-            paths = list(Path(store.location, directory).rglob(f"{TEMPORARY_PREFIX}[0-9a-f]*"))
-            store.delete_objects(str(path.relative_to(store.location)) for path in paths)
-    elif store.s3_settings:
+            store.delete_objects(store.list_temporary_files(directory))
+    elif isinstance(store, RemoteStore) and store.s3_settings:
         with closing(store.s3_settings.create_botocore_client()) as client:
             _clean_s3_remnants(client, store, sorted(prefixes), remnants)
     else:
