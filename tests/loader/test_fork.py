@@ -169,6 +169,8 @@ def test_skip_on_a_fork_of_steps_that_the_original_delivered_in_another_order(
     location, fork = arguments["checkpoint_location"], tmp_path / "fork"
     fork_arguments = arguments | {"checkpoint_location": fork}
     _, checkpoint = run_steps(arguments, 2)
+    with Loader(**arguments | {"global_batch_size": 4}):  # A launch without a step does not count.
+        pass
     steps, _ = run_steps(arguments, 10, global_batch_size={0: 16, 5: 8})
     fork_checkpoint(location, checkpoint.checkpoint_id, fork)
     with pytest.raises(ConfigurationError, match=r"no run of this fork.*--run-number 1"):

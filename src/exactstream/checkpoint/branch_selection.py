@@ -87,8 +87,11 @@ class BranchSelector:
     def find_changed_steps(self) -> tuple[int, int] | None:
         """Return the `ForkRecord.changed_steps` for a fork of `entry`."""
         bounds = [inherited] if (inherited := self._read_original_steps()) else []
-        stop_step = max(self._read_progress(run).stop_step for run in self._runs)
-        for run in self._runs:
+        stop_steps = {run: self._read_progress(run).stop_step for run in self._runs}
+        for run in reversed(self._past_runs):  # A change also affects the descendants' steps.
+            if run in stop_steps and run.parent in stop_steps:
+                stop_steps[run.parent] = max(stop_steps[run.parent], stop_steps[run])
+        for run, stop_step in stop_steps.items():
             steps = range(run.resumed.step, stop_step)
             if run.parent and steps and (step := self._find_changed_step(run, steps)) is not None:
                 bounds.append((step, stop_step))
