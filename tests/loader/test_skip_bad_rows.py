@@ -6,7 +6,8 @@ import pytest
 
 from exactstream import Loader, LoaderOptions, PackingOptions, TransformOptions
 from exactstream.errors import TransformError
-from tests.support.loader_jobs import create_corpus
+from exactstream.order import state
+from tests.support.loader_jobs import create_corpus, start_ranks
 from tests.support.skip_jobs import list_row_ids, run_steps, skip_steps
 
 SKIPPED_STEPS = range(12, 14)
@@ -82,3 +83,27 @@ def test_later_run_refuses_moved_rows_of_a_replayed_skip(arguments, old_ids, new
     steps |= run_steps(arguments, 9, transform_version="2", accepted_transform_versions=[None])[0]
     row_ids, omitted_ids = list_row_ids(steps), {*original[12], *original[13], *new_ids}
     assert row_ids == [i for i in range(4, row_ids[-1] + 1) if i not in omitted_ids]
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_rebalance_cannot_hide_a_skipped_row_on_another_rank(tmp_path, monkeypatch, is_large):
+    def deliver_rows(loader):
+        for batch in loader:
+            row_ids.extend(batch.row_ids)
+
+    if is_large:  # Each rank then has only its own rows, and the owner raises at the epoch's end.
+        monkeypatch.setattr(state, "_MAX_SHARED_FRAGMENT_BYTES", 0)
+    arguments = {
+        "index_location": create_corpus(tmp_path, 641),
+        "checkpoint_location": tmp_path / "job",
+        "global_batch_size": 64,
+        "transform": reject_rows([]),
+        "options": LoaderOptions(transform=TransformOptions(process_count=0)),
+    }
+    (_, checkpoint), (steps, _) = run_steps(arguments, 2), run_steps(arguments)
+    skip_steps(arguments, checkpoint, range(10, 11))
+    run_steps(arguments, 1)
+    arguments["transform"], row_ids = reject_rows([max(steps[6][1::2])]), []
+    errors = [future.exception() for future in start_ranks(2, deliver_rows, **arguments)]
+    assert any("belongs to skip_steps" in str(error) for error in errors)
+    assert is_large or set(steps[10]).isdisjoint(row_ids)

@@ -18,6 +18,7 @@ ORDER_VERSION = 4  # Of new jobs. A job keeps the version of its first run.
 DEFAULT_SOURCE_NAME = "default"
 DROPPED_STAGE = "dropped"
 WHOLE_SUBSET = (0.0, 1.0)
+_MAX_SHARED_FRAGMENT_BYTES = 32 << 20  # Of one `PendingSkipRows`, in the messages to all ranks.
 CHANGED_TRANSFORM_REMEDY = (
     "Restore the transform, the filter, their environment and lists_as_numpy. To change them on "
     "purpose, pass a new transform_version, with the previous one in accepted_transform_versions"
@@ -347,10 +348,13 @@ class PendingSkipRows(Struct, frozen=True):
     source: str
     withheld_step: int | None
     fragments: dict[int, bytes]  # By split ID. See `order.step_rows`.
+    other_fragments: tuple[bytes, ...] = ()  # Those of other ranks, which a rebalance can move.
 
     def select_rank(self, split_count: int, rank: int, world_size: int) -> "PendingSkipRows":
         owned = select_owned_entries({0: self.fragments}, split_count, rank, world_size)
-        return replace(self, fragments=owned[0])
+        others = tuple(data for i, data in self.fragments.items() if i not in owned[0])
+        is_shared = world_size * sum(map(len, others)) <= _MAX_SHARED_FRAGMENT_BYTES
+        return replace(self, fragments=owned[0], other_fragments=others if is_shared else ())
 
 
 def get_next_step(omitted_steps: tuple[OmittedSteps, ...], step: int) -> int:

@@ -54,14 +54,19 @@ def _create_replay_error(source_name: str, row_id: int, change: str) -> Transfor
 
 
 class _FragmentTable:
-    """The fragments of one `PendingSkipRows`, by step and by row ID."""
+    """The fragments of one `PendingSkipRows`, by row ID, and the rank's own also by step."""
 
     def __init__(self, rows: PendingSkipRows) -> None:
         self.source = rows.source
-        self._matrix = matrix = np.concatenate(list(map(decode_fragments, rows.fragments.values())))
-        self._orders = {column: np.argsort(matrix[:, column]) for column in (STEP, ROW_ID)}
+        parts = list(map(decode_fragments, (*rows.fragments.values(), *rows.other_fragments)))
+        self._matrix = matrix = np.concatenate(parts)
+        own_count = sum(map(len, parts[: len(rows.fragments)]))
+        self._orders = {
+            STEP: matrix[:own_count, STEP].argsort(),
+            ROW_ID: matrix[:, ROW_ID].argsort(),
+        }
         self._keys = {column: matrix[order, column] for column, order in self._orders.items()}
-        self.stop_step = rows.withheld_step or int(self._keys[STEP][-1]) + 1
+        self.stop_step = rows.withheld_step or int(matrix[:, STEP].max()) + 1
 
     def find_moved_row_id(self, step: int, fragments: set[tuple[int, ...]]) -> int | None:
         """`fragments` has the `_COLUMNS` of this source in `step`."""
@@ -76,6 +81,12 @@ class _FragmentTable:
                     return row_id
         return None
 
+    def find_missed_row_id(self, last_step: int, epoch: int) -> int | None:
+        """Return an own row of `epoch` whose step follows that epoch's `last_step`."""
+        start, stop = self._keys[STEP].searchsorted([last_step + 1, self.stop_step])
+        matrix = self._matrix[self._orders[STEP][start:stop]]
+        return next(iter(matrix[matrix[:, EPOCH] == epoch, ROW_ID].tolist()), None)
+
     def _select_fragments(self, column: int, value: int) -> list[list[int]]:
         start, stop = self._keys[column].searchsorted([value, value + 1])
         indices = self._orders[column][start:stop]
@@ -86,7 +97,9 @@ class PendingSkipCheck:
     """Verifies that a rank's stored rows of pending skips appear in their steps, and no earlier."""
 
     def __init__(self, entries: tuple[PendingSkipRows, ...]) -> None:
-        self._tables = [_FragmentTable(rows) for rows in entries if rows.fragments]
+        self._tables = [
+            _FragmentTable(rows) for rows in entries if rows.fragments or rows.other_fragments
+        ]
 
     def check_step(self, step: Step) -> None:
         self._tables = [table for table in self._tables if step.step < table.stop_step]
@@ -95,6 +108,8 @@ class PendingSkipCheck:
         fragments = {n: set(map(tuple, m[:, _COLUMNS].tolist())) for n, m in describe_step(step)}
         for table in self._tables:
             row_id = table.find_moved_row_id(step.step, fragments.get(table.source, set()))
+            if row_id is None and step.is_last_in_epoch:
+                row_id = table.find_missed_row_id(step.step, step.epoch)
             if row_id is not None:
                 raise TransformError(
                     f"row {row_id} of source {table.source!r} belongs to skip_steps, but step "
