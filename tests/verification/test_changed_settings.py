@@ -1,8 +1,11 @@
 """A changed setting, a skip or a fork excuses no wrong row that the logs can still reveal."""
 
+from unittest.mock import patch
+
 import pytest
 
 from exactstream import fork_checkpoint, iterate_bad_rows, list_checkpoints, roll_back_to_checkpoint
+from exactstream.checkpoint.branch_selection import BranchSelector
 from exactstream.errors import ConfigurationError
 from exactstream.testing.verification import verifier
 from tests.cli.test_changed_job import NEW_TRANSFORM
@@ -269,11 +272,20 @@ def test_fork_of_a_fork(job, second_step):
     check_with_originals(job, locations)
 
 
+def skip_steps_in_format_2(job, step, skip_steps):
+    """Checkpoint formats 1 and 2 store only step numbers."""
+    with patch("exactstream.checkpoint.skip_definition._align_bounds", lambda *_: ()):
+        roll_back_job(job, step, skip_steps=skip_steps)
+
+
+@pytest.mark.parametrize("skip_steps", [roll_back_job, skip_steps_in_format_2])
 @pytest.mark.parametrize("fork_count", [1, 2])
-def test_fork_inherits_a_skip_that_two_orders_reached(job, fork_count):
+def test_fork_inherits_a_skip_that_two_orders_reached(job, fork_count, skip_steps, monkeypatch):
+    # The runs before a skip of format 2 stand for runs of that format.
+    monkeypatch.setattr(BranchSelector, "ignore_upgraded_runs", lambda _: None)
     job.run_threads(1, "--stop-step 9 --no-final-checkpoint")
     job.run_threads(1, "--stop-step 9 --no-final-checkpoint --global-batch-size 7")
-    roll_back_job(job, 5, skip_steps=range(6, 8))
+    skip_steps(job, 5, skip_steps=range(6, 8))
     locations = []
     for index in range(fork_count):
         locations.insert(0, job.checkpoint_location)
@@ -286,11 +298,9 @@ def test_fork_inherits_a_skip_that_two_orders_reached(job, fork_count):
     check_with_originals(job, locations)
 
 
-def test_converted_skip_keeps_its_rows_at_a_later_rollback(job, monkeypatch):
+def test_converted_skip_keeps_its_rows_at_a_later_rollback(job):
     job.run_threads(1, "--stop-step 15")
-    with monkeypatch.context() as context:  # Checkpoint formats 1 and 2 store only step numbers.
-        context.setattr("exactstream.checkpoint.skip_definition._align_bounds", lambda *_: ())
-        roll_back_job(job, 5, skip_steps=range(11, 13))
+    skip_steps_in_format_2(job, 5, range(11, 13))
     checkpoint_id = get_checkpoint_id(job, 10)
     job.run_threads(1, "--stop-step 15 --excluded-row-ids " + ",".join(map(str, range(0, 300, 9))))
     roll_back_to_checkpoint(job.checkpoint_location, checkpoint_id)

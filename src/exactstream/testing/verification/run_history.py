@@ -3,12 +3,14 @@
 import sys
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from itertools import product, starmap
 
 from exactstream.checkpoint.names import parse_record_number
 from exactstream.checkpoint.records import (
     ForkRecord,
     LogRecord,
     RollbackRecord,
+    Skip,
     StartRecord,
     find_fork_record,
 )
@@ -86,6 +88,8 @@ class _RunHistory:
         self._recent_runs: list[LoggedRun] = []  # The most recent last.
         self._previous_run: LoggedRun | None = None
         self._skip_origins: dict[str, LoggedRun] = {}  # By `Skip.key`.
+        # Skips of formats 1 and 2 have only steps, until a later release converts them.
+        self._origins_by_steps: dict[range, LoggedRun] = {}
 
     def has_run(self, log: WorkerLog, fork: ForkRecord) -> bool:
         """Return whether `log` belongs to this fork, rather than to its original."""
@@ -118,6 +122,7 @@ class _RunHistory:
             saver = original._runs_by_number.get(run_number)
             candidates = [saver] if saver else []
             original._apply_rollbacks(sys.maxsize)
+            original._add_converted_skips(entry.skips)
             known_keys = original._skip_origins.keys() & {skip.key for skip in entry.skips}
             self._skip_origins = {key: original._skip_origins[key] for key in known_keys}
         if not candidates or not candidates[-1].has_requested_checkpoint(entry.step):
@@ -145,18 +150,21 @@ class _RunHistory:
         resumed, start = join.resumed_checkpoint, self._starts.get(join.run_number)
         parent = self._runs_by_number.get(resumed.run_number) if resumed else None
         skips = start.latest.skips if start and start.latest else ()
+        self._add_converted_skips(skips)
         skip_origins = [(range(s.start, s.stop), self._skip_origins.get(s.key)) for s in skips]
         previous = self._previous_run if join.run_number else parent
         run = LoggedRun(logs, parent, previous, self._recent_runs, skip_origins)
-        for skip in skips:
-            if skip.key not in self._skip_origins:  # The run converted a skip of format 1 or 2.
-                self._skip_origins[skip.key] = run.infer_skip_origin(skip.start)
         if run.number:
             if parent and parent is not self._recent_runs[-1]:
                 self._select_checkpoint(parent, run.start_step)
             self._recent_runs = [*self._recent_runs, run]
             self._runs_by_number[run.number] = self._previous_run = run
         return run
+
+    def _add_converted_skips(self, skips: Iterable[Skip]) -> None:
+        for skip, steps in product(skips, reversed(self._origins_by_steps)):
+            if skip.start in steps:
+                self._skip_origins.setdefault(skip.key, self._origins_by_steps[steps])
 
     def _apply_rollbacks(self, stop_number: int) -> None:
         while self._rollbacks and self._rollbacks[-1].number < stop_number:
@@ -169,6 +177,8 @@ class _RunHistory:
         runs = [r for r in self._recent_runs if r.find_common_step(saving_run) >= target.step]
         # A fork does not know how far its original went.
         runs = [run for run in runs if len(run.steps) and not run.is_inherited] or [saving_run]
+        for steps in () if target.skips else starmap(range, target.skipped_steps):
+            self._origins_by_steps[steps] = select_skip_origin(runs, steps)
         selected_run = self._runs_by_number.get(record.selected_run_number or 0)
         recorded_run = self._runs_by_number.get(record.skip_run_number or 0)
         for key in {s.key for s in target.skips} - self._skip_origins.keys():

@@ -159,14 +159,14 @@ class LoggedRun:
             return self.parent.list_skip_origins(step)
         origins = []
         for run in runs or [None]:
-            origin = run or self.infer_skip_origin(step)
+            origin = run or self._infer_skip_origin(step)
             while origin.start_step > step and origin.parent:
                 origin = origin.parent
             is_inherited = origin is not self and origin._is_skipped(step)
             origins += origin.list_skip_origins(step) if is_inherited else [origin]
         return list({run.select_settings_changes(step): run for run in origins}.values())
 
-    def infer_skip_origin(self, step: int) -> "LoggedRun":
+    def _infer_skip_origin(self, step: int) -> "LoggedRun":
         """Without the rollback's record, assume that it preceded the first skipping run."""
         relatives = [r for r in self._earlier_runs if r is self.parent or r._descends_from(self)]
         siblings = [run for run in relatives if run.start_step == self.start_step]
