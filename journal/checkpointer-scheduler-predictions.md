@@ -36,3 +36,6 @@ Each pair makes the same calls until its run ends, and needs different scheduler
 A refusal would stop the valid jobs on the left. A scheduler's first steps after an idle phase look like those of a scheduler that steps once
 per epoch. A resumed loop may or may not repeat that step itself, so it gets none. A scheduler that steps before the optimizer can still be
 mistaken for one that followed a skipped step, if the loop reads ahead or varies its accumulation.
+
+A model that tested this fix found an extra step for a scheduler that omits every seventh optimizer step. Only an idle phase at the job's start
+can now end (the test's case `pauses`).

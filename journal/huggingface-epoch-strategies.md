@@ -8,3 +8,6 @@
   last epoch is not followed by an empty one, which would repeat the evaluation.
 - **Cost:** `on_epoch_end` now runs after every epoch.
 - **Test:** `test_epoch_strategies_follow_the_loader` and `test_callback_may_end_the_epoch_with_the_loader`.
+
+A model that tested this fix found that `state.epoch` restarted at 0 after a resume, which repeated an `eval_delay` in epochs. The saved state
+now has the next epoch.

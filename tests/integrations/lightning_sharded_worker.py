@@ -33,6 +33,8 @@ class CountingModule(lightning.LightningModule):
         return torch.optim.SGD(self.parameters(), lr=1)
 
     def training_step(self, batch):
+        if plugin_name == "StepSignalPlugin" and self.global_rank == batch.step == 1:
+            signal.raise_signal(signal.SIGTERM)
         row_ids = torch.tensor(batch.row_ids, dtype=torch.long)
         return -self.counts(row_ids).sum() * self.trainer.world_size
 
@@ -47,6 +49,10 @@ class SignalingPlugin(TorchCheckpointIO):
         if checkpoint["global_step"] == 2:
             signal.raise_signal(signal.SIGTERM)
         super().save_checkpoint(checkpoint, *arguments, **keywords)
+
+
+class StepSignalPlugin(TorchCheckpointIO):
+    """Selects a signal to rank 1 before its backward pass."""
 
 
 def create_strategy():

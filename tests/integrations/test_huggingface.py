@@ -332,6 +332,7 @@ def test_epoch_strategies_follow_the_loader(create_trainer, small_corpus, tmp_pa
         assert_trained_two_epochs(trainer, small_corpus)
         history = trainer.state.log_history
         assert [entry["step"] for entry in history if "eval_runtime" in entry] == [7, 14]
+        assert int(trainer.state.epoch) == 1
 
 
 def test_zero_stage_of_python_3_11_2_loads_without_allowing_getattr(tmp_path):

@@ -29,6 +29,7 @@ AMBIGUOUS = pytest.mark.xfail(
         pytest.param("optimize schedule_in_warm_up save", 1, set(), [3], id="end", marks=AMBIGUOUS),
         pytest.param("optimize schedule_in_warm_up save continue", 1, set(), [3], id="end_seen"),
         pytest.param("optimize save schedule_in_warm_up continue", 2, set(), [3], id="end_after"),
+        pytest.param("optimize schedule_with_pauses save", 1, set(), [7], id="pauses"),
     ],
 )
 def test_scheduler_after_a_save_in_the_first_optimizer_steps(
@@ -59,6 +60,7 @@ def test_scheduler_after_a_save_in_the_first_optimizer_steps(
                         "schedule": True,
                         "schedule_if_applied": is_applied,
                         "schedule_every_third": step % 3 == 2,
+                        "schedule_with_pauses": step not in (2, 7),
                         "schedule_in_warm_up": step < 3,
                         "schedule_after_warm_up": step >= 3,
                     }

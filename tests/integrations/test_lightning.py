@@ -712,11 +712,10 @@ def check_resized_job(small_corpus, tmp_path, *options):
     )
 
 
-def test_sigterm_during_a_save_stops_all_ranks(small_corpus, tmp_path):
+@pytest.mark.parametrize("plugin_name", ["SignalingPlugin", "StepSignalPlugin"])
+def test_sigterm_stops_all_ranks(small_corpus, tmp_path, plugin_name):
     script, directory = Path(__file__).with_name("lightning_sharded_worker.py"), tmp_path / "model"
-    run_workers(
-        2, script, small_corpus.index_location, tmp_path, 99, 2, directory, "SignalingPlugin"
-    )
+    run_workers(2, script, small_corpus.index_location, tmp_path, 99, 2, directory, plugin_name)
     assert [path.name for path in directory.iterdir()] == ["epoch=0-step=2.ckpt"]
 
 

@@ -151,3 +151,19 @@ def test_kill_on_a_mount_that_cannot_rename_directories(saved_run, monkeypatch, 
             models.publish_entries(staging_directory, "last")
         restore_replaced_models(models.path)
         assert len({(models.path / "last" / name).read_text() for name in names}) == 1
+
+
+def test_outage_restores_no_replaced_model_over_its_successor(saved_run, monkeypatch):
+    def fail_for_model(function, path, **keywords):
+        if str(path) == str(models.path / "last"):
+            raise OSError(errno.EIO, "injected failure")
+        return function(path, **keywords)
+
+    models, states = saved_run
+    write_model(models.get_staging_directory(states[1]) / ".replaced/last", states[0])
+    write_model(models.path / "last", states[1])
+    with monkeypatch.context() as faults, suppress(OSError):
+        for name in ("stat", "lstat"):
+            faults.setattr(os, name, partial(fail_for_model, getattr(os, name)))
+        restore_replaced_models(models.path)
+    assert (models.path / "last").read_text() == states[1]["checkpoint_id"]

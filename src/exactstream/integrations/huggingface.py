@@ -273,6 +273,8 @@ class LoaderTrainer(Trainer):
         self._stored_states[STATE_KEY] = SavedState(
             global_step=self.state.global_step, loader=state
         )
+        if batch:
+            self._stored_states[STATE_KEY]["next_epoch"] = batch.epoch + batch.is_last_in_epoch
         models = self._open_model_directory(self._get_output_dir(trial))
         staging_directory = models.get_staging_directory(state)
         with (
@@ -314,6 +316,11 @@ class LoaderTrainer(Trainer):
             if not self.args.local_process_index:
                 self._model_directory.fence_earlier_runs()
         return self._model_directory
+
+    def _init_training_state(self, *args: Any, **kwargs: Any) -> tuple[int, int]:
+        """`Trainer` derives the epoch of a resume from the data's length, which a loader lacks."""
+        epoch, step_count = super()._init_training_state(*args, **kwargs)
+        return self._stored_states.get(STATE_KEY, {}).get("next_epoch", epoch), step_count
 
     def _finalize_training(self, *args: Any, **kwargs: Any) -> Any:
         """Keep the last checkpoint. With a limit of 1, `Trainer` would leave only the best."""

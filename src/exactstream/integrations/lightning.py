@@ -35,6 +35,7 @@ from exactstream.integrations.lightning_progress import (
     restart_fit_loop,
     rewind_batch_progress,
 )
+from exactstream.integrations.lightning_signals import defer_sigterm
 from exactstream.integrations.trainer_state import (
     DiscardedModelError,
     SavedState,
@@ -230,6 +231,7 @@ class LoaderDataModule(LightningDataModule):
         self._state: SavedState | None = None
         self._is_state_outdated = False  # Whether `fit` raised after further optimizer steps.
         self._progress: _TrainingProgress | None = None
+        self._share_signal: Callable[[], None] | None = None
         self._training_cleanup = ExitStack()
         self._validation_cleanup = ExitStack()
 
@@ -320,6 +322,9 @@ class LoaderDataModule(LightningDataModule):
             writer = CheckpointWriter(self.trainer, loader, type(self).__qualname__)
             run_in_first_process(writer.check_loaded_model)
             self._training_cleanup.enter_context(writer.intercept_calls())
+            if self.trainer.world_size > 1:
+                deferral = defer_sigterm(self.trainer)
+                self._share_signal = self._training_cleanup.enter_context(deferral)
             position = get_next_position(self.trainer)
             if self._state:
                 position = rewind_batch_progress(self.trainer, self._state)
@@ -383,11 +388,16 @@ class LoaderDataModule(LightningDataModule):
 
     def _iterate_validation_pass(self, create_loader: Callable[[], Loader]) -> Iterator[Batch]:
         self._validation_cleanup.close()  # `limit_val_batches` leaves the previous pass unfinished.
-        yield from self._validation_cleanup.enter_context(create_loader())
+        loader = self._validation_cleanup.enter_context(create_loader())
+        process_count = loader.world_size * loader.replica_count  # These have equally many batches.
+        for batch in loader:
+            if self._share_signal and process_count == self.trainer.world_size:
+                self._share_signal()
+            yield batch
         self._validation_cleanup.close()
 
     def _close_loaders(self, error: BaseException | None) -> None:
-        self._progress = None
+        self._progress = self._share_signal = None
         for cleanup in (self._validation_cleanup, self._training_cleanup):
             cleanup.__exit__(type(error) if error else None, error, None)
 

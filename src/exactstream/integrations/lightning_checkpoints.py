@@ -2,7 +2,6 @@
 
 import os
 import re
-import signal
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import partial
@@ -177,8 +176,7 @@ class CheckpointWriter:
             self._resumable_paths.add(str(filepath))
         else:
             self._resumable_paths.discard(str(filepath))
-        with _defer_sigterm(self._trainer):
-            save(checkpoint, filepath, **kwargs)
+        save(checkpoint, filepath, **kwargs)
 
     def _write_model(
         self, save: Callable[..., None], checkpoint: Any, path: Any, **kwargs: Any
@@ -387,30 +385,6 @@ def find_checkpoint_file(
         if not data and path in backup_urls and (backup_id := read_backup_id(path)):
             found.setdefault(backup_id, path)
     return next((found[key] for key in checkpoint_ids if key in found), None)
-
-
-@contextmanager
-def _defer_sigterm(trainer: Trainer) -> Iterator[None]:
-    """Lightning's handler starts a broadcast, which hangs if another process is in a barrier."""
-    connector, signals = trainer._signal_connector, []
-    handlers: list[Any] = getattr(signal.getsignal(signal.SIGTERM), "signal_handlers", [])
-    if trainer.world_size == 1:
-        yield
-        return
-    if handlers[:1] != [connector._sigterm_notifier_fn]:
-        handlers = [None]  # Another process may have the handler, and needs the reduction.
-    notify, handlers[0] = handlers[0], lambda *arguments: signals.append(arguments)
-    is_received = False
-    try:
-        yield
-        is_received = trainer.strategy.reduce_boolean_decision(bool(signals), all=False)
-    finally:
-        if is_received:  # All processes now stop, so one whose signal comes later ignores it.
-            connector.received_sigterm = True
-        else:
-            handlers[0] = notify
-    if signals and not is_received:
-        notify(*signals[0])
 
 
 def _is_selected_by_restart(trainer: Trainer, path: Any) -> bool:

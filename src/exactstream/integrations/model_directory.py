@@ -29,6 +29,7 @@ from exactstream.integrations.saved_models import check_fence, find_rollback_tar
 from exactstream.integrations.trainer_state import get_checkpoint_store
 from exactstream.loader import Loader
 from exactstream.storage import open_store
+from exactstream.storage.snapshot import read_mode
 
 _STAGING_PREFIX = ".exactstream-staging-"
 _REPLACED_NAME = ".replaced"  # In a staging directory, it holds entries that may be restored.
@@ -83,7 +84,7 @@ class ModelDirectory:
             self._check_writable()
             for name in names:
                 source, target = staging_directory / name, self.path / name
-                if os.path.lexists(target):
+                if read_mode(str(target), follow_symlinks=False):
                     _keep_replaced_entry(source, target)
                 _move_path(source, target)
                 sync_entry(target)
@@ -179,7 +180,7 @@ def _restore_entries(staging_directory: Path, *, replaces_entries: bool = False)
         with suppress(FileNotFoundError):  # Another process has restored or removed it.
             if replaces_entries:
                 _move_path(target, staging_directory / path.name)
-            if not os.path.lexists(target):
+            if not read_mode(str(target), follow_symlinks=False):
                 _move_path(path, target)
                 sync_entry(target)
             elif (

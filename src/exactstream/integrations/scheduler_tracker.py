@@ -13,7 +13,7 @@ from torch.utils._pytree import tree_leaves
 
 from exactstream.integrations.model_state import get_hyperparameters
 
-# A scheduler that was idle, as during a warm-up, follows the optimizer after this many steps.
+# A scheduler that starts late, as after a warm-up, follows the optimizer after this many steps.
 _MIN_FOLLOWED_STEP_COUNT = 3
 
 
@@ -52,6 +52,7 @@ class SchedulerTracker:
         self._precedes_optimizer = False  # It stepped between a fetch and the first optimizer step.
         self._fetch_sites: list[tuple[int, ...]] = []  # The call stacks of the first two fetches.
         self._followed_step_count = 0  # The latest consecutive optimizer steps that it followed.
+        self._has_paused = False  # It has omitted an optimizer step after following another.
         self._steps_without_batch = False  # It has stepped before the run's first fetch.
         self._epoch_at_fetch: list[int | str] | None = None
         # Whether it has stepped between an optimizer step and the fetch that followed it.
@@ -80,10 +81,11 @@ class SchedulerTracker:
             if is_refuted := self.is_undecided and not step_count:
                 self.undo_assumed_step()
             self._followed_step_count = self._followed_step_count + 1 if step_count else 0
+            self._has_paused |= not step_count and any(count for _, count in self._gaps)
             if self._follows_optimizer is not False:
                 self._follows_optimizer = step_count > 0
             elif self._followed_step_count >= _MIN_FOLLOWED_STEP_COUNT:
-                self._follows_optimizer = self._steps_before_fetch
+                self._follows_optimizer = self._steps_before_fetch and not self._has_paused
         self._observed_epoch, self._observed_batch_count = self._get_epoch(), batch_count
         return is_refuted
 
@@ -146,12 +148,14 @@ class SchedulerTracker:
             "follows_optimizer": self._follows_optimizer,
             "is_behind": self._was_behind,
             "gaps": dict(self._gaps),
+            "has_paused": self._has_paused,
         }
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         self._follows_optimizer = state_dict["follows_optimizer"]
         self._was_behind = state_dict["is_behind"] != self.inverts_saved_guess
         self._gaps = Counter(state_dict.get("gaps"))
+        self._has_paused = state_dict.get("has_paused", False)
         if self._was_behind and self._follows_optimizer is not False:
             if self.is_undecided:
                 groups = list(map(get_hyperparameters, self.optimizer.param_groups))

@@ -38,6 +38,7 @@ class SavedState(TypedDict):
     loader: dict[str, Any]
     batch_count: NotRequired[int]  # In Lightning, the batches that optimizer steps have applied.
     next_position: NotRequired[tuple[int, int]]  # In Lightning, the next epoch and `batch_idx`.
+    next_epoch: NotRequired[int]  # In the Hugging Face Trainer.
 
 
 class WrongModelError(CheckpointError):
