@@ -8,7 +8,7 @@ the fork. The spike's rows were delivered, and other good rows were withheld.
 **Cause.** A fork has no record of the original's later runs, so the skip took the order of the forked checkpoint.
 
 **Fix.** The fork record has the steps that the original may have delivered in another order. A skip of those is refused without
-`--run-number` if no run of the fork has reached them, because either order may be meant. Runs of the original after the fork do not count.
+`--run-number` if no run of the fork has reached them, because either order may be meant. Later runs of the original count only if `fork` is repeated before the first run of the fork.
 
 **Cost.** `fork` reads the status snapshot of each run since the checkpoint.
 

@@ -162,25 +162,28 @@ def test_repeated_fork_copies_a_later_change_until_its_first_run(arguments, tmp_
     assert {row_id for row_ids, _ in steps for row_id in row_ids}.isdisjoint(omitted_ids)
 
 
+@pytest.mark.parametrize("is_repeated", [False, True])
 @pytest.mark.parametrize("remedy", ["original", "run number"])
 def test_skip_on_a_fork_of_steps_that_the_original_delivered_in_another_order(
-    arguments, tmp_path, remedy
+    arguments, tmp_path, remedy, is_repeated
 ):
     location, fork = arguments["checkpoint_location"], tmp_path / "fork"
     fork_arguments = arguments | {"checkpoint_location": fork}
     _, checkpoint = run_steps(arguments, 2)
+    if is_repeated:
+        fork_checkpoint(location, checkpoint.checkpoint_id, fork)
     with Loader(**arguments | {"global_batch_size": 4}):  # A launch without a step does not count.
         pass
     steps, _ = run_steps(arguments, 10, global_batch_size={0: 16, 5: 8})
     fork_checkpoint(location, checkpoint.checkpoint_id, fork)
-    with pytest.raises(ConfigurationError, match=r"no run of this fork.*--run-number 1"):
+    with pytest.raises(ConfigurationError, match=f"no run of this fork.*number {1 + is_repeated}"):
         skip_steps(fork_arguments, checkpoint, range(8, 10))
     if remedy == "original":
         skip_steps(arguments, checkpoint, range(8, 10))
         fork_checkpoint(location, checkpoint.checkpoint_id, fork)
         assert {*steps[8], *steps[9]}.isdisjoint(list_row_ids(run_steps(fork_arguments)[0]))
         return
-    skip_steps(fork_arguments, checkpoint, range(8, 10), run_number=1)
+    skip_steps(fork_arguments, checkpoint, range(8, 10), run_number=1 + is_repeated)
     skip_steps(fork_arguments, checkpoint, range(3, 5))  # These precede the change.
     skip_steps(fork_arguments, checkpoint, range(12, 13))  # The original has not reached it.
     assert list(run_steps(fork_arguments, 7)[0]) == [2, 5, 6, 7, 10, 11, 13]

@@ -146,7 +146,7 @@ def _is_run_active(store: Store, start: LogRecord) -> bool:
 def _update_fork(
     source: Store, checkpoint_id: str, target: Store, fork: ForkRecord
 ) -> ForkRecord | None:
-    """Return the record after `fork`, if its original now has other skips or exclusions."""
+    """Return the record after `fork`, if its original now has other skips, exclusions or orders."""
     if (forked := fork.latest) is None or forked.checkpoint_id != checkpoint_id:
         return None
     try:
@@ -156,8 +156,13 @@ def _update_fork(
         return None
     if (entry := history.entries.get(checkpoint_id)) is None:
         return None
+    manifest = read_manifest(target, forked)  # The original's retention may have deleted it.
+    changed_steps = fork.changed_steps
+    with suppress(CheckpointError, StorageError):
+        assert history.last_record
+        selector = BranchSelector(SkipStore(source), history.last_record, entry, manifest)
+        changed_steps = selector.find_changed_steps()
     if entry.skipped_steps != forked.skipped_steps or not {*entry.skips} <= {*forked.skips}:
-        manifest = read_manifest(target, forked)  # The original's retention may have deleted it.
         entry = _define_skips(skip_store := SkipStore(source), entry, manifest, history.last_record)
         _copy_skips(skip_store, entry, manifest, target)
         forked = replace(
@@ -166,7 +171,7 @@ def _update_fork(
             skips=entry.skips,
             skip_settings=entry.skip_settings,
         )
-    elif exclusions == read_exclusions(target, fork):
+    elif exclusions == read_exclusions(target, fork) and changed_steps == fork.changed_steps:
         return None
     _copy_file_tables(source, {excluded.fingerprint for excluded in exclusions.values()}, target)
     return ForkRecord(
@@ -177,7 +182,7 @@ def _update_fork(
         exclusions=write_exclusions(target, fork, exclusions),
         previous_writer_id=fork.writer_id,
         later_builds=read_later_builds(source, history.last_record, entry.run_number),
-        changed_steps=fork.changed_steps,
+        changed_steps=changed_steps,
     )
 
 
