@@ -1,5 +1,6 @@
 """A row outside the sample becomes good or bad while a later skip is pending."""
 
+from contextlib import suppress
 from itertools import islice
 
 import pytest
@@ -107,3 +108,23 @@ def test_rebalance_cannot_hide_a_skipped_row_on_another_rank(tmp_path, monkeypat
     errors = [future.exception() for future in start_ranks(2, deliver_rows, **arguments)]
     assert any("belongs to skip_steps" in str(error) for error in errors)
     assert is_large or set(steps[10]).isdisjoint(row_ids)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replay ends before those rows")
+def test_later_bad_rows_do_not_change_the_replay_of_a_packed_tail(tmp_path):
+    arguments = {
+        "index_location": create_corpus(tmp_path, 404),
+        "checkpoint_location": tmp_path / "job",
+        "global_batch_size": 1,
+        "split_count": 4,
+        "shuffle": False,
+        "packing": PackingOptions(4, separator_token_id=None),
+        "transform": reject_rows([]),
+        "options": LoaderOptions(transform=TransformOptions(process_count=0)),
+    }
+    (_, checkpoint), (steps, _) = run_steps(arguments, 190), run_steps(arguments, 8)
+    skip_steps(arguments, checkpoint, range(197, 198))
+    arguments["transform"] = reject_rows([402, 403])
+    with suppress(TransformError), Loader(**arguments) as loader:
+        row_ids = {i for batch in loader for sequence in batch.rows for i in sequence.row_ids}
+        assert row_ids.isdisjoint([steps[197][0], steps[197][0] + 1])  # A sequence has two rows.
