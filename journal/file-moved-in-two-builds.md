@@ -7,7 +7,10 @@ the latest build delivered the row.
 
 **Cause.** The two files had shared a build, so their rows counted as duplicates.
 
-**Fix.** If a build lacks the named file but has its copy or conversion, the takedown fails and lists the rows at the same indices.
+**Fix.** If either of two files is gone, and they share a tenth of the shorter one's rows, the takedown fails and lists the matching rows of the
+builds that lack the named file. A first version compared the files' digests, and a second model showed that it missed a split.
+
+**Cost.** A takedown from a file that is gone reads all keys once.
 
 The same model found that a takedown of a path and row IDs asked alternately to pass and to omit `fingerprint`. The message now names separate calls.
 

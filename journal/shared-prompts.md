@@ -28,13 +28,16 @@ with new IDs, whose rows now inherit their own subset values. A short last chunk
 **A wrong guess.** At first any other text replaced a system prompt, even a common question, and the hash of a conversation included its roles.
 A comparison of both rules on 15 generated shapes showed that erased rows with a document in their system prompt then returned.
 
-**What the next test found.** A model that tested this fix showed three leaks, which are fixed.
+**What the next test found.** A model that tested this fix showed four leaks, which are fixed.
 
 | Symptom | Cause | Fix |
 |---|---|---|
 | With one duplicate in eight texts, 200 of 200 erased rows returned with other metadata. | A tenth of a column's values made it one of prompts. | Most of its rows must share their value. |
 | Rows with eight shared examples matched nothing. | Only the eight longest values were classified. | 32 are. |
 | A short question beside a shared context matched nothing after a short column was added. | Its key hashed all its texts. | All such rows of one prompt match. |
+| An erased document in a system message returned with its question and a new answer. | Only the answer identified the row. | The prompt and the second text match as a pair. |
+
+The second of those fixes crashed on a chunk of undecodable rows (`test_chunk_of_undecodable_rows_is_indexed`).
 
 **Cost.** A row has up to eleven keys instead of six. Unused ones are zeros, which compress. In three alternating runs of
 `experiments.rebuild_cost` at a load average near 50, a first build of 200,000 short rows took 5.9 to 6.6 s instead of 4.4 to 5.2 s, and one

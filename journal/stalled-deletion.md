@@ -14,7 +14,8 @@ a timed-out request that arrived later, a deleting process that was killed, and 
 its deletion. A build gives equal content the next name, and publishes no recorded one. A name that is unique to each build would not work:
 builds with one fingerprint share their pages, so a running job would lose the sidecar that it reads.
 
-**Cost.** Each deletion stores the list again, with 9 bytes per name. Every scanning process holds it.
+**Cost.** Each deletion stores the list again, with 9 bytes per name. Every scanning process holds it. A group's key seeds its shuffle, so a
+copy that is written again after a deletion has another order, and another fingerprint.
 
 **Tests.** `test_stalled_deletion_removes_no_sidecar_of_the_next_build`, `test_late_deletion_removes_no_sidecar_of_the_next_build` and
 `test_stalled_deletion_removes_no_copy_of_the_next_build`.

@@ -567,3 +567,20 @@ def test_erased_image_is_refused_with_another_id():
     write_rows("b.parquet", [{"id": 1, "image": image}])
     with pytest.raises(DataError, match=r"indices \[0\]"):
         build_copy(paths=["a.jsonl", "b.parquet", "shard.00000.mds"])
+
+
+def test_takedown_reports_a_file_that_was_split_in_two_builds():
+    first = build_copy().fingerprint
+    write_keys("x.jsonl", A[:100])
+    write_keys("y.jsonl", A[100:])
+    build_copy(pattern="*")
+    build_copy(exclude="a.jsonl")
+    with pytest.raises(IncompleteTakedownError, match=r"y\.jsonl.*\[150\]"):
+        remove_copies("index", row_ids=[150], fingerprint=first)
+
+
+def test_chunk_of_undecodable_rows_is_indexed(monkeypatch):
+    monkeypatch.setattr("exactstream.index.row_keys._CHUNK_ROW_COUNT", 50)
+    texts = pa.array([b"text"] * 60 + [b"\xff"] * 60).view(pa.string())
+    pq.write_table(pa.table({"text": texts}), "data/b.parquet")
+    assert rebuild_index().row_count == 320

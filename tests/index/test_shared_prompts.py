@@ -200,3 +200,12 @@ def test_value_without_spaces_identifies_a_row_with_a_frequent_prompt():
         {"task": p, "formula": random.Random(i).randbytes(20).hex()} for i, p in enumerate(prompts)
     ]
     check_erased_copy(rows, note=lambda i: create_text(f"note {i}", 99))
+
+
+def test_erased_system_prompt_and_question_are_refused_with_another_answer():
+    def create_chat(index, seed):
+        texts = (create_text(index, 900), create_text(f"q{index}", 40))
+        return create_messages(*texts, create_text(f"{seed}{index}", 200))
+
+    rows = [create_chat(index, "old") for index in range(100)]
+    check_erased_copy(rows, messages=lambda index: create_chat(index, "new")["messages"])

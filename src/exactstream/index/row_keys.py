@@ -167,7 +167,7 @@ class KeyWriter:
     def _encode_chunk(self) -> bytes:
         # A short last chunk needs the rows before it to show which values its file's rows share.
         del self._lengths[:-_CHUNK_ROW_COUNT]
-        del self._digests[: -sum(self._lengths)]
+        del self._digests[: len(self._digests) - sum(self._lengths)]
         lengths, width = np.array(self._lengths), max(OWN_KEY + 2, max(self._lengths))
         digests = np.zeros((len(lengths), width), np.int64)
         digests[np.arange(width) < lengths[:, None]] = self._digests

@@ -24,7 +24,7 @@ from exactstream.index.row_keys import (
     TEXT_KEY,
     iterate_file_keys,
 )
-from exactstream.index.value_keys import VALUE_KEY_COUNT
+from exactstream.index.value_keys import KEY_MASK, VALUE_KEY_COUNT
 from exactstream.order.row_ranges import RowRanges
 from exactstream.storage import Store
 
@@ -35,12 +35,12 @@ _CONTENT_SALT = 0x14057B7EF767814F
 _FIRST_VALUE_SALT = 0x5851F42D4C957F2D
 _PAIR_SALT = 0x3C6EF372FE94F82B
 _DETAIL_SALT = 0x1F83D9ABFB41BD6B
-_EXACT_SALTS = [_ROW_SALT, _CONTENT_SALT, _DETAIL_SALT, _PAIR_SALT]
+_EXACT_SALTS = [_ROW_SALT, _CONTENT_SALT, _DETAIL_SALT, _PAIR_SALT, _PAIR_SALT]
 _TABLE_SALTS = np.array([*_EXACT_SALTS, _FIRST_VALUE_SALT, *[0] * VALUE_KEY_COUNT])
 _QUERY_SALTS = np.array([*_EXACT_SALTS, 0, *[_FIRST_VALUE_SALT] * (1 + VALUE_KEY_COUNT)])
-_QUERY_KEYS = np.array([0, 1, 2, 3, 4, *range(4, 5 + VALUE_KEY_COUNT)])
-EQUAL_STRENGTH = 64
-_LABEL_STRENGTHS = np.array([EQUAL_STRENGTH, 32, 16, 8, *[1] * (1 + VALUE_KEY_COUNT)], np.int8)
+_QUERY_KEYS = np.array([*range(6), *range(5, 6 + VALUE_KEY_COUNT)])
+EQUAL_STRENGTH = 128
+_LABEL_STRENGTHS = np.array([EQUAL_STRENGTH, 64, 32, 8, 8, *[1] * (1 + VALUE_KEY_COUNT)], np.int16)
 
 
 class FileRows(NamedTuple):
@@ -129,11 +129,12 @@ def _select_match_keys(keys: IntArray) -> IntArray:
     first, second = keys[:, FIRST_VALUE_KEY], keys[:, FIRST_VALUE_KEY + 1]
     own_keys, text_keys = keys[:, OWN_KEY], keys[:, TEXT_KEY]
     detail_keys = (first * _PAIR_SALT + text_keys) * ((first != 0) & (text_keys != 0))
-    has_pair = (second != 0) & ((own_keys == 0) | (own_keys == second))
+    has_pair = (second != 0) & (own_keys != ~first & KEY_MASK)  # Two prompts are no pair.
     pair_keys = (first * _PAIR_SALT + second) * has_pair
+    own_pair_keys = (first * _PAIR_SALT + own_keys) * ((own_keys != 0) & (own_keys != second))
     first = np.where(own_keys, own_keys, first)
     others = (np.where(column == first, 0, column) for column in keys.T[FIRST_VALUE_KEY:])
-    exact_keys = [keys[:, ROW_KEY], keys[:, CONTENT_KEY], detail_keys, pair_keys]
+    exact_keys = [keys[:, ROW_KEY], keys[:, CONTENT_KEY], detail_keys, pair_keys, own_pair_keys]
     return np.column_stack([*exact_keys, first, *filter(np.any, others)])
 
 
@@ -166,14 +167,14 @@ class KeyTable:
         return rows[is_found], numbers[is_found]
 
 
-def compare_rows(store: Store, keys: IntArray, others: Iterable[FileRows]) -> NDArray[np.int8]:
+def compare_rows(store: Store, keys: IntArray, others: Iterable[FileRows]) -> NDArray[np.int16]:
     """Return the total strength of each row's labels in `others`, from 0 to `EQUAL_STRENGTH`."""
     table = KeyTable(keys)
     is_found = np.zeros(len(table.labels), bool)
     for chunk in iterate_keys(store, others):
         is_found[table.find_labels(chunk.keys)[1]] = True
     is_matched = is_found[table.label_numbers]
-    strengths: NDArray[np.int8] = is_matched @ _LABEL_STRENGTHS[: is_matched.shape[1]]
+    strengths: NDArray[np.int16] = is_matched @ _LABEL_STRENGTHS[: is_matched.shape[1]]
     return strengths.clip(max=EQUAL_STRENGTH)
 
 

@@ -23,7 +23,7 @@ from exactstream.index.file_table import (
 from exactstream.index.listing import DataFile
 from exactstream.index.reader import Index
 from exactstream.index.row_digests import RowHasher
-from exactstream.index.row_keys import list_keyed_digests
+from exactstream.index.row_keys import ROW_KEY, list_keyed_digests
 from exactstream.index.row_search import (
     EQUAL_STRENGTH,
     FileRows,
@@ -46,6 +46,7 @@ from exactstream.order.row_ranges import RowRanges
 from exactstream.storage import StorageOptions, Store
 
 _MAX_LISTED_ROW_COUNT = 100
+_MIN_COPIED_SHARE = 0.1  # Of the rows of the shorter side.
 
 
 class _Build(NamedTuple):
@@ -112,10 +113,10 @@ class VersionSearch:
             builds = [build for build in builds if build.fingerprint] or builds
             own = _Build("", select_longest_versions(f for b in builds[::-1] for f in b.files))
             named, own_counts = select_file_rows(own.files, group), own.map_row_counts()
-            for number, other in enumerate(self._builds):
-                if number not in numbers:
-                    self._find_file_duplicates(own, named, other)
-                if number not in numbers and (added := select_rows_after(other.files, own_counts)):
+            others = [build for number, build in enumerate(self._builds) if number not in numbers]
+            self._find_copied_files(own, named, others)
+            for other in others:
+                if added := select_rows_after(other.files, own_counts):
                     self._compare_keys(own, named, other, added, erases_equal_rows)
                     self._find_rewritten_rows(own, named, other, added)
                     self._compare_unkeyed_rows(named, other, added, erases_equal_rows)
@@ -180,27 +181,35 @@ class VersionSearch:
             )
             self._suspects += (_Suspects(other, part, True) for part in parts)
 
-    def _find_file_duplicates(self, own: _Build, named: list[FileRows], other: _Build) -> None:
-        """A file can move in two steps, so that one build has it beside its copy or conversion."""
+    def _find_copied_files(self, own: _Build, named: list[FileRows], others: list[_Build]) -> None:
+        """Rows can move in two steps: one build adds their copies, and a later one drops the file.
+
+        A file with `_MIN_COPIED_SHARE` of such rows has more than ordinary duplicates.
+        """
+        named = self._select_keyed(named)
+        if not (named and others):
+            return
+        named_ids = {part.file.file_id for part in named}
+        file_ids = {file.file_id for build in others for file in build.files} - named_ids
+        if named_ids <= (latest_ids := self._builds[0].map_row_counts().keys()):
+            file_ids -= latest_ids
+        shared = select_rows_after((file for file in own.files if file.file_id in file_ids), {})
         rows: dict[int, RowRanges] = {}
-        for file, indices in named:
-            rows |= merge_tombstones(
-                {key: rows[key] for key in _list_content_keys(file) if key in rows},
-                dict.fromkeys(_list_content_keys(file), indices),
-            )
-        shared_ids = own.map_row_counts().keys() - {part.file.file_id for part in named}
-        parts = (
-            FileRows(file, rows[key].slice_rows(0, file.row_count))
-            for file in other.files
-            for key in [key for key in _list_content_keys(file) if key in rows][:1]
-            if file.file_id in shared_ids
-        )
-        candidates = self._select_keyed(subtract_file_rows(parts, self._erased_rows))
-        for found in find_rows(self._store, self._select_keyed(named), candidates):
-            indices_by_id = convert_to_ranges(found.group_indices(found.indices >= 0))
+        for found in find_rows(self._store, named, self._select_keyed(shared)):
+            indices = found.group_indices(found.indices >= 0)
+            rows = merge_tombstones(rows, convert_to_ranges(indices))
+        sources = select_rows_after((part.file for part in named), {})
+        shared, counts = [part for part in shared if part.file.file_id in rows], Counter[int]()
+        for found in find_rows(self._store, sources, shared):
+            pairs = set(zip(found.file_ids.tolist(), found.keys[:, ROW_KEY].tolist(), strict=True))
+            counts.update(file_id for file_id, _ in pairs)
+        source_row_count = sum(part.file.row_count for part in sources)
+        for file, _ in shared:
+            if counts[file.file_id] < _MIN_COPIED_SHARE * min(file.row_count, source_row_count):
+                del rows[file.file_id]
+        for other in others:
             self._suspects += (
-                _Suspects(other, part, True)
-                for part in select_file_rows(other.files, indices_by_id)
+                _Suspects(other, p, True) for p in select_file_rows(other.files, rows)
             )
 
     def _find_rewritten_rows(
@@ -296,11 +305,6 @@ class VersionSearch:
             missing_count -= sum(part.rows.row_count for part in parts)
         self.equal_rows = merge_tombstones(self.equal_rows, rows)
         return equal_counts.keys() == named_counts.keys() and not ambiguous and missing_count <= 0
-
-
-def _list_content_keys(file: IndexedFile) -> list[int]:
-    """Return the digests that `file` shares with its copies, appended or not, and conversions."""
-    return list(filter(None, [*file.head_digests[1:2], file.sample_digest]))
 
 
 def _list_unfinished_builds(groups: list[list[IndexedFile]], rows: Tombstones) -> list[_Build]:

@@ -119,9 +119,15 @@ def select_value_keys(candidates: IntArray, row_keys: IntArray, content_keys: In
 
     # Prompts and a tokenizer's columns can be longer than all values that identify a copy.
     is_longest, is_list = np.arange(values.shape[1]) < _LONGEST_VALUE_COUNT, kinds == _NUMBERS
-    values *= is_longest | (kinds == _TEXT) | (~is_list & ((~is_list).cumsum(axis=1) == 1))
+    is_first_string = ~is_list & ((~is_list).cumsum(axis=1) == 1)
+    values *= is_longest | is_first_string | (kinds == _TEXT) | (values == own_keys)
     is_further_list = is_list & (is_list.cumsum(axis=1) > 1)
-    order = np.lexsort([is_prompt & ~is_longest, is_further_list, values == 0])
+    # A prompt's pair key has the second own text if there is one, which finds another answer.
+    is_own_text = is_preferred & (kinds == _TEXT)
+    is_second = is_own_text & (is_own_text.cumsum(axis=1) == 2)
+    is_paired = np.where(is_second.any(axis=1, keepdims=True), is_second, values == own_keys)
+    is_paired[:, 0] = True
+    order = np.lexsort([is_prompt & ~is_longest, is_further_list, ~is_paired, values == 0])
     keys = np.take_along_axis(values, order[:, :VALUE_KEY_COUNT], axis=1)
     padding = np.zeros((len(keys), VALUE_KEY_COUNT - keys.shape[1]), np.int64)
     return np.hstack([own_keys, keys, padding])
