@@ -30,6 +30,14 @@ AMBIGUOUS = pytest.mark.xfail(
         pytest.param("optimize schedule_in_warm_up save continue", 1, set(), [3], id="end_seen"),
         pytest.param("optimize save schedule_in_warm_up continue", 2, set(), [3], id="end_after"),
         pytest.param("optimize schedule_with_pauses save", 1, set(), [7], id="pauses"),
+        pytest.param(
+            "optimize save schedule_every_third",
+            1,
+            set(),
+            [5],
+            id="periodic_after",
+            marks=AMBIGUOUS,
+        ),
     ],
 )
 def test_scheduler_after_a_save_in_the_first_optimizer_steps(
