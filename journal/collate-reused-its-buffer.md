@@ -29,6 +29,9 @@ And a validation loader with the same `collate` overwrote the training loader's 
 
 It then hid a buffer behind a pointer, a sparse tensor, a callable and a tensor's attribute, which now count as shared or foreign.
 
+A further model found foreign arrays in rows and in long lists that only the first inspection saw. Such a `collate` now keeps the full inspection.
+It also overlapped two loaders' first calls, so the second now waits.
+
 **Cost.** The inspection takes 0.05 to 0.1 ms for a few tensors, and 0.4 to 0.8 ms for a result that refers to the arrays of 32 rows. `PackedCollator` is exempt.
 A result with 65,536 tuples took 220 ms, so only the first call now inspects long lists of containers. Reuse that starts there later **is still open**.
 A `collate` that returns a cached constant no longer overlaps with the training step.

@@ -149,6 +149,35 @@ def test_collate_may_store_its_buffer_in_a_row(arguments):
         check_batches(loader, lambda collated: collated[0]["ids"])
 
 
+@pytest.mark.parametrize("is_in_row", [False, True])
+def test_foreign_buffer_may_be_in_a_row_or_a_long_list(arguments, is_in_row):
+    buffer = np.zeros(8, int)
+
+    def collate(rows):
+        item = rows[0] if is_in_row else {}
+        item["ids"] = torch.from_numpy(fill_buffer(buffer, rows))
+        return [item] * (1 if is_in_row else 9)
+
+    with Loader(**arguments, collate=collate) as loader:
+        check_batches(loader, lambda collated: collated[0]["ids"])
+
+
+def test_loader_waits_for_the_first_call_of_another(arguments):
+    buffer, has_started, has_other_call = [0] * 8, threading.Event(), threading.Event()
+
+    def collate(rows):
+        fill_buffer(buffer, rows)
+        (has_other_call if has_started.is_set() else has_started).set()
+        has_other_call.wait(1)
+        return buffer
+
+    with Loader(**arguments, collate=partial(collate)) as training_loader:
+        has_started.wait(10)
+        with Loader(**arguments, seed=5, collate=partial(collate)) as validation_loader:
+            check_batches(validation_loader)
+        check_batches(training_loader)
+
+
 def test_new_results_are_collated_ahead(arguments, caplog):
     calls = []
 

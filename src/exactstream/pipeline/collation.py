@@ -14,6 +14,8 @@ from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
+from types import MethodType
 from typing import Any, NamedTuple
 
 from exactstream.batch import MicrobatchCollator, SharedResult, collate_step
@@ -33,6 +35,7 @@ from exactstream.transform.tokenizer_locks import install_tokenizer_locks
 # So many steps with foreign arrays are collated on request and kept, to see if an address recurs.
 _TRIAL_STEP_COUNT = 8
 _TRIAL_CALL_SECONDS = 5.0
+_FIRST_CALL_TIMEOUT_SECONDS = 60.0  # For another loader's first call.
 _FOREIGN_SAMPLE_SIZE = 1024  # The elements of each foreign array that are hashed at every step.
 
 logger = logging.getLogger(__name__)
@@ -46,11 +49,11 @@ def _create_overwrite_error(step: int, overwritten_result: str) -> TransformErro
     )
 
 
-def _inspect_later_result(holder: list[Any], rows: dict[int, Any], is_deep: bool) -> ResultSharing:
+def _inspect_later_result(holder: list[Any], rows: dict[int, Any]) -> ResultSharing:
     """Start with the cheapest inspection. One that omits references can report false sharing."""
-    if not (sharing := inspect_result(holder, rows, is_shallow=not is_deep)).shared_type_name:
+    if not (sharing := inspect_result(holder, rows, is_shallow=True)).shared_type_name:
         return sharing
-    for is_shallow in [False] if is_deep else [True, False]:
+    for is_shallow in (True, False):
         del sharing  # Its references would count.
         row_parts = rows | collect_row_parts(list(rows.values()), is_shallow=is_shallow)
         sharing = inspect_result(holder, row_parts, is_shallow=is_shallow)
@@ -84,7 +87,10 @@ class Collator:
         self._collate = copy_tokenizers(collate)
         function = collate.collate if type(collate) is MicrobatchCollator else collate
         self._is_trusted = type(function) is PackedCollator
-        self._shares_data = self._has_result = self._has_many_foreign_arrays = False
+        self._shares_data = self._has_result = False
+        self._needs_full_inspection = True
+        while isinstance(function, partial | MethodType):
+            function = function.func if isinstance(function, partial) else function.__func__
         self.function = function
         self._call_start_time = math.inf
         self._trial_step_count = 0
@@ -139,19 +145,26 @@ class Collator:
             )
 
     def _inspect_call(self, rows: list[Any]) -> tuple[Any, ResultSharing]:
-        # `collate` can store its buffer in a row. Only the first call pays for ruling that out.
+        # `collate` can store its buffer in a row or a long list. Later calls pay for finding it
+        # only if the first has put a foreign array there.
         is_first, self._has_result = not self._has_result, True
-        row_parts = collect_row_parts(rows) if is_first else {id(row): row for row in rows}
+        is_full = self._needs_full_inspection
+        row_parts = collect_row_parts(rows) if is_full else {id(row): row for row in rows}
         row_parts[id(rows)] = rows
         self._call_start_time = time.monotonic()
         holder = [self._collate(rows)]
         self._call_start_time = math.inf
         try:
-            if is_first:
+            if not is_full:
+                sharing = _inspect_later_result(holder, row_parts)
+            elif is_first:
+                found_ranges = set(
+                    inspect_result(holder, row_parts, is_shallow=True).foreign_arrays
+                )
                 sharing = inspect_result(holder, row_parts, searches_rows=True)
-                self._has_many_foreign_arrays = len(sharing.foreign_arrays) > 8
+                self._needs_full_inspection = not found_ranges.issuperset(sharing.foreign_arrays)
             else:
-                sharing = _inspect_later_result(holder, row_parts, self._has_many_foreign_arrays)
+                sharing = inspect_result(holder, row_parts, searches_rows=True)
         except Exception:  # Raised by a subclass of a tensor or an array.
             sharing = ResultSharing(type(holder[0]).__name__, {})
         return holder[0], sharing
@@ -254,9 +267,10 @@ class CollationQueue:
             if self._is_closed:
                 return PendingResult(step)
             value, self._is_blocked = self.collator.collate_step(step)
-        self._has_started |= value is not None
-        if self._is_blocked:
-            self._shared_results.append(weakref.ref(value := SharedResult(value)))
+            has_result = value is not None
+            if self._is_blocked:
+                self._shared_results.append(weakref.ref(value := SharedResult(value)))
+            self._has_started |= has_result
         return value
 
     def _collate_on_request(self, step: Step) -> Any:
@@ -267,6 +281,13 @@ class CollationQueue:
         self._shared_results = list(map(weakref.ref, self._list_unread_results()))
         queues = list(filter(None, (reference() for reference in _open_queues.valuerefs())))
         for queue in queues:
+            lock, may_be_in_first_call = queue.collator.lock, not queue._has_started
+            if (
+                may_be_in_first_call
+                and queue._requested_step < 0
+                and lock.acquire(timeout=_FIRST_CALL_TIMEOUT_SECONDS)
+            ):
+                lock.release()
             if queue is not self and queue.collator.function is self.collator.function:
                 queue._back_up_first_result()
         groups = [results for queue in queues if (results := queue._list_unread_results())]
