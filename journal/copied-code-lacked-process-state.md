@@ -12,6 +12,7 @@
 The same model then showed `hash` as an attribute's value and `import_module(__name__)`, which now count too.
 Another showed that `"name" not in globals()` was refused, although a copy answers it equally. It is exempt.
 It also found a regression: with a `process_count`, a refused copy was imported by name, and lost the trainer's module state. Such code is now copied or refused.
+A module that its own code looks up by name enters the child's `sys.modules`, if all of it can be copied.
 
 **Cost.** Such a transform competes for the trainer's GIL, even if its lookup is harmless or in an unused function of a copied module.
 

@@ -5,7 +5,7 @@
 **Cause.** Only a `raise` in the handler's own frame counted as a conversion. Any other failure counted as that of a fallback.
 
 **Fix.** After a blocking call with a timeout, any `raise` statement counts. The queue's frame shows its arguments. `SimpleQueue` has
-no frame, so its caller counts as blocking unless it names `get_nowait` or `False`.
+no frame, so its caller counts as blocking unless it names `get_nowait` or `False`, or its last argument is 0.
 
 **Cost.** A fallback after such a wait that raises for a bad row stops the job, unless it uses `from None`.
 

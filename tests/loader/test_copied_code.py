@@ -94,6 +94,10 @@ def test_required_process_keeps_the_state_of_a_module_with_a_lookup(arguments, m
     assert rows[513] == ("found", "assigned")
 
 
+def test_required_process_finds_a_copied_module_by_name(arguments, module):
+    assert read_rows(arguments, module.use_modules, process_count=1)[513] == "found"
+
+
 def test_copied_factory_may_test_whether_a_global_exists(arguments):
     factory = TransformFactory(lambda: lambda _: "table" not in globals())
     assert all(read_rows(arguments, factory, process_count=1).values())

@@ -139,8 +139,9 @@ def test_a_queue_timeout_counts_if_another_function_converts_it(queue_type):
             raise_error()
 
     getters = [lambda: queue_type().get(timeout=0.001), lambda: queue_type().get(block=False)]
+    getters.append(lambda: queue_type().get(timeout=0))
     kinds = [classify_call(lambda getter=getter: call_with_handler(getter)) for getter in getters]
-    assert kinds == [ENVIRONMENT, BAD_ROW]
+    assert kinds == [ENVIRONMENT, BAD_ROW, BAD_ROW]
 
 
 @pytest.mark.parametrize(("path", "kind"), [(None, BAD_ROW), ("/mnt/a.mkv", ENVIRONMENT)])

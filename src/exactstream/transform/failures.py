@@ -133,7 +133,13 @@ def _has_waited(error: BaseException) -> bool:
     if frame.f_globals.get("__name__") in ("queue", "multiprocessing.queues"):
         return bool(frame.f_locals.get("block") and frame.f_locals.get("timeout"))
     # `SimpleQueue.get` has no frame, so this is its caller's.
-    is_polling = "get_nowait" in code.co_names or any(c is False for c in code.co_consts)
+    instructions = (i for i in dis.get_instructions(code) if i.offset < frame.f_lasti)
+    loaded = [i.argval for i in instructions if "LOAD" in i.opname and type(i.argval) is not tuple]
+    is_polling = (
+        loaded[-1:] == [0]
+        or "get_nowait" in code.co_names
+        or any(c is False for c in code.co_consts)
+    )
     return type(error).__name__ == "Empty" and "get" in code.co_names and not is_polling
 
 

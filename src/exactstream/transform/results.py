@@ -39,6 +39,10 @@ def fill_module(module: ModuleType, members: dict[str, Any]) -> ModuleType:
     return module
 
 
+def register_modules(modules: dict[str, ModuleType]) -> None:
+    sys.modules.update(modules)
+
+
 def load_transform(data: bytes) -> TransformCaller:
     """Unpickle the result of `pickle_transform` in a child process."""
     unpickler = pickle.Unpickler(io.BytesIO(data))

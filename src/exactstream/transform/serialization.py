@@ -32,7 +32,12 @@ from exactstream.transform.program_code import (
     is_native_class,
     iterate_code,
 )
-from exactstream.transform.results import Definitions, fill_module, name_definitions
+from exactstream.transform.results import (
+    Definitions,
+    fill_module,
+    name_definitions,
+    register_modules,
+)
 
 _MAX_BYTES = 512 << 20  # A larger transform would delay the start, and is in memory four times.
 _DESCRIPTOR_FUNCTION_NAMES = {
@@ -116,15 +121,19 @@ def _list_dynamic_lookups(function: FunctionType) -> set[str]:
 def _only_tests_globals(
     instructions: list[dis.Instruction], function: FunctionType, code: CodeType
 ) -> bool:
-    """Return whether each `globals()` is in a `"name" in globals()` that a copy answers equally."""
+    """Return whether each `globals()` is an `in` or a `get` that a copy answers equally."""
     ignored_names = ("PUSH_NULL", "PRECALL", "CALL", "EXTENDED_ARG")
     operations = [i for i in instructions if i.opname not in ignored_names]
-    return all(
-        (key.opname, following.opname) == ("LOAD_CONST", "CONTAINS_OP")
-        and (key.argval not in function.__globals__ or key.argval in code.co_names)
-        for key, current, following in zip(operations, operations[1:], operations[2:], strict=False)
-        if (current.opname, current.argval) == ("LOAD_GLOBAL", "globals")
-    )
+    for index, current in enumerate(operations):
+        if (current.opname, current.argval) == ("LOAD_GLOBAL", "globals"):
+            is_test = operations[index + 1].opname == "CONTAINS_OP"
+            if not is_test and operations[index + 1].argval != "get":
+                return False
+            key = operations[index - 1 if is_test else index + 2]
+            is_absent = is_test and key.argval not in function.__globals__
+            if key.opname != "LOAD_CONST" or not (is_absent or key.argval in code.co_names):
+                return False
+    return True
 
 
 @functools.cache
@@ -208,6 +217,7 @@ class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._registered_modules: list[ModuleType] = []
         self._copies_program = False
         self._empty_modules: dict[int, _Call] = {}  # By the ID of the original's `__dict__`.
+        self.named_modules: dict[str, ModuleType] = {}  # Their code looks them up by name.
         self._holds_hash = False
         self._text_file: io.TextIOWrapper | None = None
         self._copied_namespace_ids: set[int] = set()
@@ -231,7 +241,10 @@ class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
             if (
                 not can_fall_back
             ):  # The others are often harmless, or fail for the trainer to retry.
-                lookups &= {"globals", _OWN_MODULE} if is_main else {"globals"}
+                lookups &= {"globals", _OWN_MODULE}
+            if module and not can_fall_back and _OWN_MODULE in lookups:
+                lookups.remove(_OWN_MODULE)
+                self.named_modules[module.__name__] = module
             if lookups:
                 error = IncompleteCopyError(
                     f"{function.__qualname__} uses {min(lookups)}, which can have another result "
@@ -341,15 +354,26 @@ def pickle_transform(
 
 
 def _pickle_caller(
-    caller: TransformCaller, modules: list[ModuleType], copies_program: bool, can_fall_back: bool
+    caller: TransformCaller,
+    modules: list[ModuleType],
+    copies_program: bool,
+    can_fall_back: bool,
+    named_modules: dict[str, ModuleType] | None = None,
 ) -> PickledTransform:
     plain_callables = list(filter(is_plain_callable, caller.list_functions()))
     pickler = _TransformPickler(set(map(find_own_package, plain_callables)))
     with _registry_lock:  # Each pickle refers to the objects of the earlier ones.
-        pickler.dump_by_value([*plain_callables, *modules] if copies_program else None)
+        pickler.dump_by_value(
+            [*plain_callables, *modules, _Call(register_modules, named_modules or {})]
+            if copies_program
+            else None
+        )
         pickler.dump(caller)
         pickler.dump(pickler.native_attributes.copy())
         pickler.dump(definitions := name_definitions(pickler.definitions))
     with pickler.stream:
         pickler.check_lookups(can_fall_back=can_fall_back)
+        if pickler.named_modules and copies_program and not named_modules:
+            with suppress(Exception):  # They cannot be copied in full.
+                return _pickle_caller(caller, modules, True, False, pickler.named_modules)
         return PickledTransform(pickler.stream.getvalue(), definitions)
