@@ -151,3 +151,16 @@ def test_ffmpeg_reports_truncated_media_as_an_io_error(path, kind):
     assert classify_error(error_type(5, "Input/output error", path or "<none>")).kind is kind
     text = f"Error opening input file {path or '-'}.\nError opening input files: Input/output error"
     assert classify_error(RuntimeError(f"File ended prematurely\n{text}")).kind is kind
+
+
+def test_a_poll_in_the_handlers_own_frame_is_no_timeout():
+    def raise_error():
+        raise ValueError("invalid row")
+
+    def poll_and_parse():
+        try:
+            queue.SimpleQueue().get(timeout=0)
+        except queue.Empty:
+            raise_error()
+
+    assert classify_call(poll_and_parse) is BAD_ROW

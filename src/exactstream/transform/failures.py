@@ -128,12 +128,16 @@ def _has_selected_fallback(context: BaseException, error: BaseException) -> bool
 
 def _has_waited(error: BaseException) -> bool:
     """Return whether a queue raised `error` because a timeout passed."""
-    *_, (frame, _) = traceback.walk_tb(error.__traceback__)
+    entry = error.__traceback__
+    assert entry
+    while entry.tb_next:
+        entry = entry.tb_next
+    frame = entry.tb_frame
     code = frame.f_code
     if frame.f_globals.get("__name__") in ("queue", "multiprocessing.queues"):
         return bool(frame.f_locals.get("block") and frame.f_locals.get("timeout"))
     # `SimpleQueue.get` has no frame, so this is its caller's.
-    instructions = (i for i in dis.get_instructions(code) if i.offset < frame.f_lasti)
+    instructions = (i for i in dis.get_instructions(code) if i.offset < entry.tb_lasti)
     loaded = [i.argval for i in instructions if "LOAD" in i.opname and type(i.argval) is not tuple]
     is_polling = (
         loaded[-1:] == [0]
