@@ -18,7 +18,7 @@ Megatron-LM was ff7fe98d15. torchtitan 0.5.0 was installed without its pins: `at
 | torchtitan's `exclude_from_loading`, and its exit at the data's end | Already fixed: `test_torchtitan_settings` passed. |
 | A kill during Megatron's tracker write | Refuted. Kills that truncated either tracker file hit only the staging directory, and the job resumed. So did 96 kills of `token_counts megatron`. |
 | `TorchCheckpointingManager` | [Fixed](torchtitan-native-checkpoint-manager.md) |
-| A hook's loader binds new row IDs to another build | Not run. By reading, it needs one job with checkpoints of two builds, and a restart that names a model of the earlier one. |
+| A hook's loader binds new row IDs to another build | [Fixed](lightning-hook-on-another-build.md) |
 | Megatron's `--async-save` | Not run: it needs `nvidia-resiliency-ext` 0.7.1, and the newest for this Python was 0.6.0. |
 | `save_strategy="epoch"` | [Fixed](huggingface-epoch-strategies.md) |
 | A DDP save hung in Lightning's SIGTERM handler | [Fixed](lightning-sigterm-during-a-save.md) |

@@ -6,7 +6,7 @@ import pickle
 import shutil
 import signal
 import subprocess
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 
@@ -29,6 +29,8 @@ from exactstream import (
     CheckpointError,
     Loader,
     LoaderOptions,
+    Source,
+    build_index,
     list_checkpoints,
     roll_back_to_checkpoint,
 )
@@ -36,7 +38,7 @@ from exactstream.errors import ConfigurationError, RunSupersededError
 from exactstream.integrations.lightning import LoaderDataModule
 from tests.integrations.jobs import run_workers
 from tests.support import minio
-from tests.support.loader_jobs import wait_until
+from tests.support.loader_jobs import create_corpus, wait_until
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::FutureWarning")
 
@@ -880,3 +882,30 @@ def test_model_with_a_customer_key(
         trainer, model = create_trainer(callbacks=create_callback()), RowCounter(failing_step=3)
         trainer.fit(model, LoaderDataModule(create_loader), ckpt_path="last")
     assert model.counts.tolist() == expected_counts
+
+
+def test_hook_reads_the_build_of_the_named_model(create_trainer, tmp_path):
+    class SamplingModule(RowCounter):
+        def setup(self, stage):
+            next(iter(self.trainer.datamodule.train_dataloader()))
+
+    def create_loader(row_ids=()):
+        source = Source(index, excluded_row_ids=row_ids)
+        arguments = {"transform": lambda row: row["id"], "collate": torch.tensor}
+        return Loader(
+            source, global_batch_size=8, checkpoint_location=tmp_path / "job", **arguments
+        )
+
+    index = create_corpus(tmp_path, 48)
+    create_trainer = partial(create_trainer, enable_checkpointing=False)
+    (trainer := create_trainer(max_steps=1)).fit(RowCounter(), LoaderDataModule(create_loader))
+    trainer.save_checkpoint(path := tmp_path / "first.ckpt")
+    (tmp_path / "data/added.jsonl").write_text('{"id": 48}\n{"id": 49}\n')
+    build_index(tmp_path / "data", index)
+    with closing(create_loader()) as loader:  # A new trial, as earlier releases allowed.
+        loader.load_state_dict(None)
+        loader.state_dict(after_batch=next(loader))
+    row_id = trainer.lightning_module.counts.tolist().index(0, 2)
+    data_module = LoaderDataModule(partial(create_loader, [row_id]))
+    create_trainer().fit(model := SamplingModule(), data_module, ckpt_path=path)
+    assert model.counts.tolist() == [int(key not in (row_id, 48, 49)) for key in range(50)]

@@ -28,6 +28,7 @@ from exactstream.integrations.lightning_checkpoints import (
     ResumeRequest,
     fence_earlier_runs,
     find_checkpoint_file,
+    find_named_checkpoint,
 )
 from exactstream.integrations.lightning_progress import (
     Position,
@@ -352,7 +353,10 @@ class LoaderDataModule(LightningDataModule):
             except WrongModelError as error:
                 if self._request.is_setting_up:
                     # A hook trains on no batch and a tuner undoes its steps, so they need no model.
-                    loader.load_state_dict(create_state_dict(loader.resumed_checkpoint))
+                    # New row IDs still refer to the index build of a named one.
+                    path = self._request.path if self._request.is_explicit else None
+                    named = run_in_first_process(partial(find_named_checkpoint, loader, path))
+                    loader.load_state_dict(create_state_dict(named or loader.resumed_checkpoint))
                 else:
                     fence_earlier_runs(trainer, loader)
                     self._restore_other_checkpoint(error)

@@ -15,7 +15,10 @@ from lightning.pytorch.callbacks import ModelCheckpoint, OnExceptionCheckpoint
 from lightning.pytorch.plugins import AsyncCheckpointIO, TorchCheckpointIO
 from lightning.pytorch.strategies import Strategy
 
+from exactstream.checkpoint.history import read_retained
 from exactstream.checkpoint.log import read_last_record
+from exactstream.checkpoint.records import Checkpoint
+from exactstream.checkpoint.rollback_guard import check_rollback_holds
 from exactstream.errors import CheckpointError, redact_locations, redact_secrets
 from exactstream.integrations.attributes import override_attribute
 from exactstream.integrations.model_directory import (
@@ -385,6 +388,18 @@ def find_checkpoint_file(
         if not data and path in backup_urls and (backup_id := read_backup_id(path)):
             found.setdefault(backup_id, path)
     return next((found[key] for key in checkpoint_ids if key in found), None)
+
+
+def find_named_checkpoint(loader: Loader, path: Any) -> Checkpoint | None:
+    """Return the loader checkpoint of the model at `path`, if it is readable and may be loaded."""
+    with suppress(Exception):  # Only a plugin may be able to read it. The resume reports errors.
+        store = get_checkpoint_store(loader)
+        if path and (data := read_pickle(path)) and (last := read_last_record(store)):
+            for entry in read_retained(store, last).list_retained():
+                if entry.checkpoint_id.encode() in data:
+                    check_rollback_holds(store, last, entry)
+                    return entry.to_checkpoint()
+    return None
 
 
 def _is_selected_by_restart(trainer: Trainer, path: Any) -> bool:
