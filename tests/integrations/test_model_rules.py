@@ -1,5 +1,6 @@
 """The rules that all adapters share, with a rollback or a restart at an exact point."""
 
+import copy
 import errno
 import os
 import shutil
@@ -149,7 +150,12 @@ def test_kill_on_a_mount_that_cannot_rename_directories(saved_run, monkeypatch, 
             faults.setattr(shutil, "copyfile", partial(call_or_exit, shutil.copyfile))
             faults.setattr(os, "unlink", partial(call_or_exit, os.unlink))
             models.publish_entries(staging_directory, "last")
-        restore_replaced_models(models.path)
+        paths = {path: path.read_text() for path in models.path.glob("last/*")}
+        restore_replaced_models(models.path)  # As a listing beside a run that is only slow.
+        assert paths == {path: path.read_text() for path in paths}
+        successor = copy.copy(models)
+        successor._run_number += 1
+        successor.fence_earlier_runs()
         assert len({(models.path / "last" / name).read_text() for name in names}) == 1
 
 

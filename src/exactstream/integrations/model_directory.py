@@ -64,6 +64,7 @@ class ModelDirectory:
                     if self._is_discarded(unused_path, int(match[1])):
                         _restore_entries(unused_path, replaces_entries=True)
                     _restore_entries(unused_path)
+                    _restore_over_partial_copies(unused_path)
                     shutil.rmtree(unused_path, ignore_errors=True)
 
     def get_staging_directory(self, state: Mapping[str, Any]) -> Path:
@@ -183,16 +184,19 @@ def _restore_entries(staging_directory: Path, *, replaces_entries: bool = False)
             if not read_mode(str(target), follow_symlinks=False):
                 _move_path(path, target)
                 sync_entry(target)
-            elif (
-                target.is_dir()
-                and _list_completion_files(path)
-                and not _list_completion_files(target)
-            ):
-                try:  # A kill may have interrupted `_move_files`.
-                    _move_path(path, target)
-                except OSError as error:
-                    if error.errno not in (errno.ENOTEMPTY, errno.EEXIST):
-                        raise
+
+
+def _restore_over_partial_copies(staging_directory: Path) -> None:
+    """Undo a `_move_files` that a kill interrupted. Its run must be fenced, or it may continue."""
+    for path in list_directory(staging_directory / _REPLACED_NAME):
+        target = staging_directory.parent / path.name
+        if target.is_dir() and _list_completion_files(path) and not _list_completion_files(target):
+            try:
+                path.rename(target)
+            except OSError as error:  # With another error, `target` is no copy.
+                if error.errno in _UNSUPPORTED_ERROR_NUMBERS:
+                    shutil.rmtree(target)
+                    _move_files(path, target)
 
 
 def _move_path(source: Path, target: Path) -> None:
@@ -211,7 +215,7 @@ def _move_files(source: Path, target: Path) -> None:
     """Copy and delete a directory, so that a partial model has no completion file."""
     last_paths = _list_completion_files(source)
     ignore = shutil.ignore_patterns(*_COMPLETION_FILE_NAMES)
-    shutil.copytree(source, target, symlinks=True, ignore=ignore, dirs_exist_ok=True)
+    shutil.copytree(source, target, symlinks=True, ignore=ignore)
     sync_tree(target)
     for path in last_paths:
         shutil.move(path, target / path.relative_to(source))
