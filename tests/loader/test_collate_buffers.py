@@ -162,6 +162,16 @@ def test_foreign_buffer_may_be_in_a_row_or_a_long_list(arguments, is_in_row):
         check_batches(loader, lambda collated: collated[0]["ids"])
 
 
+def test_list_with_a_foreign_buffer_may_grow(arguments):
+    buffer, item_counts = np.zeros(8, int), itertools.count(8)
+
+    def collate(rows):
+        return [{"ids": torch.from_numpy(fill_buffer(buffer, rows))}] * next(item_counts)
+
+    with Loader(**arguments, collate=collate) as loader:
+        check_batches(loader, lambda collated: collated[0]["ids"])
+
+
 def test_loader_waits_for_the_first_call_of_another(arguments):
     buffer, has_started, has_other_call = [0] * 8, threading.Event(), threading.Event()
 

@@ -26,7 +26,7 @@ def find_513():
     return "found"
 
 class Base:
-    pass
+    label = None
 
 class Row513(Base):
     pass
@@ -49,6 +49,9 @@ def use_hash_argument(row, hash_text=hash):
 def use_import(row):
     return row["id"] == 513 and __import__(__name__).label
 
+def use_default(row):
+    return row["id"] == 513 and (Base.label or globals().get("label"))
+
 def use_globals(row):
     return globals().get(f"find_{row['id']}", list)()
 
@@ -70,7 +73,8 @@ def module(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize(
-    "lookup", ["key", "hash", "hash_argument", "import", "globals", "modules", "subclasses"]
+    "lookup",
+    ["key", "default", "hash", "hash_argument", "import", "globals", "modules", "subclasses"],
 )
 def test_dynamic_lookup_has_the_trainers_result(arguments, module, lookup, caplog):
     module.label = "found"

@@ -146,9 +146,9 @@ class Collator:
 
     def _inspect_call(self, rows: list[Any]) -> tuple[Any, ResultSharing]:
         # `collate` can store its buffer in a row or a long list. Later calls pay for finding it
-        # only if the first has put a foreign array there.
+        # only if the first or a trial step has put a foreign array there.
         is_first, self._has_result = not self._has_result, True
-        is_full = self._needs_full_inspection
+        is_full = self._needs_full_inspection or 0 < self._trial_step_count < _TRIAL_STEP_COUNT
         row_parts = collect_row_parts(rows) if is_full else {id(row): row for row in rows}
         row_parts[id(rows)] = rows
         self._call_start_time = time.monotonic()
@@ -157,7 +157,7 @@ class Collator:
         try:
             if not is_full:
                 sharing = _inspect_later_result(holder, row_parts)
-            elif is_first:
+            elif is_first or not self._needs_full_inspection:
                 found_ranges = set(
                     inspect_result(holder, row_parts, is_shallow=True).foreign_arrays
                 )

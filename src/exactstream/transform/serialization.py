@@ -124,6 +124,7 @@ def _only_tests_globals(
     """Return whether each `globals()` is an `in` or a `get` that a copy answers equally."""
     ignored_names = ("PUSH_NULL", "PRECALL", "CALL", "EXTENDED_ARG")
     operations = [i for i in instructions if i.opname not in ignored_names]
+    copied_names = [i.argval for i in operations if i.opname in ("LOAD_GLOBAL", "STORE_GLOBAL")]
     for index, current in enumerate(operations):
         if (current.opname, current.argval) == ("LOAD_GLOBAL", "globals"):
             is_test = operations[index + 1].opname == "CONTAINS_OP"
@@ -131,7 +132,7 @@ def _only_tests_globals(
                 return False
             key = operations[index - 1 if is_test else index + 2]
             is_absent = is_test and key.argval not in function.__globals__
-            if key.opname != "LOAD_CONST" or not (is_absent or key.argval in code.co_names):
+            if key.opname != "LOAD_CONST" or not (is_absent or key.argval in copied_names):
                 return False
     return True
 
