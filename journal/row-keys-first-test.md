@@ -18,12 +18,12 @@
 | A confirmation hid a merge in the first rebuild of an index of 4c9f779, which that release finds. | The deleted file had no keys, and its sample was ignored. | Its stored sample is searched, and the warning also asks about moved rows. | `test_sample_of_index_version_3_shows_a_bulk_move` |
 | After the fix for swapped rows, one empty text made a faithful conversion edited. | A row without values was hashed by its stored bytes. | It has the same keys in every format. | `test_conversion_with_an_empty_row_keeps_its_subset` |
 | A second model found that subsets refused a new shard of chats that share only system prompts. | Those matches counted as a bulk copy, or as ambiguous with an optional key. | Only equal rows and deleted origins count as copies, and only rows with new columns as ambiguous. | `test_rows_that_share_only_a_prompt_are_no_bulk_copy` |
-| After a takedown, such a shard could not be indexed at all. | `--cleaned-path` accepted no match. | It accepts one shared value if the columns are the same. | `test_cleaned_path_accepts_a_row_that_shares_only_an_erased_prompt` |
+| After a takedown, such a shard could not be indexed at all. | `--cleaned-path` accepted no match. | It accepts one shared value if the columns are the same. | Deleted with that rule |
 | A chat with three lists of a tokenizer matched nothing. | The lists took all value keys. | Beside two texts, only one list counts. | `test_copy_of_a_chat_with_three_lists_of_numbers_matches` |
 | Duplicates gave one 10% subset 1,061 of 4,000 new rows, and another 237. | A row took the minimum of its origins' values. | It takes the first in a scrambled order. | `test_duplicates_of_several_rows_favor_no_subset` |
 | An omitted file could not return with a duplicate that a takedown had kept. | Its rows counted as new. | They do only in a location that has imported another. | `test_omitted_file_returns_with_its_duplicate_of_an_erased_row` |
 | A takedown erased a later version of a duplicate. | The duplicate's file had no keys. | It then lists equal rows instead. | `test_takedown_keeps_a_row_that_may_be_a_duplicate_without_keys` |
-| Those fixes leaked: a bulk copy with new IDs was accepted. | Only equal rows counted as copies. | So do rows with an origin's two longest values. | `test_bulk_copy_with_new_ids_is_edited` |
+| Those fixes leaked: a bulk copy with new IDs was accepted. | Only equal rows counted as copies. | So do rows with an origin's two longest values. | Deleted with that rule |
 | A cleaned file restored an erased text with another ID. | Its only distinctive value counted as a prompt. | The row needs a second one. | `test_cleaned_path_refuses_an_erased_text_with_another_id` |
 | Token columns without their texts matched nothing. | Two rules broke ties between lists differently. | Both use the digest. | `test_token_columns_of_equal_length_match_without_their_texts` |
 

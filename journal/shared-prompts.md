@@ -41,13 +41,15 @@ The second of those fixes crashed on a chunk of undecodable rows (`test_chunk_of
 
 **Cost.** A row has up to eleven keys instead of six. Unused ones are zeros, which compress. In three alternating runs of
 `experiments.rebuild_cost` at a load average near 50, a first build of 200,000 short rows took 5.9 to 6.6 s instead of 4.4 to 5.2 s, and one
-of 3,000 tiny files 15 to 19 s instead of 12 to 18 s. The index sizes were equal.
+of 3,000 tiny files 15 to 19 s instead of 12 to 18 s. The index sizes were equal. In one run, 100,000 chats of 5 to 41 messages took
+11.1 instead of 5.6 CPU seconds, 248 instead of 111 MiB, and twice the bytes of keys.
 
 **Open.** A prompt in a column of another name, in a file where such values do not recur, still identifies its row. With its columns renamed to
 `text` and `title`, the same file restores an erased text, so the build refuses it: `test_rows_that_share_only_a_prompt_do_not_match`. So it refuses an unrelated
 chat whose longest answer only an erased row has. Identifying a chat by all its turns instead would miss a copy with one more turn.
 
 A row with only prompts and short values has no text of its own. A copy that gains one looks like another question on that context, and is
-missed: `test_short_question_is_found_with_another_text`. Matching by the prompt found it, but that is the rule which refused new shards.
+missed: `test_short_question_is_found_with_another_text`. So is a copy that keeps only the prompt:
+`test_erased_system_prompt_is_found_with_another_question`. Matching by the prompt found those, but that is the rule which refused new shards.
 
 **Tests.** `tests/index/test_shared_prompts.py`, `test_cleaned_path_refuses_an_erased_text_with_another_id`.

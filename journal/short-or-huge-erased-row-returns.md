@@ -10,7 +10,8 @@ elements. The build stored it, and loaders delivered it.
 **Fix.** Any row that equals only erased rows is refused, unless it is empty. Every row that a loader can decode is decoded, and its values
 are hashed in batches.
 
-**Cost.** A scanning process needs as much memory for a huge row as a loader, up to about 2 GiB. An unrelated short row is refused if every
+**Cost.** A scanning process needs as much memory for a huge row as a loader, up to about 2 GiB. A row of five million strings took 37
+instead of 6 CPU seconds. An unrelated short row is refused if every
 earlier equal row was erased.
 
 **Test.** `test_equal_row_of_any_size_is_refused_after_a_takedown`.

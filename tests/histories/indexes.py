@@ -90,8 +90,14 @@ class Corpora:
         options["always_copy"] = random.random() < 0.2
         paths = [file.path for file in files]
         options["build"] = partial(self._call, build_index)
+        markers = [f.first_marker for build in self.builds[corpus_index][-1:] for f in build.files]
         summary = confirm_refused_build(
-            build_and_confirm, data_directory, index_location, paths=paths, **options
+            not self.deleted_files.isdisjoint(markers),
+            build_and_confirm,
+            data_directory,
+            index_location,
+            paths=paths,
+            **options,
         )
         build = Build(data_directory, index_location, summary.fingerprint, files)
         self.builds[corpus_index].append(build)
@@ -121,12 +127,13 @@ class Corpora:
         )
 
 
-def confirm_refused_build(build_function, *arguments, **options):
+def confirm_refused_build(has_lost_erased_file, build_function, *arguments, **options):
     """A build with new rows raises until the deletion of an erased file is confirmed."""
     try:
         return build_function(*arguments, **options)
     except DataError as error:
-        if not (match := re.search(r"--confirm-deletions=(\w+)", str(error))):
+        match = re.search(r"--confirm-deletions=(\w+)", str(error))
+        if not (match and has_lost_erased_file):
             raise
     return build_function(*arguments, confirm_deletions=match[1], **options)
 

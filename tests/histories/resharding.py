@@ -48,7 +48,12 @@ def check_resharded_corpus(job, random, name):
         file.write_rows(directory / "data")
     options = {"previous_index": build.index_location, "pattern": "**/*", "process_count": 1}
     confirm_refused_build(
-        job.call_api, build_index, directory / "data", directory / "index", **options
+        len(old_files) < len(build.files),
+        job.call_api,
+        build_index,
+        directory / "data",
+        directory / "index",
+        **options,
     )
     checkpoint_id = lineage.states[-1].checkpoint_id
     job.call_api(fork_checkpoint, lineage.location, checkpoint_id, directory / "run")

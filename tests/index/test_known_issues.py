@@ -9,7 +9,7 @@ from exactstream import remove_copies
 from exactstream.errors import DataError
 from exactstream.storage import open_store
 from exactstream.storage.remnants import clean_remnants
-from tests.index.test_shared_prompts import check_erased_copy, create_questions
+from tests.index.test_shared_prompts import check_erased_copy, create_questions, create_text
 from tests.storage.test_error_text import create_options
 from tests.support.credential_server import run_http_server
 from tests.support.rebuilds import (
@@ -49,3 +49,9 @@ def test_rows_that_share_only_a_prompt_do_not_match():
 @expect_failure(raises=pytest.fail.Exception, reason="it looks like another question")
 def test_short_question_is_found_with_another_text():
     check_erased_copy(create_questions(), note="A long note on the question {}".format)
+
+
+@expect_failure(raises=pytest.fail.Exception, reason="it looks like another chat with that prompt")
+def test_erased_system_prompt_is_found_with_another_question():
+    rows = [{"system": create_text(i, 900), "q": create_text(f"q{i}", 40)} for i in range(100)]
+    check_erased_copy(rows, q="Another question on document {}".format)

@@ -434,11 +434,12 @@ def test_takedown_keeps_a_row_that_may_be_a_duplicate_without_keys():
 
 
 @pytest.mark.parametrize("ids", [(1, 2), ("1" * 36, "2" * 36), ("Title 1 " * 4, "Title 2 " * 4)])
-def test_cleaned_path_refuses_an_erased_text_with_another_id(ids):
-    write_keys("b.jsonl", B[:10], id=ids[0])
+@pytest.mark.parametrize("row_count", [10, len(B)])
+def test_cleaned_path_refuses_an_erased_text_with_another_id(ids, row_count):
+    write_keys("b.jsonl", B[:row_count], id=ids[0])
     build_copy()
     remove_copies("index", row_ids=[207])
-    write_keys("b.jsonl", B[:10], id=ids[1])
+    write_keys("b.jsonl", B[:row_count], id=ids[1])
     with pytest.raises(DataError, match=r"indices \[7\]"):
         build_copy(cleaned_paths="b.jsonl")
 
