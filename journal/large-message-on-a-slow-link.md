@@ -8,6 +8,6 @@ saved checkpoint after 90 s. That rate is a worker's share of 570 Mbit/s in a jo
 **Fix.** Every part of a frame extends the worker's deadline. This costs nothing.
 
 A worker's own messages had the same limit: at 200 kbit/s, a report of 2,100 bad rows never arrived. The timeout is now at least a second per 10 kB of unacknowledged messages.
-Above 120 kB, that delays the reconnection after a silent cut, so a reset on rank 0's side alone can end the run during such a transfer.
+That holds only while the peer's kernel acknowledges data: a tester showed that a reset on rank 0's side otherwise ended the run.
 
 **Test.** `tests/coordination/test_cut_connections.py::test_message_that_outlasts_the_answer_timeout_arrives`, and the test after it.

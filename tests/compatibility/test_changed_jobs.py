@@ -102,11 +102,12 @@ def test_unknown_settings_are_refused_until_a_run_supplies_them(version):
 
 
 @pytest.mark.parametrize("version", [1])
-def test_a_new_skip_does_not_guess_the_settings_of_a_run_without_a_checkpoint(version):
+@pytest.mark.parametrize("location", ["unsaved", "unsaved-skipped"])
+def test_a_new_skip_does_not_guess_the_settings_of_a_run_without_a_checkpoint(version, location):
     with pytest.raises(ConfigurationError, match="If it changed no setting, `--run-number 1`"):
-        roll_back_job("unsaved", SKIPPED_STEPS)
-    roll_back_job("unsaved", range(5, 6), run_number=1)
-    with Loader(**get_arguments("unsaved", False), checkpoint_location="unsaved") as loader:
+        roll_back_job(location, SKIPPED_STEPS)
+    roll_back_job(location, range(5, 6), run_number=1)
+    with Loader(**get_arguments("unsaved", False), checkpoint_location=location) as loader:
         assert [batch.step for batch in loader] == [4, 6, 7]
 
 

@@ -8,6 +8,7 @@ import time
 from contextlib import closing, suppress
 from itertools import cycle, islice
 from textwrap import dedent
+from unittest.mock import Mock
 
 import pytest
 
@@ -16,6 +17,7 @@ from exactstream.coordination.membership import WRONG_TOKEN_REASON
 from exactstream.coordination.messages import Rejection
 from exactstream.coordination.transport import network
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
+from exactstream.coordination.worker_channel import WorkerChannel
 from exactstream.errors import CoordinationError
 from exactstream.storage import open_store
 from exactstream.threads import DaemonThreadPool
@@ -251,3 +253,13 @@ def test_failing_rank_0_exits_although_a_rank_never_joined(start_worker, ending)
         next(loader)
     """
     assert start_worker(dedent(program) + ending, rank=0, read_only=True).wait() == 1
+
+
+@pytest.mark.parametrize("silent_seconds", [0, 13], ids=["slow", "cut"])
+def test_large_message_delays_no_reconnection_after_a_cut(silent_seconds):
+    channel = WorkerChannel(TimeoutOptions(), 0)
+    channel.attach_connection(Mock(get_silent_seconds=lambda: silent_seconds), 0)
+    channel.record_answer(0)
+    channel.send_message(Rejection("x" * 1_000_000))
+    channel.check_timers(13)
+    assert channel.needs_connection == bool(silent_seconds)

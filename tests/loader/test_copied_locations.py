@@ -2,6 +2,7 @@
 
 import shutil
 from contextlib import closing
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
@@ -169,4 +170,8 @@ def test_backup_with_a_newer_hint_resumes_after_its_deletion(arguments, tmp_path
     with pytest.raises(DamagedCheckpointError, match="delete log-hint"):
         train_steps(arguments, 1, checkpoint_location=backup)
     (backup / "log-hint").unlink()
+    path = Path(shutil.copy(max((location / "manifests").iterdir()), backup / "manifests"))
+    with pytest.raises(DamagedCheckpointError, match=f"delete ..manifests/{path.name}"):
+        train_steps(arguments, 1, checkpoint_location=backup)
+    path.unlink()
     assert train_steps(arguments, 1, checkpoint_location=backup).step == checkpoint.step + 1

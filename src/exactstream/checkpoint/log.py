@@ -67,10 +67,15 @@ def read_last_record(store: Store) -> LogRecord | None:
     last_number = last.number if last else 0
     later_names = [name for name in object_names if _requires_later_record(name, last_number)]
     if later_names and not _read_hint(store):
+        copy_remedy = (
+            f". If this is a copy of a job that was running, delete {later_names[-20:]} to resume "
+            "from the last copied record"
+        )
         raise DamagedCheckpointError(
             f"{store.location} has {later_names[-1]}, but neither a valid {names.HINT_NAME} nor "
             f"the commit log record {get_record_name(last_number + 1)}: it was copied or deleted "
             "in part. Restore the missing objects, or use an empty location for a new job"
+            + (copy_remedy if last else "")
         )
     return last
 

@@ -105,7 +105,7 @@ class RunOrderReader:
             f"of run {run.record.number}{f' beyond {description}' if description else ''}, and no "
             "checkpoint has them. Run `exactstream rollback --cancel-skips`, start the job once "
             "with that run's settings, and repeat --skip-steps with the new run's --run-number. If "
-            f"it changed no setting, `--run-number {previous_number}` needs no such start"
+            f"it changed no setting, `--run-number {previous_number}` in that rollback suffices"
         )
 
     def _find_next_settings(self, run: PastRun) -> JobSettings | None:

@@ -38,13 +38,24 @@ def upgrade_skips(
         selector = BranchSelector(skip_store, last, entry, manifest, loader_settings)
         selector.ignore_upgraded_runs()
         for steps in starmap(range, bounds):
-            numbers = [run.record.number for run in selector.list_candidates(steps)]
-            branch = selector.select_branch(steps, run_number if run_number in numbers else None)
+            branch = _select_legacy_branch(selector, steps, run_number)
             definition = define_checked_skip(
                 skip_store.store, last, branch, steps.start, steps.stop
             )
             skips.append(skip_store.add_definition(definition))
     return replace(entry, skips=tuple(skips), skip_settings=None)
+
+
+def _select_legacy_branch(selector: BranchSelector, steps: range, run_number: int | None) -> Branch:
+    """If the rows of `steps` are unknown, `run_number` may also be a candidate's ancestor."""
+    candidates = selector.list_candidates(steps)
+    is_candidate = any(run.record.number == run_number for run in candidates)
+    try:
+        return selector.select_branch(steps, run_number if is_candidate else None)
+    except ConfigurationError:
+        if all(r.record.number != run_number for run in candidates for r in run.list_lineage()):
+            raise
+    return selector.select_branch(steps, run_number)
 
 
 def add_skipped_steps(

@@ -7,6 +7,7 @@ from exactstream.coordination.channel import (
     Channel,
     Connection,
     get_answer_timeout_seconds,
+    get_heartbeat_seconds,
     get_idle_timeout_seconds,
     get_partition_timeout_seconds,
 )
@@ -120,6 +121,9 @@ class WorkerChannel(Channel):
         """Heartbeats wait behind large messages, whose transfer a new connection would restart."""
         if (seconds := now - self._answer_deadline) <= 0 or not self.is_admitted:
             return seconds > 0
+        get_silent_seconds = getattr(self.connection, "get_silent_seconds", lambda: float("inf"))
+        if get_silent_seconds() > 2 * get_heartbeat_seconds(self._timeouts):
+            return True  # The connection is cut, and not slow.
         sizes = (len(msgspec.msgpack.encode(message)) for message in self._unacknowledged)
         upload_seconds = sum(size // _MIN_UPLOAD_BYTES_PER_SECOND for size in sizes)
         return seconds + get_answer_timeout_seconds(self._timeouts) > upload_seconds

@@ -132,6 +132,14 @@ class SocketConnection(asyncio.BufferedProtocol):
                 os.read(self.fileno(), _MIN_READ_BYTES)
             self._transport.close()
 
+    def get_silent_seconds(self) -> float:
+        """Return the time since the last acknowledgment of the peer's kernel, if that is known."""
+        with suppress(OSError, AttributeError):
+            get_option = self._transport.get_extra_info("socket").getsockopt
+            info = get_option(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+            return float(_TCP_INFO.unpack(info)[-1]) / 1000
+        return float("inf")
+
     def _check_reachability(self) -> None:
         """Detect a lost machine while data is pending, when the kernel sends no keepalive packets.
 
