@@ -3,7 +3,7 @@
 A model ran one program with a real `Loader` on 503a2e6, 4c9f779 and aa472ab, with `process_count` None and 0. Its transforms returned
 an array with a view of it, a broadcast array, and a BeautifulSoup string.
 
-| [Lead](leads-from-tests-of-fixes.md) | Outcome |
+| Lead | Outcome |
 |---|---|
 | Array views lose their aliasing. | Reproduced on aa472ab with `process_count=0`, and [fixed](views-and-native-parts-of-results.md). A child process loses it in every version. |
 | Broadcast arrays are expanded. | The same. aa472ab also delivered them in Fortran order in both modes. Fixed. |
