@@ -19,6 +19,6 @@ python -m benchmarks.reference_job DIRECTORY --gigabytes 10 --store slow --launc
 With 4 workers and `--details`, the further requests were about four per worker, mostly for the launch's markers in `coordinators/`.
 The reads of rows did not change. The join takes longer, but mostly overlaps the first reads.
 
-A follower that checks a marker then stopped verifying its leader's address too, unless that address does not admit it. In one resume of 12 workers
-on MinIO, those requests fell from 16 to 7. The marker's one request per worker remains: without it, a worker of a copied location joins the original's run.
-A job with a process group makes neither. A follower whose leader belongs to another job's failed launch can now raise that launch's error, as a worker of a copy can.
+Letting a follower rely on the marker, without verifying its leader's address, cut those requests from 16 to 7 for 12 workers. It was
+reverted: a coordinator with an error admits workers without a marker, so a follower raised the launch error of another job. The marker's
+own request is needed too, because a worker of a copied location otherwise joins the original's run.

@@ -15,7 +15,7 @@ process ID, which is equal in every container.
 - The key for index roots includes the storage options, the storage variables and the working directory. Verifying a root would
   cost the request that sharing saves.
 
-**Cost.** One `HEAD` request per follower and launch, unless a process group provides the address or the join checks a marker. Workers in separate containers
+**Cost.** One `HEAD` request per follower and launch, unless a process group provides the address. Workers in separate containers
 no longer share index roots or a pipeline process.
 
 **Tests.** `tests/coordination/test_shared_machines.py`.

@@ -82,23 +82,3 @@ def test_replica_outlives_the_container_of_another(start_worker):
     workers[1].kill()
     workers[0].unblock_program()
     assert workers[0].stdout.readline() == f"{60 * 16}\n"
-
-
-def test_follower_with_a_marker_check_verifies_only_an_address_that_it_asks_for_again(
-    equal_buckets,
-):
-    async def list_tokens():
-        with (
-            closing(lookup.SharedAddressLookup(other, 2)) as leader,
-            closing(lookup.SharedAddressLookup(own, 2, has_marker_check=True)) as follower,
-        ):
-            await leader.find_address("")
-            return [(await follower.find_address(token)).token for token in ("", "other", "own")]
-
-    other, own = (
-        StoreRendezvous(open_store(f"{bucket.url}/marker", bucket.get_options()), "a")
-        for bucket in equal_buckets
-    )
-    for rendezvous, token in ((other, "other"), (own, "own")):
-        rendezvous.publish_address(Address(("127.0.0.1",), 1, token, 1))
-    assert asyncio.run(asyncio.wait_for(list_tokens(), 30)) == ["other", "own", "own"]

@@ -72,9 +72,7 @@ class Connector:
             coroutine = self._follow_address(lookup, 0, is_optional=in_store is not None)
             self._lookup_tasks.append(self._start_task(coroutine))
         if in_store:
-            lookup = SharedAddressLookup(
-                in_store, self._worker_count, has_marker_check=self._marker_store is not None
-            )
+            lookup = SharedAddressLookup(in_store, self._worker_count)
             coroutine = self._follow_address(lookup, _PROCESS_GROUP_SECONDS if in_group else 0)
             self._lookup_tasks.append(self._start_task(coroutine))
 

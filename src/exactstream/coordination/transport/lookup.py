@@ -86,20 +86,14 @@ class SharedAddressLookup(AddressLookup):
 
     The leader may belong to another job, whose equal URL names another server. A follower therefore
     uses only an address that is in its own store, and polls at long intervals itself.
-    With `has_marker_check`, the join checks that, so the follower verifies only an address that
-    has not admitted it.
     """
 
-    def __init__(
-        self, rendezvous: StoreRendezvous, worker_count: int, *, has_marker_check: bool = False
-    ) -> None:
+    def __init__(self, rendezvous: StoreRendezvous, worker_count: int) -> None:
         super().__init__(rendezvous.find_address, worker_count)
         identity = f"address {rendezvous.store.location} {rendezvous.key} {worker_count}"
         identity += f" {os.getppid()}"  # Workers of one launch have one parent.
         self._rendezvous = rendezvous
         self._worker_count = worker_count
-        self._defers_verification = has_marker_check
-        self._verified_token = ""
         self._poll_time = time.monotonic()
         self._election_key = os.fsencode(identity)
         self._listener: socket.socket | None = None
@@ -152,16 +146,10 @@ class SharedAddressLookup(AddressLookup):
             async with asyncio.timeout(_REPLY_SECONDS):
                 reply = await reader.readline()
         address: Address | None = msgspec.json.decode(reply, type=Address | None)
-        if address is None:
-            return None
-        is_deferred = self._defers_verification and address.token != known_token
-        if address.token != self._verified_token and not is_deferred:
+        if address and address.token != known_token:
             future = self._thread.submit_task(partial(self._rendezvous.has_address, address))
             if not await asyncio.wrap_future(future):
-                self._defers_verification = False
                 raise FileNotFoundError("the leader's address is not in this worker's store")
-            self._verified_token = address.token
-        if address.token != known_token:
             self._address = None  # This worker's own last result may be older.
         return address
 
