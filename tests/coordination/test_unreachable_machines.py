@@ -156,3 +156,17 @@ def test_firewall_that_refuses_new_connections_only_delays_the_run(job, monkeypa
     worker.send_signal(signal.SIGCONT)
     worker.unblock_program()
     assert loader.save_checkpoint().result().step == 3
+
+
+@pytest.mark.xfail(strict=True, raises=CoordinationError, reason="an exit gives the same packets")
+@pytest.mark.parametrize("rank", [1])
+def test_firewall_that_also_resets_the_connection_only_delays_the_run(job, monkeypatch):
+    async def refuse_connection(*_):
+        raise ConnectionRefusedError
+
+    loader, worker = job
+    with monkeypatch.context() as context:
+        context.setattr(asyncio.BaseEventLoop, "create_connection", refuse_connection)
+        reset_connection(loader)
+        resume_worker(worker)
+    assert next(loader).step == 3

@@ -255,6 +255,14 @@ def test_iceberg_table_with_replaced_files_needs_a_file_list(corpus, tmp_path, s
     assert read_ids(tmp_path / "index") == corpus.expected_ids
 
 
+@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="the selection ignores columns")
+def test_iceberg_table_may_drop_a_column_that_is_not_read(corpus, index_directory):
+    fields = [{"id": i, "name": name, "type": "string"} for i, name in enumerate(["id", "text"])]
+    schemas = [{"schema-id": 0, "fields": fields}, {"schema-id": 1, "fields": fields[:1]}]
+    layouts.write_iceberg_table(corpus, schemas=schemas, **{"current-schema-id": 1})
+    assert build_index(corpus.directory, index_directory, columns=["id"]).file_count == 2
+
+
 @pytest.mark.parametrize("names", [{1: "id"}, {1: "text", 2: "id"}, {1: "id", 2: "text", 3: "new"}])
 @pytest.mark.parametrize("is_nested", [False, True])
 def test_iceberg_table_may_only_gain_columns(corpus, index_directory, names, is_nested):

@@ -164,3 +164,17 @@ def test_a_poll_in_the_handlers_own_frame_is_no_timeout():
             raise_error()
 
     assert classify_call(poll_and_parse) is BAD_ROW
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a converted timeout")
+def test_a_fallback_after_a_queue_timeout_can_reject_its_row():
+    def parse_row():
+        raise ValueError("invalid row")
+
+    def parse_in_fallback():
+        try:
+            queue.Queue().get(timeout=0.001)
+        except queue.Empty:
+            parse_row()
+
+    assert classify_call(parse_in_fallback) is BAD_ROW

@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from contextlib import suppress
 from itertools import islice
 
 import pytest
@@ -123,3 +124,14 @@ def test_repeated_skip_needs_no_filter_of_a_run_that_omitted_its_steps(arguments
     read_steps(arguments, 4, 4)
     skip_steps(arguments, first, range(5, 6))
     assert set(steps[5]).isdisjoint(list_row_ids(run_steps(arguments)[0]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that run's filter")
+def test_skip_of_an_older_run_without_a_checkpoint_needs_its_filter(arguments):
+    _, checkpoint = run_steps(arguments, 2)
+    steps = read_steps(arguments, 4, 8)
+    shutil.rmtree(f"{arguments['checkpoint_location']}/run-samples")  # As before format 4.
+    skip_steps(arguments, checkpoint, range(5, 9))
+    with suppress(TransformError):
+        delivered = {i for row_ids in read_steps(arguments, 2).values() for i in row_ids}
+        assert all(delivered.isdisjoint(steps[step]) for step in range(5, 9))
