@@ -46,6 +46,25 @@ def test_file_is_synced_before_it_is_visible_and_directories_after(
     assert events[1:5] == [(directory.stat().st_ino, True) for directory in path.parents[:4]]
 
 
+def test_ancestors_are_synced_although_their_access_check_fails(tmp_path, monkeypatch):
+    path, synced_inodes = tmp_path / "new/store/log/0", set()
+    monkeypatch.setattr(os, "access", lambda *_: False)  # Its result for any error, such as EIO.
+    monkeypatch.setattr(os, "fsync", lambda fd: synced_inodes.add(os.fstat(fd).st_ino))
+    open_store(tmp_path / "new/store").write_object("log/0", b"record")
+    assert synced_inodes >= {directory.stat().st_ino for directory in path.parents[:4]}
+
+
+@pytest.mark.parametrize("error_number", [errno.EACCES, errno.EROFS, errno.EINVAL])
+def test_inaccessible_ancestor_need_not_be_synced(tmp_path, monkeypatch, error_number):
+    def reject_ancestor(descriptor):
+        if os.fstat(descriptor).st_ino == tmp_path.parent.stat().st_ino:
+            raise OSError(error_number, os.strerror(error_number))
+
+    monkeypatch.setattr(os, "access", lambda path, _: path != str(tmp_path.parent))
+    monkeypatch.setattr(os, "fsync", reject_ancestor)
+    assert open_store(tmp_path / "store").create_object("log/0", b"record")
+
+
 @pytest.mark.parametrize("error_number", [errno.EIO, errno.ESTALE])
 def test_transient_errors_are_retried(tmp_path, monkeypatch, temporary_file_kind, error_number):
     store = open_store(tmp_path)

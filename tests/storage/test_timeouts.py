@@ -149,6 +149,24 @@ def test_failed_stat_is_no_absence(tmp_path, monkeypatch, failure_count):
 
 
 @pytest.mark.parametrize("is_hung", [False, True])
+def test_check_for_an_empty_location_is_retried_and_times_out(tmp_path, monkeypatch, is_hung):
+    def fail_first_stat():
+        if next(call_numbers) == 0:
+            is_released.wait(None if is_hung else 0)
+            raise OSError(errno.EIO, "injected")
+
+    (store := open_store(tmp_path, SHORT_TIMEOUTS)).write_object("a", b"")
+    assert open_store(tmp_path / "absent").is_empty()
+    call_numbers, is_released = count(), threading.Event()
+    intercept_stat(monkeypatch, tmp_path, fail_first_stat)
+    try:
+        future = DaemonThreadPool(None, "check").submit_task(store.is_empty)
+        assert isinstance(future.exception(30), StorageError) if is_hung else not future.result(30)
+    finally:
+        is_released.set()
+
+
+@pytest.mark.parametrize("is_hung", [False, True])
 def test_search_for_temporary_files_is_retried_and_times_out(tmp_path, monkeypatch, is_hung):
     def fail_first_scan(directory):
         if next(call_numbers) == 0:

@@ -1,5 +1,6 @@
 """Atomic file creation and replacement that survive a power loss."""
 
+import errno
 import os
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -7,6 +8,8 @@ from typing import BinaryIO
 
 TEMPORARY_PREFIX = ".exactstream-temporary-"
 _DESCRIPTOR_DIRECTORY = "/proc/self/fd"
+# A directory that is unreadable, or on a file system that is read-only or has no `fsync`.
+_UNSYNCABLE_ERROR_NUMBERS = (errno.EACCES, errno.EPERM, errno.EROFS, errno.EINVAL, errno.ENOTSUP)
 
 
 def publish_file(
@@ -46,9 +49,14 @@ def sync_ancestors(directory: str, last_ancestor: str) -> None:
     """Sync the ancestors of `directory`, up to `last_ancestor` or the mount point."""
     while directory != last_ancestor and not os.path.ismount(directory):
         directory = os.path.dirname(directory)
-        # This user cannot have created an entry in a directory without access to it.
-        if os.access(directory, os.R_OK | os.W_OK):
+        try:
             sync_directory(directory)
+        except OSError as error:
+            # This user cannot have created an entry in a directory without access to it.
+            # `os.access` alone cannot decide that: it also returns False during an outage.
+            is_unsyncable = error.errno in _UNSYNCABLE_ERROR_NUMBERS
+            if not is_unsyncable or os.access(directory, os.R_OK | os.W_OK):
+                raise
 
 
 def sync_directory(path: str) -> None:

@@ -222,7 +222,9 @@ class PosixStore(RetryingStore):
         return self._run_with_retries("list", directory, list_files)
 
     def is_empty(self) -> bool:
-        return not os.path.lexists(self.location)
+        stat_location = partial(read_mode, self.location, follow_symlinks=False)
+        run_attempt = partial(self.watchdog.run_read, stat_location)
+        return not self._run_with_retries("list", "", run_attempt)
 
     def delete_objects(self, names: Iterable[str]) -> None:
         names_by_directory = {}
