@@ -21,6 +21,8 @@ exactly the branch's, and seeds 1000 to 1399 pass.
 | Lead | Outcome |
 |---|---|
 | `show --step` said "the transform differs". | [Fixed](show-refused-valid-jobs.md) |
+| It blamed the transform after the remedy for a lost bad-row object. | Reproduced, with a wrong answer too, and [fixed](show-with-a-lost-bad-row-list.md) |
+| `verify` did not say that it only counts the rows of a partial epoch. | Fixed: `test_report_names_a_partial_epoch_as_not_checked` |
 | `compile-exclusions` printed the credentials of a URL. | [Fixed](command-exit-codes-and-output.md) |
 | A future batch size changes a new job's default `split_count`. | [Intended](future-entries.md) |
 | `plan` overestimates memory. | Reproduced, and unchanged. In one run of ten cases of `benchmarks memory`, eight were within 20%. Two small ones took 66 MiB for 84, and 100 for 155. |

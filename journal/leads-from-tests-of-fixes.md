@@ -13,8 +13,7 @@ The models that tested the fixes since 4c9f779 left these leads. The other `lead
 - **Index:** a text column may count as a prompt if most of a file's texts occur twice. A row with 32 or more longer shared values may
   have no value key. A retired group key seeds the copy's buckets, so equal data may get another order after a refused build.
 - **Files:** a valid file of Spark with `compression=lz4`, which pyarrow cannot read, was called damaged.
-- **Commands:** after the remedy for a lost bad-row object, `show --step --read-data` once blamed the transform.
-  `MissingLocationError` sometimes arrives as a `CoordinationError`.
+- **Commands:** `MissingLocationError` sometimes arrives as a `CoordinationError`.
 - **Tests:** beside a job of 1,024 workers, `test_a_replica_without_a_leader_reuses_its_shared_memory` and
   `test_rank_that_arrives_after_a_mismatch_gets_the_cause_once` each failed once. The first has `reconnect_seconds=1`, and the second
   orders its processes by delays. Also, the simulation accepts an ambiguous skip whenever any two runs differ, and rarely writes a fence request.

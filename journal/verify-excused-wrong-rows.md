@@ -22,9 +22,7 @@ skipped rows outside a partial epoch, and a skip of steps that only a killed run
 
 **Open.** A row that one run drops passes if a later run of that epoch excludes it. Nothing counts excluded rows, and `verify`
 deliberately does not compute the order. Without it no fix exists: the same logs are right for an order that puts the row after the
-first run's checkpoint. If no run logged a skipped step and its rows later get other tokens, their
-dropped rests count as gaps. `show --step` accepts a wrong transform that changes only the token counts of rows outside
-the sample, if an epoch ends before the next checkpoint: no checkpoint stores those counts.
+first run's checkpoint.
 
 **Cost.** One more manifest read, and one more pass over each run with a step that another skips.
 **Tests.** `tests/verification/test_changed_settings.py`, `test_step_before_a_fork_needs_the_original_if_settings_changed`.

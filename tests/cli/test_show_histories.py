@@ -255,3 +255,18 @@ def test_source_was_omitted_after_an_expired_checkpoint_of_step_0(tmp_path, cli)
                 expected_steps[batch.step] = sorted(entries)
             loader.save_checkpoint()
     assert show_steps(cli, job, "0:3", "--read-data") == expected_steps
+
+
+@pytest.mark.parametrize("interval", [5, 100])
+@pytest.mark.parametrize("batch_size", [16, 23])
+def test_steps_with_a_lost_bad_row_list(tmp_path, cli, interval, batch_size):
+    job = ConsumeJob(tmp_path, f"{__name__}:tokenize_row")
+    job.generate_source(row_count=200, bad_row_fraction=0)
+    job.run_threads(1, f"--checkpoint-interval {interval} --global-batch-size {batch_size}")
+    expected_steps = read_delivered_steps(job)
+    (path,) = (job.checkpoint_location / "bad-rows").iterdir()
+    path.write_text("lost")
+    arguments = get_show_arguments(job, steps := f"0:{len(expected_steps)}")
+    error = cli.get_error(*arguments)
+    assert "--read-data" in error and "is lost" in error
+    assert show_steps(cli, job, steps, *get_data_options()) == expected_steps

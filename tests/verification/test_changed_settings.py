@@ -179,6 +179,11 @@ def test_other_epoch_count_after_a_finished_partial_epoch(job, options):
     assert get_kinds(job) == {"gap"}
 
 
+def test_report_names_a_partial_epoch_as_not_checked(job):
+    job.run_threads(1, "--epoch-count 0.5")
+    assert job.verify_logs().omitted_checks == ["which rows belong to a partial epoch"]
+
+
 def test_fraction_of_a_finished_epoch(job):
     job.run_threads(1, "--epoch-count 2.5 --stop-step 40")
     job.run_threads(1, "--epoch-count 1.5")

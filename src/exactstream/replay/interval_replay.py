@@ -35,9 +35,9 @@ class IntervalReplay:
             return None  # The interval starts in a tail that has a bad row outside the list.
 
     def replay_from_data(
-        self, pool: TransformPool | None, bad_rows: Iterable[BadRow]
+        self, pool: TransformPool | None, bad_rows: Iterable[BadRow], lost_row_count: int
     ) -> list[ReplayedStep]:
-        """`bad_rows` are those that the interval's checkpoints list."""
+        """The interval's checkpoints list `bad_rows`, and have lost `lost_row_count` others."""
         found, stop = None, self.interval.stop
         if erased := _find_unexcluded_tombstones(self.indexes):
             try:
@@ -55,7 +55,9 @@ class IntervalReplay:
         else:
             job = self._create_decoding_job(self.indexes, pool)
             steps = self._replay_interval(job)
-            if steps is not None and (stop is None or self._has_same_totals(job, stop, bad_rows)):
+            if steps is not None and (
+                stop is None or self._has_same_totals(job, stop, bad_rows, lost_row_count)
+            ):
                 found = list(map(describe_step, steps))
         if found is None:
             raise ConfigurationError(
@@ -80,7 +82,7 @@ class IntervalReplay:
         return any(source.is_in_tail or source.tail_counts for source in sources)
 
     def _has_same_totals(
-        self, job: SingleRankJob, stop: JobState, bad_rows: Iterable[BadRow]
+        self, job: SingleRankJob, stop: JobState, bad_rows: Iterable[BadRow], lost_row_count: int
     ) -> bool:
         """Compare bad rows, filtered rows and sequences: the end of an epoch resets all cursors."""
         replayed = self.interval.start.extend_sequence_checksum(job.sequence_checksum)
@@ -91,7 +93,8 @@ class IntervalReplay:
             for rows in (job.bad_rows, bad_rows)
         )
         counts = Counter(self.interval.start.filtered_row_counts) + Counter(job.filtered_row_counts)
-        return found == listed and counts == Counter(stop.filtered_row_counts)
+        has_same_rows = listed <= found and len(found - listed) <= lost_row_count
+        return has_same_rows and counts == Counter(stop.filtered_row_counts)
 
     def _replay_without_rows(
         self, erased: Mapping[str, RowRanges], pool: TransformPool | None

@@ -93,8 +93,9 @@ class StepReplayer:
             stop_step = min([interval.steps.stop, *(skip.start for skip in skips)])
             replay = IntervalReplay(interval, builds, range(steps.start, stop_step))
             if reads_data:
-                bad_rows = iterate_segments(self._store, interval.entries)
-                found = replay.replay_from_data(transform_pool, bad_rows)
+                bad_rows = list(iterate_segments(self._store, interval.entries))
+                lost_row_count = self._count_bad_rows(interval.entries) - len(bad_rows)
+                found = replay.replay_from_data(transform_pool, bad_rows, lost_row_count)
             else:
                 found = list(map(describe_step, self._replay_from_list(replay)))
             if not found:
@@ -215,7 +216,9 @@ class StepReplayer:
             later = [entry for entry in self._lineage if entry.step > start.step]
             # A rebalance can depend on a bad row that only a later checkpoint passes.
             for entries in ([entry for entry in later if entry.step <= stop.step], later):
-                if (found := replay.replay_from_list(self._read_bad_row_ids(entries))) is not None:
+                if (bad_row_ids := self._read_bad_row_ids(entries)) is None:
+                    reason = "a list of bad rows is lost"
+                elif (found := replay.replay_from_list(bad_row_ids)) is not None:
                     return found
         raise ConfigurationError(
             f"replaying step {replay.steps.start} needs the data files and the job's transform "
@@ -224,11 +227,21 @@ class StepReplayer:
 
     def _read_bad_row_ids(
         self, entries: Sequence[CheckpointEntry]
-    ) -> dict[tuple[str, int], set[int]]:
+    ) -> dict[tuple[str, int], set[int]] | None:
+        """Return the IDs that `entries` list, by source and epoch, or None if some are lost."""
         row_ids: defaultdict[tuple[str, int], set[int]] = defaultdict(set)
+        row_count = 0
         for bad_row in iterate_segments(self._store, entries):
             row_ids[bad_row.source, bad_row.epoch].add(bad_row.row_id)
-        return row_ids
+            row_count += 1
+        return None if row_count < self._count_bad_rows(entries) else row_ids
+
+    def _count_bad_rows(self, entries: Sequence[CheckpointEntry]) -> int:
+        """Return the number of bad rows that the consecutive `entries` added at their commits."""
+        if not entries:
+            return 0
+        index = self._lineage.index(entries[0])
+        return entries[-1].bad_row_count - (self._lineage[index - 1].bad_row_count if index else 0)
 
 
 def _remove_unused_weights(settings: JobSettings, stop: JobState) -> JobSettings:

@@ -182,6 +182,8 @@ class _Verifier:
             self.report.violations.append(Violation(ViolationKind.INCOMPLETE, message))
         if lineage.unlogged_skipped_unit_count:
             self.report.omitted_checks.append("which rows were skipped (no run logged those steps)")
+        if any(epoch.partial_row_count is not None for epoch in self.report.epochs):
+            self.report.omitted_checks.append("which rows belong to a partial epoch")
         if any(excluded.paths for excluded in run.exclusions.values()):
             self.report.omitted_checks.append("the contents of files that were excluded later")
         entries = run.longest_log.entries
