@@ -9,7 +9,13 @@ from exactstream import remove_copies
 from exactstream.errors import DataError
 from exactstream.storage import open_store
 from exactstream.storage.remnants import clean_remnants
-from tests.index.test_shared_prompts import check_erased_copy, create_questions, create_text
+from tests.index.test_row_keys import write_rows
+from tests.index.test_shared_prompts import (
+    check_erased_copy,
+    create_many_shot_rows,
+    create_questions,
+    create_text,
+)
 from tests.storage.test_error_text import create_options
 from tests.support.credential_server import run_http_server
 from tests.support.rebuilds import (
@@ -55,3 +61,22 @@ def test_short_question_is_found_with_another_text():
 def test_erased_system_prompt_is_found_with_another_question():
     rows = [{"system": create_text(i, 900), "q": create_text(f"q{i}", 40)} for i in range(100)]
     check_erased_copy(rows, q="Another question on document {}".format)
+
+
+@expect_failure(raises=pytest.fail.Exception, reason="they look like other questions on a context")
+def test_document_that_occurs_twice_is_found_with_other_titles():
+    rows = [
+        {"text": create_text(i // 2, 900), "title": f"The title of article {i}"} for i in range(100)
+    ]
+    write_rows("a.jsonl", rows)
+    rebuild_index()
+    remove_copies("index", row_ids=[10, 11])
+    write_rows("b.jsonl", [row | {"title": row["title"].upper()} for row in rows])
+    with pytest.raises(DataError, match=r"indices \[10, 11\]"):
+        rebuild_index()
+
+
+@expect_failure(raises=pytest.fail.Exception, reason="only the whole conversation identifies it")
+def test_question_after_over_32_shared_examples_is_found_with_another_turn():
+    rows, turn = create_many_shot_rows(has_messages=True), {"role": "assistant", "content": "Yes."}
+    check_erased_copy(rows, messages=lambda index: [*rows[index]["messages"], turn])

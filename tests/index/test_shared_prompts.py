@@ -255,3 +255,30 @@ def test_prompt_of_a_remaining_row_restores_no_row(row_ids, refused_indices, is_
 def test_copy_is_found_beside_rows_with_the_prompt_of_a_remaining_row(change, is_erased):
     copy = write_file_without_recurring_contexts() | COPY_COLUMNS[change]("copy")
     check_new_rows([*create_context_rows("c", [0, 0, 1, 1]), copy], [20], is_erased, [4])
+
+
+def test_question_is_found_if_its_context_is_in_the_text_column():
+    rows = [{"text": create_text(i // 2, 900), "q": create_text(f"q{i}", 40)} for i in range(100)]
+    check_erased_copy(rows, rendered=lambda index: create_text(f"rendered {index}", 3000))
+
+
+def create_many_shot_rows(has_messages):
+    """All rows begin with the same 40 examples, which are longer than their questions."""
+    examples = [create_text(f"example {index}", 300) for index in range(40)]
+    questions = (create_text(index, 50) for index in range(100))
+    if has_messages:
+        return [
+            {"messages": [{"role": "user", "content": t} for t in (*examples, q)]}
+            for q in questions
+        ]
+    return [{"examples": examples, "q": question} for question in questions]
+
+
+@pytest.mark.parametrize("change", COPY_COLUMNS)
+@pytest.mark.parametrize("has_messages", [False, True])
+def test_row_with_over_32_shared_examples_is_found(has_messages, change):
+    create_columns = COPY_COLUMNS[change]
+    columns = {
+        name: lambda i, name=name: create_columns(f"b{i}")[name] for name in create_columns(0)
+    }
+    check_erased_copy(create_many_shot_rows(has_messages), **columns)

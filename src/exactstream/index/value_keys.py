@@ -10,6 +10,7 @@ See journal/shared-prompts.md.
 import re
 from collections.abc import Sequence
 from functools import lru_cache
+from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
@@ -37,6 +38,7 @@ _match_message_column = lru_cache(256)(
     re.compile(r"((.*?/)\d+/)'(?:(role|from)|value|content(?:'/\d+/'text)?)'").fullmatch
 )
 _SYSTEM_ROLES = (b"system", b"developer")
+_find_list_index = re.compile(r"/\d").search
 
 Value = tuple[bytes, str, int]
 """The bytes, the path and type, and the length, which is 0 unless the value can be distinctive."""
@@ -80,7 +82,17 @@ def list_candidates(
             result[0] = result[0] + key & KEY_MASK
         if not tag & _SYSTEM_FLAG or (system_count := system_count + 1) <= _LONGEST_VALUE_COUNT:
             result += key, tag
-    return result[: 1 + 2 * _CANDIDATE_COUNT]
+    if len(result) > (stop := 1 + 2 * _CANDIDATE_COUNT):
+        # A list of shared examples must not displace all of the row's own texts.
+        unlisted_keys = {
+            digest & KEY_MASK
+            for (_, column, length), digest in values
+            if length and not _find_list_index(column)
+        }.union(conversation_keys.values())
+        pairs = zip(result[stop::2], result[stop + 1 :: 2], strict=True)
+        texts = [p for p in pairs if p[0] in unlisted_keys and p[1] & _KIND_MASK == _TEXT]
+        result[stop:] = chain.from_iterable(texts[:_LONGEST_VALUE_COUNT])
+    return result
 
 
 @lru_cache(256)
