@@ -10,8 +10,6 @@ The models that tested the fixes since 4c9f779 left these leads. The other `lead
   Python 3.11 and 3.14 only, and not with CUDA or pinned memory.
 - **Trainers:** where directories cannot be renamed, a kill between the moves of two completion files may leave an incomplete model
   that looks complete. The replica check ignores the `pp_size` of transformers.
-- **Index:** a text column may count as a prompt if most of a file's texts occur twice. A row with 32 or more longer shared values may
-  have no value key. A retired group key seeds the copy's buckets, so equal data may get another order after a refused build.
 - **Files:** a valid file of Spark with `compression=lz4`, which pyarrow cannot read, was called damaged.
 - **Commands:** `MissingLocationError` sometimes arrives as a `CoordinationError`.
 - **Tests:** beside a job of 1,024 workers, `test_a_replica_without_a_leader_reuses_its_shared_memory` and

@@ -18,3 +18,22 @@
 | A copy of at most 4,096 rows with new IDs and shared longest values may cross subsets. | Copies of 6 and 300 chats in five shapes. | Reproduced and [fixed](shared-prompts.md). |
 | A short last chunk of keys may take boilerplate for a distinctive value. | Files one row longer than a chunk, which was set to 50 rows. | Reproduced, as a refusal, and [fixed](shared-prompts.md). |
 | `clean_remnants` of an inherited takedown has not run beside a build on S3. | On MinIO, a build with `previous_index` ran while a proxy held the completion of another build's upload. | Refuted. The other build raises `CoordinationError`, and no object has the erased row. |
+| A text column may count as a prompt if most of a file's texts occur twice. | A takedown, and a copy of such a file with other titles. | Reproduced, and [still open](duplicate-documents-count-as-prompts.md). |
+| A row with 32 or more longer shared values may have no value key. | A takedown, and copies of rows with 40 shared examples. | Reproduced, and [fixed](many-shot-rows-without-keys.md) for texts outside lists and for whole conversations. |
+| Equal data may get another order after a refused build. | The same `index` command with and without a killed and a refused build before it. | No bug. A refusal alone changed nothing. After the kill it retired a key, and the fingerprint differed, although the order of these 3,199 rows did not. Jobs on the old and the new build resumed exactly. An order is promised only for one fingerprint. |
+
+## Limits that the manual states
+
+A model ran each case with `index`, `remove-copies` and loaders.
+
+| Limit | Result | Verdict |
+|---|---|---|
+| Older indexes keep header tokens. | A new job is [refused](old-index-header-tokens.md), as `tests/token_formats/test_old_headers.py` shows. | Fixed earlier. A resumed job must keep its rows. |
+| Older indexes keep duplicates. | Only 925260f indexed `a.jsonl` beside `a.jsonl.gz`. A job gets all 400 rows of that index, and a rebuild refuses the directory. | No bug. An index does not record whether its files were selected on purpose, as `--pattern` still allows. |
+| Duplicates under unrelated names are all indexed. | `web (1).jsonl`, `web copy.jsonl` and `web.bak.jsonl` beside `web.jsonl` are refused. `news.jsonl`, `Copy of web.jsonl` and `backup/web.jsonl` are indexed. | No bug. Those rows are in the corpus, which [may repeat a file on purpose](related-files-indexed-twice.md). |
+| A numbered series may be incomplete. | Shards 0 and 2 of 3 are indexed without a message. | No bug. No row of the directory is lost, and downloading some shards of a corpus is ordinary use. |
+| A pattern or paths turns the directory check off. | `test.jsonl` beside `train.jsonl` is refused by default, and indexed with `--pattern '*.jsonl'`. | No bug. That option is the refusal's remedy. |
+| Exclusions reach only related sources. | Under defaults, a source that replaces one with the same files is refused. Within one mixture, an excluded row arrived through a linked directory, and through a linked or copied file. | [Fixed for the directory, and open for the file](exclusion-misses-linked-directory.md). |
+| A takedown keeps the sidecars of an earlier release's failed build. | After failed builds of all three releases, the next build had already deleted them. | [Fixed earlier](sidecars-of-failed-builds.md). |
+| A renamed file needs both paths, and a row that an edited version lacks gives only a warning. | Both commands exit with 2, and name the remedy. | No wrong result. |
+| A takedown keeps equal rows in other files, logs, snapshots and other indexes. | An equal row of the same build stays and is delivered. The others were not run. | No bug. A takedown must erase no row that was not named, and it is given no other location. |

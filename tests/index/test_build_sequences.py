@@ -239,3 +239,13 @@ def test_sources_on_three_builds_of_one_location_share_a_list_location():
         sources[name] = Source("index", excluded_row_ids="lists")
         read_keys(sources, "job", 0)
     assert read_keys(sources, "job") == {*A, *B, *C} - {"a7", "b7", "c7"}
+
+
+@pytest.mark.parametrize("target", ["data", "data/books"])
+def test_exclusion_reaches_a_source_whose_data_location_is_a_link(target):
+    write_keys("books/c.jsonl", C)
+    Path("link").symlink_to(target)
+    rebuild_index()
+    rebuild_index("other", "link")
+    sources = {"web": Source("index", excluded_row_ids=[407]), "other": Source("other")}
+    assert read_keys(sources) == {*A, *B, *C} - {"c7"}

@@ -23,6 +23,7 @@ from exactstream.index.token_header_check import check_token_headers
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.state import Exclusions, SourceSettings
 from exactstream.runtime.replaced_indexes import pin_source
+from exactstream.storage.posix import PosixStore
 
 logger = logging.getLogger(__name__)
 
@@ -55,6 +56,11 @@ def _encode_table_with_location(index: Index) -> bytes:
     table = read_file_table(index.index_store, index.fingerprint)
     table.data_location = index.data_location
     return encode_file_table(table)
+
+
+def _are_nested(first_location: str, second_location: str) -> bool:
+    outer, inner = sorted([f"{first_location}/", f"{second_location}/"])
+    return inner.startswith(outer)
 
 
 @dataclass
@@ -219,11 +225,15 @@ class _Corpus:
 
     def _may_share_files(self, first: Index, second: Index) -> bool:
         """Return False for independent indexes of separate directories, even with equal files."""
-        outer, inner = sorted(f"{index.data_location}/" for index in (first, second))
         return (
-            inner.startswith(outer)
+            _are_nested(first.data_location, second.data_location)
             or first.location == second.location
             or any(self._read_files(index).has_previous_index for index in (first, second))
+            or (
+                isinstance(first_store := first.data_store, PosixStore)
+                and isinstance(second_store := second.data_store, PosixStore)
+                and _are_nested(first_store.resolve_location(), second_store.resolve_location())
+            )
         )
 
     def _transfer_exclusions(

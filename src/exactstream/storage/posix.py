@@ -89,6 +89,11 @@ class PosixStore(RetryingStore):
         if os.getpid() == self._process_id:  # fork() may have copied a held lock.
             self.watchdog.close()
 
+    def resolve_location(self) -> str:
+        """Return `location` without symbolic links. It need not exist."""
+        resolve: Callable[[], str] = partial(os.path.realpath, self.location)
+        return self._run_with_retries("read", "", partial(self.watchdog.run_read, resolve))
+
     @property
     def has_high_latency(self) -> bool:
         if not self._mount and not self._latency_monitor.is_slow:
