@@ -167,6 +167,17 @@ def check_undisturbed(launch):
     assert launch.read_failed_checkpoints() == [], "a checkpoint failed"
 
 
+def check_finished(launch, error_types):
+    """Only the last checkpoint's error may end a worker, and it must: `consume` raises it."""
+    exit_codes, errors = launch.wait_for_exit(), launch.read_events(ErrorRaised)
+    resumed = next((join.resumed_checkpoint for join in launch.read_events(RunJoined)), None)
+    stop_step = (resumed.step if resumed else 0) + LAUNCH_STEP_COUNT
+    failures = sorted(e.message for e in launch.read_failed_checkpoints() if e.step == stop_step)
+    assert sorted(f"{e.error_type}: {e.message}" for e in errors) == failures, (errors, failures)
+    assert {error.error_type for error in errors} <= error_types, errors
+    assert list(filter(None, exit_codes)) == [2] * len(failures), "a worker failed"
+
+
 def check_error_types(launch, expected_types):
     """The workers must end by themselves, and without an unexpected exception."""
     assert set(launch.wait_for_exit()) <= {0, 2, -signal.SIGKILL}, "a worker crashed"
@@ -195,7 +206,7 @@ def inject_pause(job, fault):
         time.sleep(LONG_PAUSE_SECONDS if is_long else job.generator.uniform(0.05, 1))
         launch.send_signal(signal.SIGCONT, targets)
         if is_long:
-            launch.check_success()
+            check_finished(launch, CHECKPOINT_ERRORS if 0 in targets else {"CheckpointError"})
         else:
             check_undisturbed(launch)
     return has_effect

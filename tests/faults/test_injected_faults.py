@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.faults import campaign
 from tests.faults.job import FaultJob
 from tests.faults.scenarios import inject_fault, parse_faults
 
@@ -57,3 +58,12 @@ def test_job_on_a_file_system_is_exact(tmp_path, name):
 @pytest.mark.parametrize("name", OBJECT_STORE_FAULTS)
 def test_job_on_minio_is_exact(tmp_path, fault_proxy, name):
     inject_and_verify(tmp_path, name, OBJECT_STORE_FAULTS[name], fault_proxy)
+
+
+@pytest.mark.parametrize("job_index", [8, 83], ids=["refused", "unknown"])
+def test_campaign_job_whose_pause_costs_a_last_checkpoint(tmp_path, request, job_index):
+    *_, plan = campaign.plan_jobs(seed=0, job_count=job_index + 1, fault_substring="")
+    result = campaign.JobResult(plan)
+    proxy = request.getfixturevalue("fault_proxy") if plan.is_remote else None
+    campaign.inject_and_verify(result, tmp_path, proxy)
+    assert result.problems == []
