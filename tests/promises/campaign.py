@@ -35,13 +35,22 @@ TIMEOUT_PATTERN = re.compile(
 DEPARTURE_PATTERN = re.compile(
     r"cannot be confirmed|has exited|reconnected too late|\bclosed\b(?! after)"
 )
+INJECTED_FAILURE_PATTERN = re.compile(f"3 checkpoints in a row failed.*{client.SAVE_FAILURE}")
 RELAYED_PROCESS_COUNTS = (66, 72)  # The minimum and maximum. Relays start above 64.
 RELAY_FAULT_NAMES = ("kill_relay", "pause_relay", "kill_paused_relay", "terminate_all_processes")
 
 
-def check_timeout_errors(errors):
-    """Fail unless one of the `Closed` records is a timeout, and the others follow from one."""
+def check_timeout_errors(errors, saves=()):
+    """Fail unless one of the `Closed` records is a timeout, and the others follow from one.
+
+    After three failed checkpoints, an error quotes only the last. If the client injected that
+    failure, the `SaveFinished` records `saves` must show a timeout, and no unexplained failure.
+    """
     other_errors = [error for error in errors if not TIMEOUT_PATTERN.search(error.message)]
+    if any(INJECTED_FAILURE_PATTERN.search(error.message) for error in other_errors):
+        failures = [s for s in saves if s.error_type and client.SAVE_FAILURE not in s.message]
+        check_timeout_errors(failures)
+        other_errors = [e for e in other_errors if not INJECTED_FAILURE_PATTERN.search(e.message)]
     assert {error.error_type for error in errors} <= TIMEOUT_ERROR_TYPES, errors
     assert len(other_errors) < len(errors), f"no timeout explains {errors}"
     assert all(DEPARTURE_PATTERN.search(error.message) for error in other_errors), errors
@@ -179,7 +188,7 @@ class Campaign(ProcessFaults):
         errors = records.select_records(logs, records.Closed)
         assert set(exit_codes) == {1}, f"{launch.name} exited with {exit_codes}"
         assert len(errors) >= len(exit_codes), f"{errors=} do not cover {exit_codes=}"
-        check_timeout_errors(errors)
+        check_timeout_errors(errors, records.select_records(logs, records.SaveFinished))
         warnings.warn(f"{launch.name} timed out before its fault: {errors}", stacklevel=2)
 
     def has_saved_checkpoint(self):

@@ -18,6 +18,7 @@ import msgspec
 import exactstream
 from tests.promises import corpus, records
 
+SAVE_FAILURE = "injected model save failure"
 HOST_ERRORS = {
     "disk": OSError(5, "injected"),
     "memory": MemoryError(),
@@ -140,7 +141,7 @@ def save_checkpoint(loader, step, recorder, failure_probability):
 
     def finish_model_save():
         if random.random() < failure_probability:
-            model_save.set_exception(RuntimeError("injected model save failure"))
+            model_save.set_exception(RuntimeError(SAVE_FAILURE))
         else:
             recorder.write_record(records.ReportAllowed(step, metadata))
             model_save.set_result(None)

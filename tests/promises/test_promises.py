@@ -2,11 +2,14 @@
 
 import pytest
 
+from tests.promises import client
 from tests.promises.alterations import ALTERATIONS, Sample
-from tests.promises.campaign import check_timeout_errors, record_job, record_scripted_job
+from tests.promises.campaign import Campaign, check_timeout_errors, record_job, record_scripted_job
 from tests.promises.checker import find_violations
 from tests.promises.history import History, read_history
-from tests.promises.records import Closed, read_logs
+from tests.promises.launch import NO_FAULT_OPTIONS
+from tests.promises.records import Closed, SaveFinished, read_logs
+from tests.promises.row_checks import check_exactly_once
 
 
 def find_violations_after(alter_sample, record_directory):
@@ -62,3 +65,30 @@ def test_only_timeouts_excuse_a_launch_that_failed_without_a_fault():
     for errors in ([departure], [failure], [timeout, failure]):
         with pytest.raises(AssertionError):
             check_timeout_errors(errors)
+
+
+def test_injected_third_failure_is_excused_only_after_timeouts():
+    injected, timeout, failure = (
+        SaveFinished(5, error_type="CheckpointError", message=message)
+        for message in (client.SAVE_FAILURE, "rank 4 did not report within 1.5 s", "KeyError: 7")
+    )
+    errors = [Closed("CheckpointError", f"3 checkpoints in a row failed: {injected.message}")]
+    check_timeout_errors(errors, [timeout, timeout, injected])
+    for saves in ([injected] * 3, [timeout, failure, injected]):
+        with pytest.raises(AssertionError):
+            check_timeout_errors(errors, saves)
+
+
+def test_round_order_follows_changes_of_the_batch_size(tmp_path):
+    """These are the batch sizes of one history of the job `plain` with seed 0, in fewer steps."""
+    campaign = Campaign("plain", 2, tmp_path, None, seed=0, max_process_count=2)
+    client.create_corpus(campaign.corpus_location)
+    try:
+        for size, step_count in ((24, 5), (7, 14), (24, 2), (12, 3), (7, 2), (12, 3)):
+            options = NO_FAULT_OPTIONS | {"global_batch_size": size, "step_count": step_count}
+            campaign.start_launch(**options).wait_for_exit()
+    finally:
+        campaign.kill_launches()
+    history = read_history(campaign.record_directory)
+    assert len(history.last_run.settings_changes) == 6
+    assert list(check_exactly_once(history)) == []
