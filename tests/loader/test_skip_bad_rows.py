@@ -110,21 +110,64 @@ def test_rebalance_cannot_hide_a_skipped_row_on_another_rank(tmp_path, monkeypat
     assert is_large or set(steps[10]).isdisjoint(row_ids)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replay ends before those rows")
-def test_later_bad_rows_do_not_change_the_replay_of_a_packed_tail(tmp_path):
-    arguments = {
+@pytest.fixture
+def tail_arguments(tmp_path):
+    """A job whose last four rows decide whether its tail starts at step 196."""
+    return {
         "index_location": create_corpus(tmp_path, 404),
         "checkpoint_location": tmp_path / "job",
         "global_batch_size": 1,
         "split_count": 4,
         "shuffle": False,
         "packing": PackingOptions(4, separator_token_id=None),
-        "transform": reject_rows([]),
         "options": LoaderOptions(transform=TransformOptions(process_count=0)),
     }
-    (_, checkpoint), (steps, _) = run_steps(arguments, 190), run_steps(arguments, 8)
-    skip_steps(arguments, checkpoint, range(197, 198))
-    arguments["transform"] = reject_rows([402, 403])
-    with suppress(TransformError), Loader(**arguments) as loader:
-        row_ids = {i for batch in loader for sequence in batch.rows for i in sequence.row_ids}
-        assert row_ids.isdisjoint([steps[197][0], steps[197][0] + 1])  # A sequence has two rows.
+
+
+def run_packed_steps(arguments, bad_ids, step_count=None):
+    """Return all row IDs by step, and a checkpoint after them."""
+    with Loader(**arguments, transform=reject_rows(bad_ids)) as loader:
+        steps = {batch.step: batch.rows[0].row_ids for batch in islice(loader, step_count)}
+        return steps, loader.save_checkpoint().result()
+
+
+@pytest.mark.parametrize(("old_ids", "new_ids"), [([], [402, 403]), ([402, 403], [])])
+@pytest.mark.parametrize("saved_step", [197, 198, 199])
+def test_later_bad_rows_do_not_change_the_replay_of_a_packed_tail(
+    tail_arguments, old_ids, new_ids, saved_step
+):
+    _, checkpoint = run_packed_steps(tail_arguments, old_ids, 190)
+    original, _ = run_packed_steps(tail_arguments, old_ids, saved_step - 190)
+    with Loader(**tail_arguments, transform=reject_rows(old_ids)) as loader:
+        original |= {batch.step: batch.rows[0].row_ids for batch in loader}
+    skip_steps(tail_arguments, checkpoint, range(197, 198))
+    for future in start_ranks(2, list, **tail_arguments, transform=reject_rows(new_ids)):
+        with pytest.raises(TransformError, match="cannot find the rows of skip_steps"):
+            future.result()
+    del original[197]
+    assert run_packed_steps(tail_arguments, old_ids)[0] == original
+
+
+def test_refused_replay_of_a_tail_can_be_replaced_by_a_wider_skip(tail_arguments):
+    _, checkpoint = run_packed_steps(tail_arguments, [], 190)
+    original, _ = run_packed_steps(tail_arguments, [], 9)
+    skip_steps(tail_arguments, checkpoint, range(197, 198))
+    with pytest.raises(TransformError, match=r"^the replay .* checkpoint at step 199"):
+        run_packed_steps(tail_arguments, [402, 403])
+    skip_steps(tail_arguments, checkpoint, range(0))
+    with Loader(**tail_arguments, transform=reject_rows([402, 403])) as loader:
+        run_number = loader.run_number
+    skip_steps(tail_arguments, checkpoint, range(196, 200), run_number=run_number)
+    steps, _ = run_packed_steps(tail_arguments, [402, 403])
+    assert set(list_row_ids(steps)).isdisjoint(original[197])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no checkpoint records the tail")
+def test_later_bad_rows_change_no_replay_of_a_tail_without_a_checkpoint(tail_arguments):
+    _, checkpoint = run_packed_steps(tail_arguments, [], 190)
+    with Loader(**tail_arguments, transform=reject_rows([])) as loader:
+        original = {batch.step: batch.rows[0].row_ids for batch in loader}
+    skip_steps(tail_arguments, checkpoint, range(197, 198))
+    with suppress(TransformError):
+        steps, _ = run_packed_steps(tail_arguments, [402, 403])
+        assert set(list_row_ids(steps)).isdisjoint(original[197])

@@ -1,4 +1,4 @@
-"""Collects the bad rows that a skip's replay must find again, from the branch's checkpoints."""
+"""Collects what a skip's replay must find again, from the branch's checkpoints."""
 
 from collections import defaultdict
 from collections.abc import Iterator
@@ -10,9 +10,10 @@ from msgspec.structs import replace
 from exactstream.checkpoint.bad_rows import iterate_segments
 from exactstream.checkpoint.branch import Branch
 from exactstream.checkpoint.log import read_record
+from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.names import parse_record_number
 from exactstream.checkpoint.records import CheckpointEntry, CommitRecord, LogRecord, TakeoverRecord
-from exactstream.checkpoint.skips import ListedBadRows, SkipDefinition
+from exactstream.checkpoint.skips import ListedBadRows, SkipDefinition, summarize_order
 from exactstream.errors import DamagedCheckpointError
 from exactstream.order.row_ranges import encode_ascending
 from exactstream.order.state import DROPPED_STAGE
@@ -22,9 +23,10 @@ from exactstream.storage import Store
 def define_checked_skip(
     store: Store, last: LogRecord, branch: Branch, start: int, stop: int
 ) -> SkipDefinition:
-    """Return `branch.define_skip` with `bad_rows`, up to the first checkpoint after the steps."""
+    """Return `branch.define_skip` with its `bad_rows` and `later_order`."""
     row_ids: defaultdict[tuple[str, int], list[int]] = defaultdict(list)
-    stop_step = 0
+    definition, stop_step = branch.define_skip(start, stop), 0
+    later_entry = later_order = None
     with suppress(DamagedCheckpointError):  # A rollback must be able to abandon damaged objects.
         for entry in _iterate_checkpoints(store, last, branch):
             rows = list(iterate_segments(store, [entry]))
@@ -33,10 +35,16 @@ def define_checked_skip(
             for row in rows:
                 if row.stage != DROPPED_STAGE:
                     row_ids[row.source, row.epoch].append(row.row_id)
+            if entry.step > max(stop_step, definition.runs[-1].step):
+                later_entry = entry
             if (stop_step := entry.step) >= stop:
                 break
+    if later_entry and later_entry.bad_row_name_digest is not None:  # It has format 4 or later.
+        with suppress(DamagedCheckpointError):  # It may also have expired.
+            manifest = read_manifest(store, later_entry)
+            later_order = summarize_order(manifest.settings, manifest.state)
     groups = tuple((*key, encode_ascending(np.unique(row_ids[key]))) for key in sorted(row_ids))
-    return replace(branch.define_skip(start, stop), bad_rows=ListedBadRows(stop_step, groups))
+    return replace(definition, bad_rows=ListedBadRows(stop_step, groups), later_order=later_order)
 
 
 def _iterate_checkpoints(

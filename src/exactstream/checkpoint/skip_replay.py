@@ -1,5 +1,6 @@
 """Plans the replays with which a run finds the rows of skipped steps, and combines the results."""
 
+import sys
 from collections import defaultdict
 from typing import NamedTuple
 
@@ -7,12 +8,29 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from exactstream.checkpoint.records import Skip
-from exactstream.checkpoint.skips import ListedBadRows, SkippedSource, SkipResolution, SkipStore
-from exactstream.errors import ConfigurationError
+from exactstream.checkpoint.skips import (
+    ListedBadRows,
+    SkippedSource,
+    SkipResolution,
+    SkipStore,
+    summarize_order,
+)
+from exactstream.errors import ConfigurationError, TransformError
 from exactstream.order.changes import find_weight_step
 from exactstream.order.schedule_base import compute_shares
+from exactstream.order.splits import count_positions
 from exactstream.order.state import JobSettings, JobState, get_job_epoch
 from exactstream.order.step_rows import decode_fragments, encode_fragments, list_positions
+
+RESTORE_REMEDY = "Restore the transform, the filter, and their libraries and settings"
+
+
+def create_replay_error(cause: str) -> TransformError:
+    return TransformError(
+        f"the replay cannot find the rows of skip_steps: {cause}. {RESTORE_REMEDY} for one start. "
+        "Or run `exactstream rollback --cancel-skips`, start once, and skip a wider range of steps "
+        "with that run's --run-number"
+    )
 
 
 class ReplayTask(Struct, frozen=True):
@@ -41,6 +59,9 @@ class SkipResolver:
     """Replays each run of one skip's definition, and then adds the resolution to `skip_store`.
 
     The caller alternates `create_task` and `add_result` until `is_finished`.
+
+    A rebalance or a tail depends on rows that later steps deliver. If one may have affected the
+    skipped steps, a further replay must reproduce the definition's `later_order`.
     """
 
     def __init__(self, skip_store: SkipStore, skip: Skip) -> None:
@@ -50,10 +71,14 @@ class SkipResolver:
         self._runs = definition.runs[definition.first_run_index :]  # Those without a result.
         self._state, self._saved_settings = definition.state, definition.saved_settings
         self._fragments: defaultdict[str, list[bytes]] = defaultdict(list)
+        self._start_state = self._state  # Of `_task`, the last one that was created.
+        self._task = ReplayTask(None, definition.start, definition.stop)
+        self._has_changed_tables = False
+        self._verification_task: ReplayTask | None = None
 
     @property
     def is_finished(self) -> bool:
-        return not self._runs
+        return not (self._runs or self._verification_task)
 
     def create_task(self, settings: JobSettings) -> tuple[JobState, ReplayTask]:
         """Return the first state of the next replay, and its task for a loader with `settings`.
@@ -61,6 +86,8 @@ class SkipResolver:
         Raises:
             ConfigurationError: That loader lacks a source or a function that the replay needs.
         """
+        if self._verification_task:
+            return self._start_state, self._verification_task
         (run, *later_runs), start, stop = self._runs, self._definition.start, self._definition.stop
         state = self._skip_store.resume_state(run, self._saved_settings, self._state)
         run_index = len(self._definition.runs) - len(self._runs)
@@ -77,7 +104,7 @@ class SkipResolver:
             has_ended = not compute_shares(state.phase.sources)
             if has_ended or task.is_complete_at(state.step, epoch):
                 # The run consumed no row, so its sources and its transform are not needed.
-                self.add_result(ReplayResult(replace(state, has_ended=has_ended), []))
+                self._add_run_result(ReplayResult(replace(state, has_ended=has_ended), []))
                 return self.create_task(settings)
         if missing := _find_missing_argument(run.settings, settings, state):
             raise ConfigurationError(
@@ -85,14 +112,48 @@ class SkipResolver:
                 f"replaying them, which needs {missing}. Start the job once with that, and make "
                 "the change at the next start; or run `exactstream rollback --cancel-skips`"
             )
+        self._start_state, self._task = state, task
         return state, task
 
     def add_result(self, result: ReplayResult) -> None:
+        """Raise `TransformError` if the result contradicts a checkpoint of the skipped run."""
+        if self._verification_task:
+            self._check_order(result.state)
+            self._verification_task = None
+        else:
+            self._add_run_result(result)
+            self._has_changed_tables |= result.state.split_tables != self._start_state.split_tables
+            if not self._runs:
+                self._verification_task = self._plan_verification()
+        if self.is_finished:
+            self._skip_store.add_resolution(self._skip, self._create_resolution(self._state))
+
+    def _add_run_result(self, result: ReplayResult) -> None:
         self._state, self._saved_settings = result.state, self._runs.pop(0).settings
         for name, data in (entry for report in result.fragments for entry in report.items()):
             self._fragments[name].append(data)
-        if self.is_finished:
-            self._skip_store.add_resolution(self._skip, self._create_resolution(result.state))
+
+    def _plan_verification(self) -> ReplayTask | None:
+        """Return the task that reaches `later_order`, unless the last result suffices."""
+        if (expected := self._definition.later_order) is None:
+            return None
+        actual = summarize_order(self._saved_settings, self._state)
+        if (actual.step, actual.stop_epoch) == (expected.step, expected.stop_epoch):
+            self._check_order(self._state)
+        elif actual.table_checksum != expected.table_checksum and (
+            self._has_changed_tables or _has_short_split(self._saved_settings, self._state)
+        ):
+            task = replace(self._task, start_step=sys.maxsize)  # It reports no rows.
+            return replace(task, stop_step=expected.step, stop_epoch=expected.stop_epoch)
+        return None
+
+    def _check_order(self, state: JobState) -> None:
+        expected = self._definition.later_order
+        if expected and not expected.matches_summary(summarize_order(self._saved_settings, state)):
+            raise create_replay_error(
+                f"it does not reproduce the checkpoint at step {expected.step}, so a row has "
+                "another result than when those steps were delivered"
+            )
 
     def _create_resolution(self, state: JobState) -> SkipResolution:
         sources = {
@@ -107,6 +168,16 @@ class SkipResolver:
         has_ended = state.step < self._definition.stop or state.has_ended
         weight_step = find_weight_step(self._saved_settings, state.phase, state.step - 1)
         return SkipResolution(sources, has_ended, weight_step)
+
+
+def _has_short_split(settings: JobSettings, state: JobState) -> bool:
+    """Return whether a split is in its last fifth, so that more bad rows could exhaust it."""
+    item_length = settings.packing.sequence_length if settings.packing else 1
+    return any(
+        0 < count_positions(ranges) <= 1.25 * cursor + 2 * item_length
+        for table, cursors in zip(state.split_tables, state.cursors, strict=True)
+        for ranges, cursor in zip(table, cursors.cursors, strict=True)
+    )
 
 
 def _find_missing_argument(replayed: JobSettings, own: JobSettings, state: JobState) -> str | None:

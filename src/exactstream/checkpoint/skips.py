@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 
+import msgspec
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
@@ -31,6 +32,7 @@ from exactstream.order.state import (
     SourcePhase,
     SourceSettings,
     WithheldRows,
+    get_job_epoch,
 )
 from exactstream.storage import Store
 
@@ -54,6 +56,35 @@ class ListedBadRows(Struct, frozen=True):
     row_ids: tuple[tuple[str, int, bytes], ...] = ()  # The source, epoch and `encode_ascending`.
 
 
+class OrderSummary(Struct, frozen=True):
+    """What a replay must reproduce of a checkpoint at `step`."""
+
+    step: int
+    stop_epoch: int  # As in `CheckpointEntry`.
+    table_checksum: str  # Of the passes and their split tables, which rebalances and tails change.
+    sequence_checksum: tuple[int, int] | None
+
+    def matches_summary(self, other: "OrderSummary") -> bool:
+        """Sequence checksums only count if they start at the same step."""
+        own, others = self.sequence_checksum, other.sequence_checksum
+        is_comparable = own and others and own[0] == others[0]
+        return self == (other if is_comparable else replace(other, sequence_checksum=own))
+
+
+def summarize_order(settings: JobSettings, state: JobState) -> OrderSummary:
+    token_ranges = sorted(
+        (index, split_id, bounds.index, bounds.start, bounds.stop)
+        for index, source_ranges in state.token_ranges.items()
+        for split_id, ranges in source_ranges.items()
+        for bounds in ranges
+    )
+    pass_keys = [source.pass_key for source in state.phase.sources]
+    data = msgspec.json.encode([pass_keys, state.split_tables, token_ranges])
+    stop_epoch = get_job_epoch(settings, state.phase) + state.has_ended
+    checksum = encoding.compute_checksum(data)
+    return OrderSummary(state.step, stop_epoch, checksum, state.sequence_checksum)
+
+
 class SkipDefinition(Struct, frozen=True):
     """The order in which the steps from `start` up to `stop` have the rows to skip.
 
@@ -64,6 +95,7 @@ class SkipDefinition(Struct, frozen=True):
         added_names: The sources of `state` that the rollback's checkpoint lacks.
         row_key: If `runs` omitted these steps, the skip whose replay found their rows.
         samples: For each of `runs`, the known samples of the functions that it changed or added.
+        later_order: That of the first checkpoint from `stop` on, or else of the branch's last one.
     """
 
     start: int
@@ -77,6 +109,7 @@ class SkipDefinition(Struct, frozen=True):
     row_key: str | None = None
     samples: tuple[Samples, ...] = ()
     bad_rows: ListedBadRows = ListedBadRows()
+    later_order: OrderSummary | None = None
 
     def add_samples(self, state: JobState, settings: JobSettings, first_index: int = 0) -> JobState:
         """Make a run with `settings` prove that it has the functions of `runs[first_index:]`.

@@ -440,6 +440,8 @@ class Coordinator:
 
     def _reassign_workers(self, has_kept_steps: bool, future: Future[ResumePoint]) -> None:
         if error := future.exception():
+            if isinstance(error, TransformError):
+                self._replay_collector = None  # The error has its own remedy.
             self.abort_run(error)
         if self.error or self._is_shut_down or not self._planner:
             return

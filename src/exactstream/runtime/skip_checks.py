@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from exactstream.checkpoint.skip_replay import RESTORE_REMEDY, create_replay_error
 from exactstream.checkpoint.skips import ListedBadRows
 from exactstream.errors import TransformError
 from exactstream.order.row_ranges import decode_ascending
@@ -18,7 +19,6 @@ from exactstream.order.step_rows import (
 from exactstream.order.steps import Step
 
 _COLUMNS = [EPOCH, ROW_ID, START, STOP]
-_RESTORE_REMEDY = "Restore the transform, the filter, and their libraries and settings"
 
 
 class ReplayedBadRowCheck:
@@ -45,11 +45,8 @@ class ReplayedBadRowCheck:
 
 
 def _create_replay_error(source_name: str, row_id: int, change: str) -> TransformError:
-    return TransformError(
-        f"the replay cannot find the rows of skip_steps: row {row_id} of source {source_name!r} "
-        f"{change} when those steps were delivered. {_RESTORE_REMEDY} for one start. Or run "
-        "`exactstream rollback --cancel-skips`, start once, and skip a wider range of steps with "
-        "that run's --run-number"
+    return create_replay_error(
+        f"row {row_id} of source {source_name!r} {change} when those steps were delivered"
     )
 
 
@@ -114,7 +111,7 @@ class PendingSkipCheck:
                 raise TransformError(
                     f"row {row_id} of source {table.source!r} belongs to skip_steps, but step "
                     f"{step.step} shows that it has moved, so an earlier row has another result "
-                    f"than in the skip's replay. {_RESTORE_REMEDY}. Or pass a new "
+                    f"than in the skip's replay. {RESTORE_REMEDY}. Or pass a new "
                     "transform_version, with the previous one in accepted_transform_versions, "
                     "which withholds the skipped rows by their IDs"
                 )
