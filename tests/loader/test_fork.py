@@ -16,7 +16,8 @@ from exactstream import (
 )
 from exactstream.checkpoint.status import read_run_status
 from exactstream.cli import main
-from exactstream.errors import ConfigurationError, DamagedCheckpointError
+from exactstream.errors import ConfigurationError, DamagedCheckpointError, StorageError
+from exactstream.storage.posix import PosixStore
 from tests.support.loader_jobs import wait_until
 from tests.support.skip_jobs import list_row_ids, run_steps, skip_steps
 
@@ -197,3 +198,61 @@ def test_fork_does_not_end_a_job_whose_snapshot_has_no_step_yet(arguments, tmp_p
         with pytest.raises(ConfigurationError, match="holds a job"):
             fork_checkpoint(arguments["checkpoint_location"], checkpoint.checkpoint_id, live)
         assert loader.save_checkpoint().result().step == 1
+
+
+@pytest.mark.parametrize("failure", ["outage", "partial copy"])
+def test_repeated_fork_raises_if_its_original_is_unreadable(
+    arguments, tmp_path, monkeypatch, failure
+):
+    def read_unless_original(store, name):
+        if store.location == str(origin):
+            raise StorageError("the store is unreachable")
+        return read_object(store, name)
+
+    origin, fork, read_object = (
+        arguments["checkpoint_location"],
+        tmp_path / "fork",
+        PosixStore.read_object,
+    )
+    checkpoint_id = run_steps(arguments, 2)[1].checkpoint_id
+    fork_checkpoint(origin, checkpoint_id, fork)
+    if failure == "outage":
+        monkeypatch.setattr(PosixStore, "read_object", read_unless_original)
+    else:
+        shutil.rmtree(origin / "log")
+    error_type = StorageError if failure == "outage" else DamagedCheckpointError
+    with pytest.raises(error_type, match="newer skips and exclusions are unknown"):
+        fork_checkpoint(origin, checkpoint_id, fork)
+    assert list(run_steps(arguments, 1, checkpoint_location=fork)[0]) == [2]
+    fork_checkpoint(origin, checkpoint_id, fork)
+
+
+def test_repeated_fork_needs_no_bucket_of_its_original(arguments, tmp_path, bucket):
+    checkpoint_id = run_steps(arguments, 2)[1].checkpoint_id
+    forked = fork_checkpoint(arguments["checkpoint_location"], checkpoint_id, tmp_path / "fork")
+    assert fork_checkpoint(f"{bucket.url}-deleted/job", checkpoint_id, tmp_path / "fork") == forked
+
+
+@pytest.mark.parametrize("change", ["skip", "exclusion"])
+def test_repeated_fork_omits_no_change_after_a_rollback_of_the_fork(arguments, tmp_path, change):
+    def create_fork(location):
+        fork_checkpoint(origin, checkpoint.checkpoint_id, location)
+        roll_back_to_checkpoint(location, checkpoint.checkpoint_id, skip_steps=range(6, 7))
+        return fork_checkpoint(origin, checkpoint.checkpoint_id, location)
+
+    origin = arguments["checkpoint_location"]
+    (_, checkpoint), (steps, _) = run_steps(arguments, 2), run_steps(arguments, 8)
+    assert create_fork(tmp_path / "fork").skipped_steps == (range(6, 7),)
+    if change == "skip":
+        skip_steps(arguments, checkpoint, range(3, 4))
+    else:
+        run_steps(
+            arguments,
+            1,
+            index_location=Source(arguments["index_location"], excluded_row_ids=steps[3]),
+        )
+    with pytest.raises(ConfigurationError, match="Fork into an empty location"):
+        fork_checkpoint(origin, checkpoint.checkpoint_id, tmp_path / "fork")
+    create_fork(tmp_path / "new")
+    row_ids = list_row_ids(run_steps(arguments, checkpoint_location=tmp_path / "new")[0])
+    assert set(row_ids).isdisjoint(steps[3] + steps[6])

@@ -35,8 +35,10 @@ from exactstream.checkpoint.past_runs import find_status
 from exactstream.checkpoint.records import (
     Checkpoint,
     CheckpointEntry,
+    FenceRecord,
     ForkRecord,
     LogRecord,
+    RollbackRecord,
     find_fork_record,
 )
 from exactstream.checkpoint.row_id_check import read_later_builds
@@ -44,7 +46,7 @@ from exactstream.checkpoint.skip_definition import upgrade_skips
 from exactstream.checkpoint.skips import SkipStore, list_saved_skips
 from exactstream.checkpoint.status import STATUS_SECONDS
 from exactstream.errors import CheckpointError, ConfigurationError, StorageError
-from exactstream.storage import Location, StorageOptions, Store, open_store
+from exactstream.storage import Location, MissingLocationError, StorageOptions, Store, open_store
 
 
 def fork_checkpoint(
@@ -71,7 +73,8 @@ def fork_checkpoint(
     Raises:
         CheckpointError: The checkpoint is unknown, expired or damaged.
         ConfigurationError: `new_location` holds another job, or the rows of a pending skip of
-            exactstream 0.1 are unknown.
+            exactstream 0.1 are unknown, or a rollback on the fork precedes a change to copy.
+        StorageError: A location is unreachable. The original may only be absent in a repeated call.
 
     Example:
         checkpoint = list_checkpoints("runs/base")[-1]
@@ -82,11 +85,15 @@ def fork_checkpoint(
         closing(open_store(new_location, storage_options)) as target,
     ):
         last = _find_last_setup_record(target)
-        record = None
+        record = rollback = None
         if _is_unused(target, last):
             record = _copy_checkpoint(source, checkpoint_id, target, last)
         elif isinstance(last, ForkRecord):
             record = _update_fork(source, checkpoint_id, target, last)
+        elif (rollback := _find_rollback_before_runs(target)) and (
+            fork := find_fork_record(_iterate_records(target))
+        ):
+            _update_fork(source, checkpoint_id, target, fork, rollback.latest)
         if record and append_record(target, record):
             write_hint(target, record)
         fork = find_fork_record(_iterate_records(target))
@@ -96,7 +103,7 @@ def fork_checkpoint(
                 f"new_location {target.location} holds a job that is no fork of checkpoint "
                 f"{checkpoint_id!r}; use an empty location"
             )
-        return forked.to_checkpoint()
+        return (rollback.latest if rollback and rollback.latest else forked).to_checkpoint()
 
 
 def _iterate_records(store: Store) -> Iterator[LogRecord]:
@@ -116,6 +123,17 @@ def _find_last_setup_record(store: Store) -> LogRecord | None:
         if record.latest and not isinstance(record, ForkRecord):
             break
     return record
+
+
+def _find_rollback_before_runs(store: Store) -> RollbackRecord | None:
+    """Return the last rollback, unless any run has had a checkpoint."""
+    rollback = None
+    for record in _iterate_records(store):
+        if isinstance(record, RollbackRecord):
+            rollback = record
+        elif record.latest and not isinstance(record, ForkRecord | FenceRecord):
+            return None
+    return rollback
 
 
 def _is_unused(store: Store, last: LogRecord | None) -> bool:
@@ -144,21 +162,43 @@ def _is_run_active(store: Store, start: LogRecord) -> bool:
 
 
 def _update_fork(
-    source: Store, checkpoint_id: str, target: Store, fork: ForkRecord
+    source: Store,
+    checkpoint_id: str,
+    target: Store,
+    fork: ForkRecord,
+    rolled_back: CheckpointEntry | None = None,
 ) -> ForkRecord | None:
-    """Return the record after `fork`, if its original now has other skips, exclusions or orders."""
+    """Return the record after `fork`, if its original now has other skips, exclusions or orders.
+
+    `rolled_back` is the result of a rollback on the fork. No fork record can follow that, so this
+    then raises if the original has further skips or exclusions.
+    """
     if (forked := fork.latest) is None or forked.checkpoint_id != checkpoint_id:
         return None
     try:
         history = CheckpointHistory(read_records(source))
         exclusions = read_exclusions(source, history.last_record)
-    except (CheckpointError, StorageError):  # A complete fork does not need its original.
+    except MissingLocationError:  # A complete fork does not need its original.
         return None
+    except (CheckpointError, StorageError) as error:
+        raise type(error)(
+            f"{error}. The original's newer skips and exclusions are unknown. Repeat the fork once "
+            f"it is readable, or start the job on {target.location} without them"
+        ) from error
     if (entry := history.entries.get(checkpoint_id)) is None:
+        return None
+    if rolled_back:
+        new_steps = {*entry.skipped_steps} - {*forked.skipped_steps, *rolled_back.skipped_steps}
+        if new_steps or exclusions != read_exclusions(target, fork):
+            raise ConfigurationError(
+                f"the original has newer skips or exclusions, which new_location {target.location} "
+                "cannot receive after its own rollback. Fork into an empty location, and repeat "
+                "that rollback there"
+            )
         return None
     manifest = read_manifest(target, forked)  # The original's retention may have deleted it.
     changed_steps = fork.changed_steps
-    with suppress(CheckpointError, StorageError):
+    with suppress(CheckpointError):
         assert history.last_record
         selector = BranchSelector(SkipStore(source), history.last_record, entry, manifest)
         changed_steps = selector.find_changed_steps()
