@@ -6,13 +6,17 @@ from contextlib import ExitStack, closing
 import psutil
 import pytest
 
+from exactstream import Loader, LoaderOptions, TimeoutOptions
 from exactstream.coordination.transport import lookup
 from exactstream.coordination.transport.address import Address
+from exactstream.coordination.transport.connector import Connector
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
+from exactstream.errors import ConfigurationError
 from exactstream.runtime.shared_roots import read_shared_roots
 from exactstream.storage import open_store
 from tests.conftest import set_environment
 from tests.coordination.namespaces import create_unshare_command
+from tests.support.loader_jobs import wait_until
 from tests.support.minio import run_minio_server
 
 pytestmark = pytest.mark.timeout(120)
@@ -82,3 +86,42 @@ def test_replica_outlives_the_container_of_another(start_worker):
     workers[1].kill()
     workers[0].unblock_program()
     assert workers[0].stdout.readline() == f"{60 * 16}\n"
+
+
+def test_follower_does_not_raise_the_launch_error_of_its_leaders_job(
+    equal_buckets, arguments, monkeypatch
+):
+    def open_loader(bucket, rank, seed=0):
+        options = LoaderOptions(storage=bucket.get_options(), timeouts=timeouts)
+        return stack.enter_context(
+            closing(Loader(**arguments, rank=rank, seed=seed, options=options))
+        )
+
+    async def record_request(self, leader, known_token):
+        try:
+            return await ask_leader(self, leader, known_token)
+        finally:
+            followers.append(self)
+
+    def connect_unless_leader(self, address):
+        if self is not leader._run._network._connector:
+            connect_to(self, address)
+
+    followers, timeouts = [], TimeoutOptions(launch_error_seconds=1)
+    ask_leader, connect_to = lookup.SharedAddressLookup._ask_leader, Connector.connect_to
+    other_bucket, own_bucket = equal_buckets
+    arguments |= {"checkpoint_location": f"{own_bucket.url}/error", "world_size": 3}
+    with ExitStack() as stack:
+        leader = open_loader(other_bucket, 1)
+        # The leader cannot reach its coordinator, so it outlasts the failure of its launch.
+        monkeypatch.setattr(Connector, "connect_to", connect_unless_leader)
+        failed_loader = open_loader(other_bucket, 0)
+        wait_until(lambda: leader._run._network._connector._found_addresses)
+        open_loader(other_bucket, 2, seed=1)
+        with pytest.raises(ConfigurationError, match="seed mismatch"):
+            next(failed_loader)
+        monkeypatch.setattr(lookup.SharedAddressLookup, "_ask_leader", record_request)
+        follower = open_loader(own_bucket, 1)
+        wait_until(lambda: len(followers) > 1 or follower._run.lifecycle.error)
+        loaders = [follower, open_loader(own_bucket, 0), open_loader(own_bucket, 2)]
+        assert [loader.run_number for loader in loaders] == [1] * 3
