@@ -9,7 +9,9 @@ from pathlib import Path
 from exactstream import Loader, LoaderOptions, TimeoutOptions
 
 
-def run_attempt(rank, arguments, delays, overrides):
+def run_attempt(rank, arguments, delays, overrides, awaited_files, directory=None):
+    while not all((directory / name).exists() for name in awaited_files.get(rank, ())):
+        time.sleep(0.02)
     time.sleep(delays.get(rank, 0))
     arguments |= overrides.get(rank, {})
     options = LoaderOptions(
@@ -32,5 +34,9 @@ if __name__ == "__main__":
         from torch import distributed
 
         distributed.init_process_group("gloo")
-    outcomes = [run_attempt(rank, **json.loads(attempt)) for attempt in attempts]
+    outcomes = []
+    Path(output_directory, f"{rank}.started").touch()
+    for index, attempt in enumerate(attempts):
+        outcomes.append(run_attempt(rank, **json.loads(attempt), directory=Path(output_directory)))
+        Path(output_directory, f"{rank}.finished-{index}").touch()
     Path(output_directory, f"{rank}.json").write_text(json.dumps(outcomes))

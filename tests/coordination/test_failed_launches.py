@@ -27,9 +27,10 @@ LATE_RANK_TIMEOUTS = {
 }
 
 
-def describe_attempt(arguments, delays=(), overrides=()):
+def describe_attempt(arguments, delays=(), overrides=(), awaited_files=()):
+    """By rank, `awaited_files` has the files of `launch_worker` that must precede the attempt."""
     fields = {"arguments": arguments, "delays": dict(delays), "overrides": dict(overrides)}
-    return json.dumps(fields)
+    return json.dumps(fields | {"awaited_files": dict(awaited_files)})
 
 
 def start_rank(directory, rank, world_size, *attempts):
@@ -155,11 +156,14 @@ def test_rank_that_arrives_after_the_failed_rank_exited_gets_the_cause(
 
 def test_rank_that_arrives_after_a_mismatch_gets_the_cause_once(stored_arguments, tmp_path):
     arguments = stored_arguments | LATE_RANK_TIMEOUTS
+    started_files = [f"{rank}.started" for rank in range(3)]
+    awaited_files = {0: started_files, 1: started_files, 2: ["0.finished-0", "1.finished-0"]}
     failed, corrected = run_processes(
         tmp_path,
         3,
-        describe_attempt(arguments, {2: 6}, {1: {"seed": 1}}),
-        describe_attempt(arguments, {0: 10}),
+        describe_attempt(arguments, overrides={1: {"seed": 1}}, awaited_files=awaited_files),
+        # The delay exceeds launch_error_seconds, so ranks 1 and 2 read the stored error again.
+        describe_attempt(arguments, {0: 4}, awaited_files={0: ["2.finished-0"]}),
     )
     check_failure(failed, "seed mismatch")
     check_success(corrected)

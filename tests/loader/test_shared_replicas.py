@@ -115,7 +115,9 @@ def test_a_replica_without_a_leader_reuses_its_shared_memory(arguments, monkeypa
     offsets, read_record = [], RecordReader.read_record
     monkeypatch.setattr("exactstream.pipeline.replicas.elect_leader", fail_election)
     monkeypatch.setattr(RecordReader, "read_record", record_offset)
-    [replicas] = read_replicas(arguments, 1, 2, prefetch_rows=32, transform=lambda row: row["id"])
+    # Each replica starts its own process. With `OPTIONS`, one could time out waiting for the other.
+    changes = {"prefetch_rows": 32, "options": LoaderOptions()}
+    [replicas] = read_replicas(arguments, 1, 2, transform=lambda row: row["id"], **changes)
     assert list(map(sorted, replicas)) == [GOOD_IDS] * 2
     assert len(set(offsets)) < len(offsets)
 
