@@ -34,5 +34,10 @@ A model ran these against the real loader, unless a row says otherwise.
 | Process groups under faults | The loss of the store is [fixed](process-group-store-failure.md), and so is a [leak](process-group-client-leak.md). |
 | Job 124: a rank hangs after rank 0 raised with `commit_after` pending | Not reproduced in six launches of two processes. |
 | Relayed launches under load | Read only. The campaign sets `peer_seconds=12`, which a first step exceeded on overloaded cores. |
+| With retention, a backup without its newest bad-row object has no rollback target | Reproduced with one and two retained checkpoints that all need the object. The error's last remedy, the word `lost`, worked: the next step had its rows, and a save and `iterate_bad_rows` succeeded. |
+| `define_checked_skip` reads records one at a time | Only a delay. A skip 100 checkpoints further from the target took 180 reads instead of 15. The replay reads all of those steps anyway. |
+| A duplicate launch during a restart by `load_state_dict` | No wrong row in 14 pairs of launches of two processes, up to 0.9 s apart, half of them with run IDs. One launch of each pair saved the right steps. The other saved none, and raised `RunSupersededError` or a mismatch of `requested_checkpoint_id`. |
+| `MissingLocationError` arrives as `CoordinationError` | Reproduced and [fixed](internal-error-types-between-workers.md). |
+| Two tests failed under load | Reproduced with stopped processes, and [corrected](two-tests-under-load.md). |
 
 Not run: lifecycle 510, whose stopped process probably got its shell's SIGHUP, and the wait of 4,096 workers, which needs many machines.

@@ -82,6 +82,13 @@ class CheckpointLocationLostError(DamagedCheckpointError):
     """The checkpoint location was unmounted, deleted or replaced during the run."""
 
 
+def get_error_type_name(error: BaseException) -> str:
+    """Return the name for `find_error_type`. An internal subclass gets that of its public base."""
+    bases = (base for base in type(error).__mro__ if base is not ExactStreamError)
+    public_types = (base for base in bases if base is find_error_type(base.__name__))
+    return next(public_types, type(error)).__name__
+
+
 def find_error_type(name: str) -> type[ExactStreamError] | None:
     """Return the class of this module that another worker's message names."""
     value = globals().get(name)

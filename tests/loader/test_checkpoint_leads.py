@@ -3,11 +3,12 @@
 import json
 import subprocess
 import sys
+import threading
 
 import pytest
 
-from exactstream import Loader, LoaderOptions, TimeoutOptions, list_checkpoints
-from exactstream.errors import ConfigurationError
+from exactstream import Loader, LoaderOptions, TimeoutOptions, TransformOptions, list_checkpoints
+from exactstream.errors import ConfigurationError, CoordinationError, StorageError
 from tests.support.loader_jobs import start_ranks
 
 PROGRAM = """
@@ -82,3 +83,48 @@ def test_read_only_rank_with_another_state_fails_before_join_seconds(arguments):
         next(first)
         with pytest.raises(ConfigurationError, match="rank 1 loaded another state"):
             second.load_state_dict(states[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rank 0 needs no other rank's vote")
+def test_read_only_rank_0_with_another_state_fails_before_peer_seconds(arguments):
+    def take_batches(loader):
+        loader.load_state_dict(states[loader.rank])
+        list(loader)
+
+    with Loader(**arguments) as loader:
+        states = [next(loader) and loader.state_dict() for _ in range(2)]
+    options = LoaderOptions(timeouts=TimeoutOptions(peer_seconds=3, launch_error_seconds=1))
+    futures = start_ranks(2, take_batches, **arguments, read_only=True, options=options)
+    assert "with the same state" in str(futures[0].exception())
+
+
+def test_rank_that_timed_out_is_not_reported_as_exited(arguments):
+    def wait_for_timeout(row):
+        timeout_event.wait()
+        return row
+
+    timeout_event, transform = threading.Event(), TransformOptions(process_count=0)
+    short_options = LoaderOptions(transform=transform, timeouts=TimeoutOptions(peer_seconds=2))
+    options = LoaderOptions(transform=transform, timeouts=TimeoutOptions(reconnect_seconds=1))
+    arguments |= {"world_size": 2, "prefetch_rows": 32}
+    with Loader(
+        **arguments, rank=0, read_only=True, transform=wait_for_timeout, options=options
+    ) as slow_loader:
+        try:
+            with (
+                pytest.raises(CoordinationError, match="peer_seconds=2"),
+                Loader(
+                    **arguments, rank=1, read_only=True, transform=dict, options=short_options
+                ) as loader,
+            ):
+                list(loader)
+        finally:
+            timeout_event.set()
+        with pytest.raises(CoordinationError, match="rank 1 left the run"):
+            list(slow_loader)
+
+
+def test_missing_bucket_of_the_coordinator_is_a_storage_error(arguments, bucket):
+    arguments["checkpoint_location"] = f"{bucket.url}-missing/job"
+    with pytest.raises(StorageError, match="-missing"):
+        Loader(**arguments, read_only=True).__enter__()

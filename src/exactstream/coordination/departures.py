@@ -64,8 +64,11 @@ class Departures:
             self._collector.refuse_unconfirmed(self._confirmation_end)
 
     def _describe_departure(self, members: list[Member]) -> str:
-        if exited := [member.worker for member in members if member.has_exited]:
+        if exited := [m.worker for m in members if m.has_exited and not m.has_finished]:
             return f"{self._settings.describe_workers(exited)} exited without closing the loader"
+        if failed := [member.worker for member in members if member.has_exited]:
+            names = self._settings.describe_workers(failed)
+            return f"{names} left the run, probably after an error of its own, such as a timeout"
         reason = f"{self._settings.describe_workers(member.worker for member in members)} closed"
         if (leave := members[0].leave) and leave.error:
             reason += f" after {leave.error}"

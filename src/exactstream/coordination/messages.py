@@ -30,7 +30,7 @@ class ErrorDescription(msgspec.Struct, frozen=True):
 
     @classmethod
     def from_error(cls, error: BaseException) -> "ErrorDescription":
-        return cls(type(error).__name__, errors.format_message(error))
+        return cls(errors.get_error_type_name(error), errors.format_message(error))
 
     def __str__(self) -> str:
         return f"{self.type_name}: {self.message}"

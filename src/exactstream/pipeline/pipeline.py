@@ -15,7 +15,7 @@ from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
-from exactstream.errors import format_message
+from exactstream.errors import format_message, get_error_type_name
 from exactstream.order.events import (
     PhaseChange,
     PlannerEvent,
@@ -209,7 +209,7 @@ class Pipeline:
                 self._scheduler.flush_progress()
                 step_count = len(self._unreleased_steps)
                 logger.error("Prefetch failed with %d steps queued: %s", step_count, error)
-                self._failure = PrefetchFailure(type(error).__name__, format_message(error))
+                self._failure = PrefetchFailure(get_error_type_name(error), format_message(error))
                 self._failure_round = self._scheduler.sequencer.assembled_round
                 self._end_steps(error)
         finally:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
-from exactstream.errors import format_message
+from exactstream.errors import format_message, get_error_type_name
 from exactstream.index import Index
 from exactstream.order.events import (
     AcceptedRow,
@@ -94,7 +94,7 @@ class ProbeQueue:
             try:
                 event: AuditEvent | None = self._try_answer(probe)
             except Exception as error:
-                event = ProbeFailure(type(error).__name__, format_message(error))
+                event = ProbeFailure(get_error_type_name(error), format_message(error))
             if event:
                 self._probes.remove(probe)
                 self._send_event(event)
