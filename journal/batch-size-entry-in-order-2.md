@@ -12,3 +12,7 @@ rows of existing jobs.
 **Cost.** Such a job schedules multiples of its period, or changes the size at a resume.
 
 **Test.** `tests/loader/test_schedule_limits.py::test_order_version_2_refuses_an_entry_that_changes_earlier_steps`
+
+**Still open for weights.** An entry inside a round postpones that round's rebalance. In a packed mixture, an entry at one of 47 steps changed
+earlier steps, and at none in order version 3. The released order cannot change. Whether a future round needs a rebalance depends on unread rows, so a refusal
+would have to reject nearly every new entry. `test_a_new_weight_entry_changes_no_earlier_step_of_its_round` is expected to fail in version 2.

@@ -22,5 +22,9 @@ It now probes with doubling strides, and then bisects. That also serves `status`
 `read_entry` no longer reads each commit after an unexpired checkpoint.
 
 With a small `retained_checkpoint_count`, such a run also deletes each manifest before a launch has read it. After three such reads, one with
-`supersede=True` fences the run first, although its arguments may then be refused. A `read_only` launch retries until `join_seconds`: no checkpoint exists long enough for it.
+`supersede=True` fences the run first, although its arguments may then be refused.
 The tests are the two `test_*_ends_a_run_that_commits_faster_than_it_reads`.
+
+**Still open.** A `read_only` launch retries until `join_seconds`. It learns a manifest's name from one request and reads it with another, and it may
+neither write nor end the run. No such reader can succeed if each manifest is deleted in between. The expected failure is
+`test_reader_starts_beside_a_run_that_expires_checkpoints_faster`.

@@ -10,3 +10,6 @@
 of a stored row. Above that size, the error can therefore follow the row's delivery.
 
 **Test.** `tests/loader/test_skip_bad_rows.py::test_rebalance_cannot_hide_a_skipped_row_on_another_rank`
+
+**Still open** above that size. A skip of 100 steps of 2,048 random row IDs takes 1.5 MiB, so 22 ranks exceed it. Without the limit, rank 0 would
+hold and send 1.5 GiB at each start of 1,024 ranks, also in jobs whose rows never change. The expected failure is `test_rebalance_delivers_no_row_of_a_large_skip`.

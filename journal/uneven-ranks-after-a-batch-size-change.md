@@ -17,3 +17,4 @@ Jobs of earlier order versions must keep their steps, and so keep the fault.
 A change after a row count that the new size divides costs nothing.
 
 **Tests.** `tests/loader/test_order_version_4.py::test_ranks_differ_by_one_row_after_a_change_of_the_batch_size` and `tests/order/test_gaps.py`.
+The former is expected to fail in order versions 1 to 3. There, the released order fixes each step's splits, and split s belongs to rank s % W, so no fix exists.

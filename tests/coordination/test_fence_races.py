@@ -10,7 +10,7 @@ from exactstream import roll_back_to_checkpoint
 from exactstream.checkpoint import fence, history, log
 from exactstream.errors import CheckpointError, RunSupersededError
 from exactstream.storage import open_store
-from tests.coordination.commit_log import commit_step, start_run
+from tests.coordination.commit_log import commit_step, create_run_log, start_run
 
 
 def commit_before_each_append(monkeypatch, run_log, steps):
@@ -129,3 +129,18 @@ def test_rollback_whose_target_expired_before_the_last_commit_ends_no_run(store,
     with pytest.raises(CheckpointError):
         roll_back_to_checkpoint(store.location, target.checkpoint_id)
     assert commit_step(run_log, 4).step == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each manifest expires within a read")
+def test_reader_starts_beside_a_run_that_expires_checkpoints_faster(store, monkeypatch):
+    def commit_and_read(name):
+        with lock:
+            for step in islice(steps, 2):
+                commit_step(run_log, step)
+        return store.read_object(name)
+
+    run_log = start_run(store, retained_count=2)
+    steps, lock = iter(range(1, 240)), Lock()
+    monkeypatch.setattr(slow_store := open_store(store.location), "read_object", commit_and_read)
+    create_run_log(slow_store).read_resume_point()
+    assert list(steps), "the reader waited for the run's last commit"

@@ -94,10 +94,17 @@ def test_future_batch_sizes_leave_the_lanes_of_an_added_source_unchanged():
     assert len(lane_counts) == 1
 
 
-def test_ranks_differ_by_one_row_after_a_change_of_the_batch_size(indexes, tmp_path):
+KEPT_ORDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job keeps its order")
+
+
+@pytest.mark.parametrize("version", [*(pytest.param(v, marks=KEPT_ORDER) for v in (1, 2, 3)), 4])
+def test_ranks_differ_by_one_row_after_a_change_of_the_batch_size(
+    indexes, tmp_path, monkeypatch, version
+):
     def list_row_counts(loader):
         return [len(batch.rows) for batch in islice(loader, 12)]
 
+    monkeypatch.setattr("exactstream.order.resume.ORDER_VERSION", version)
     arguments = {"split_count": 16, "checkpoint_location": tmp_path}
     counts = run_ranks(
         3, list_row_counts, indexes["b"], global_batch_size={0: 4, 1: 8}, **arguments

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from exactstream import Source
+from exactstream import PackingOptions, Source
 from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.errors import ConfigurationError
@@ -104,3 +104,26 @@ def test_a_checkpoint_without_has_ended_stays_ended(arguments, small_index):
     state = replace(manifest.state, has_ended=False)  # As in formats 1 and 2.
     resumed = create_resumed_state(manifest.settings, manifest.settings, state)
     assert compute_shares(resumed.phase.sources) == {}
+
+
+KEPT_ORDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job keeps its order")
+
+
+@pytest.mark.parametrize("order_version", [pytest.param(2, marks=KEPT_ORDER), 3])
+def test_a_new_weight_entry_changes_no_earlier_step_of_its_round(
+    arguments, small_index, monkeypatch, order_version
+):
+    def run_mixture(weight, step_count):
+        sources = {"a": Source(arguments["index_location"], weight), "b": Source(small_index)}
+        return run_steps(arguments, step_count, index_location=sources)
+
+    monkeypatch.setattr("exactstream.order.resume.ORDER_VERSION", order_version)
+    arguments |= {
+        "global_batch_size": 2,
+        "split_count": 16,
+        "packing": PackingOptions(4, separator_token_id=None),
+        "transform": lambda row: [1] * (1 + row["id"] % 7),
+    }
+    (_, checkpoint), (expected, _) = run_mixture(1, 2), run_mixture(1, 16)
+    skip_steps(arguments, checkpoint, None)
+    assert run_mixture({0: 1, 18: 2}, 16)[0] == expected

@@ -8,7 +8,7 @@ import pytest
 from exactstream import Loader, LoaderOptions, PackingOptions, TransformOptions
 from exactstream.errors import TransformError
 from exactstream.order import state
-from tests.support.loader_jobs import create_corpus, start_ranks
+from tests.support.loader_jobs import create_corpus, run_ranks, start_ranks
 from tests.support.skip_jobs import list_row_ids, run_steps, skip_steps
 
 SKIPPED_STEPS = range(12, 14)
@@ -86,14 +86,8 @@ def test_later_run_refuses_moved_rows_of_a_replayed_skip(arguments, old_ids, new
     assert row_ids == [i for i in range(4, row_ids[-1] + 1) if i not in omitted_ids]
 
 
-@pytest.mark.parametrize("is_large", [False, True])
-def test_rebalance_cannot_hide_a_skipped_row_on_another_rank(tmp_path, monkeypatch, is_large):
-    def deliver_rows(loader):
-        for batch in loader:
-            row_ids.extend(batch.row_ids)
-
-    if is_large:  # Each rank then has only its own rows, and the owner raises at the epoch's end.
-        monkeypatch.setattr(state, "_MAX_SHARED_FRAGMENT_BYTES", 0)
+def move_skipped_row(tmp_path):
+    """Return arguments with which a rebalance of two ranks moves the returned, skipped row IDs."""
     arguments = {
         "index_location": create_corpus(tmp_path, 641),
         "checkpoint_location": tmp_path / "job",
@@ -104,10 +98,34 @@ def test_rebalance_cannot_hide_a_skipped_row_on_another_rank(tmp_path, monkeypat
     (_, checkpoint), (steps, _) = run_steps(arguments, 2), run_steps(arguments)
     skip_steps(arguments, checkpoint, range(10, 11))
     run_steps(arguments, 1)
-    arguments["transform"], row_ids = reject_rows([max(steps[6][1::2])]), []
+    return arguments | {"transform": reject_rows([max(steps[6][1::2])])}, set(steps[10])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the owner has the row's ID")
+def test_rebalance_delivers_no_row_of_a_large_skip(tmp_path, monkeypatch):
+    def deliver_rows(loader):
+        with suppress(TransformError):  # The owner's error would race with the other's delivery.
+            for batch in loader:
+                row_ids.extend(batch.row_ids)
+
+    monkeypatch.setattr(state, "_MAX_SHARED_FRAGMENT_BYTES", 0)
+    (arguments, skipped_ids), row_ids = move_skipped_row(tmp_path), []
+    run_ranks(2, deliver_rows, **arguments)
+    assert skipped_ids.isdisjoint(row_ids)
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_rebalance_cannot_hide_a_skipped_row_on_another_rank(tmp_path, monkeypatch, is_large):
+    def deliver_rows(loader):
+        for batch in loader:
+            row_ids.extend(batch.row_ids)
+
+    if is_large:  # Each rank then has only its own rows, and the owner raises at the epoch's end.
+        monkeypatch.setattr(state, "_MAX_SHARED_FRAGMENT_BYTES", 0)
+    (arguments, skipped_ids), row_ids = move_skipped_row(tmp_path), []
     errors = [future.exception() for future in start_ranks(2, deliver_rows, **arguments)]
     assert any("belongs to skip_steps" in str(error) for error in errors)
-    assert is_large or set(steps[10]).isdisjoint(row_ids)
+    assert is_large or skipped_ids.isdisjoint(row_ids)
 
 
 @pytest.fixture
