@@ -11,3 +11,7 @@
 **Cost.** If rank 0's machine restarts, a worker notices at its next retransmission instead of at its next connection attempt.
 
 **Test.** `tests/coordination/test_unreachable_machines.py::test_firewall_that_refuses_new_connections_only_delays_the_run`
+
+**Second cause.** A model that tested the fix rejected packets for 130 s, with `reconnect_seconds=600`. The admitted connection timed out after 100 s,
+and refusals then ended the run within 10 s. After such a timeout, they no longer shorten the wait. If rank 0's machine returns without its process,
+a worker therefore waits for `reconnect_seconds`. The test is `test_refusals_after_a_silent_loss_do_not_shorten_reconnect_seconds`.

@@ -9,5 +9,4 @@ The models that tested the fixes since 4c9f779 left these leads. The other `lead
 - **Trainers:** where directories cannot be renamed, a kill between the moves of two completion files may leave an incomplete model
   that looks complete. The replica check ignores the `pp_size` of transformers.
 - **Files:** a valid file of Spark with `compression=lz4`, which pyarrow cannot read, was called damaged.
-- **Commands:**
 - **Tests:** the simulation accepts an ambiguous skip whenever any two runs differ, and rarely writes a fence request.

@@ -12,12 +12,14 @@ import socket
 import time
 from contextlib import ExitStack
 from itertools import islice
+from unittest.mock import Mock
 
 import pytest
 
 from exactstream import Loader, LoaderOptions, TimeoutOptions
 from exactstream.coordination import channel, close_reasons
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
+from exactstream.coordination.worker_channel import WorkerChannel
 from exactstream.errors import CoordinationError
 from tests.coordination.namespaces import create_unshare_command
 from tests.coordination.worker_process import IDLE_PROGRAM
@@ -170,3 +172,19 @@ def test_firewall_that_also_resets_the_connection_only_delays_the_run(job, monke
         reset_connection(loader)
         resume_worker(worker)
     assert next(loader).step == 3
+
+
+@pytest.mark.parametrize(
+    ("reason", "expected_seconds"),
+    [(close_reasons.UNREACHABLE_REASON, 600), (close_reasons.HANGUP_REASON, 10)],
+)
+def test_refusals_after_a_silent_loss_do_not_shorten_reconnect_seconds(reason, expected_seconds):
+    worker_channel = WorkerChannel(TimeoutOptions(reconnect_seconds=600), 0)
+    for close_reason in (close_reasons.UNREACHABLE_REASON, reason):
+        worker_channel.attach_connection(connection := Mock(), 0)
+        worker_channel.record_answer(0)
+        worker_channel.detach_connection(connection, close_reason)
+    worker_channel.record_refusal("injected")
+    for seconds, expected_loss in [(expected_seconds - 1, None), (expected_seconds, "has exited")]:
+        worker_channel.check_timers(seconds)
+        assert worker_channel.describe_loss(is_urgent=False) == expected_loss

@@ -41,6 +41,7 @@ class WorkerChannel(Channel):
         self._timeouts = timeouts
         self._admitted_connection: Connection | None = None
         self._is_silent = False
+        self._was_unreachable = False  # Whether the last admitted connection ended that way.
         self._answer_deadline = self._timer_time = now
         self._remaining_seconds = get_partition_timeout_seconds(timeouts)  # Without a connection.
 
@@ -67,6 +68,7 @@ class WorkerChannel(Channel):
             self.connection, self.is_admitted, self.problem = None, False, problem
         if connection is self._admitted_connection:
             self._admitted_connection = None
+            self._was_unreachable = problem == close_reasons.UNREACHABLE_REASON
         if problem == close_reasons.UNREACHABLE_REASON:
             self._limit_remaining_time(self._timeouts.reconnect_seconds)
         connection.close()
@@ -93,13 +95,15 @@ class WorkerChannel(Channel):
             self._admitted_connection.close()
         self._admitted_connection = self.connection
         self.is_admitted, self.is_refused, self._is_silent = True, False, False
+        self._was_unreachable = False
         self.admission_count += 1
         self._remaining_seconds = get_partition_timeout_seconds(self._timeouts)
 
     def record_refusal(self, problem: str) -> None:
         self.detach_connections(problem)
         self.is_refused = True
-        self._limit_remaining_time(_REFUSAL_SECONDS)
+        if not self._was_unreachable:  # The firewall that cut the connection may refuse new ones.
+            self._limit_remaining_time(_REFUSAL_SECONDS)
 
     def check_timers(self, now: float) -> None:
         if not (self.connection or self._admitted_connection):
