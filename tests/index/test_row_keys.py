@@ -580,6 +580,40 @@ def test_takedown_reports_a_file_that_was_split_in_two_builds():
         remove_copies("index", row_ids=[150], fingerprint=first)
 
 
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize(("omitted_row_count", "new_row_count"), [(0, 0), (200, 0), (0, 200)])
+def test_takedown_reports_files_that_were_shuffled_in_two_builds(
+    omitted_row_count, new_row_count, step
+):
+    for number in range(12):
+        write_keys(f"old{number:02}.jsonl", list_keys(f"s{number}x", 12 + omitted_row_count))
+        keys = [f"s{origin}x{number}" for origin in range(12)]
+        write_keys(f"new{number:02}.jsonl", keys + list_keys(f"n{number}x", new_row_count))
+    named, _, other = [build_copy(pattern=glob).fingerprint for glob in ("old*", "[no]*", "new*")][
+        ::step
+    ]
+    with pytest.raises(IncompleteTakedownError, match=rf"{other} has 1 matching row.*\[0\]"):
+        remove_copies("index", row_ids=[0], fingerprint=named)
+    assert "s0x0" in find_markers("index")
+    remove_copies("index", row_ids=[0], fingerprint=other)
+    assert "s0x0" not in find_markers("index")
+
+
+@pytest.mark.parametrize("is_whole_file", [False, True])
+def test_takedown_reports_a_copy_that_was_edited_after_it_shared_a_build(is_whole_file):
+    first = build_copy().fingerprint
+    write_keys("b.jsonl", A, score=1)
+    build_copy()
+    write_keys("b.jsonl", A[1:], score=1)
+    latest = build_copy(exclude="a.jsonl").fingerprint
+    options = {"paths": ["a.jsonl"]} if is_whole_file else {"row_ids": [7], "fingerprint": first}
+    with pytest.raises(IncompleteTakedownError, match=rf"{latest} has \d+ matching row.*\b6\b"):
+        remove_copies("index", **options)
+    remove_copies("index", paths=["b.jsonl"], checked_paths=["a.jsonl"])
+    remove_copies("index", **options)
+    assert "a7" not in find_markers("index")
+
+
 def test_chunk_of_undecodable_rows_is_indexed(monkeypatch):
     monkeypatch.setattr("exactstream.index.row_keys._CHUNK_ROW_COUNT", 50)
     texts = pa.array([b"text"] * 60 + [b"\xff"] * 60).view(pa.string())

@@ -46,7 +46,7 @@ from exactstream.order.row_ranges import RowRanges
 from exactstream.storage import StorageOptions, Store
 
 _MAX_LISTED_ROW_COUNT = 100
-_MIN_COPIED_SHARE = 0.1  # Of the rows of the shorter side.
+_MIN_COPIED_SHARE = 0.1  # Of the rows of either file.
 
 
 class _Build(NamedTuple):
@@ -114,10 +114,10 @@ class VersionSearch:
             own = _Build("", select_longest_versions(f for b in builds[::-1] for f in b.files))
             named, own_counts = select_file_rows(own.files, group), own.map_row_counts()
             others = [build for number, build in enumerate(self._builds) if number not in numbers]
-            self._find_copied_files(own, named, others)
+            copied_rows = self._find_copied_files(own, named, others)
             for other in others:
                 if added := select_rows_after(other.files, own_counts):
-                    self._compare_keys(own, named, other, added, erases_equal_rows)
+                    self._compare_keys(own, named, other, added, copied_rows, erases_equal_rows)
                     self._find_rewritten_rows(own, named, other, added)
                     self._compare_unkeyed_rows(named, other, added, erases_equal_rows)
 
@@ -155,6 +155,7 @@ class VersionSearch:
         named: list[FileRows],
         other: _Build,
         added: list[FileRows],
+        copied_rows: Tombstones,
         erases_equal_rows: bool,
     ) -> None:
         related_ids = [part.file.file_id for part in _select_related(named, added, self._moves)]
@@ -170,6 +171,10 @@ class VersionSearch:
             other_strengths = compare_rows(self._store, found.keys, self._select_keyed(remaining))
             is_equal, is_duplicate = strengths == EQUAL_STRENGTH, other_strengths == EQUAL_STRENGTH
             is_erased = is_equal & ~is_duplicate & erases_equal_rows
+            if copied_rows:  # A version of a named row's copy is a version of that row.
+                remaining = self._select_keyed(subtract_file_rows(remaining, copied_rows))
+                other_strengths = compare_rows(self._store, found.keys, remaining)
+                is_duplicate = other_strengths == EQUAL_STRENGTH
             is_related = np.isin(found.file_ids, np.array(related_ids, np.uint64))
             # A row that matches a remaining row equally well may be a version of either one.
             is_ambiguous = other_strengths >= strengths
@@ -181,16 +186,19 @@ class VersionSearch:
             )
             self._suspects += (_Suspects(other, part, True) for part in parts)
 
-    def _find_copied_files(self, own: _Build, named: list[FileRows], others: list[_Build]) -> None:
+    def _find_copied_files(
+        self, own: _Build, named: list[FileRows], others: list[_Build]
+    ) -> Tombstones:
         """Rows can move in two steps: one build adds their copies, and a later one drops the file.
 
-        A file with `_MIN_COPIED_SHARE` of such rows has more than ordinary duplicates.
+        A file with `_MIN_COPIED_SHARE` of such rows has more than ordinary duplicates. Return the
+        rows of such files of `own` that match `named`.
         """
         named = self._select_keyed(named)
         if not (named and others):
-            return
+            return {}
         named_ids = {part.file.file_id for part in named}
-        file_ids = {file.file_id for build in others for file in build.files} - named_ids
+        file_ids = {file.file_id for file in own.files} - named_ids
         if named_ids <= (latest_ids := self._builds[0].map_row_counts().keys()):
             file_ids -= latest_ids
         shared = select_rows_after((file for file in own.files if file.file_id in file_ids), {})
@@ -199,18 +207,33 @@ class VersionSearch:
             indices = found.group_indices(found.indices >= 0)
             rows = merge_tombstones(rows, convert_to_ranges(indices))
         sources = select_rows_after((part.file for part in named), {})
-        shared, counts = [part for part in shared if part.file.file_id in rows], Counter[int]()
-        for found in find_rows(self._store, sources, shared):
-            pairs = set(zip(found.file_ids.tolist(), found.keys[:, ROW_KEY].tolist(), strict=True))
-            counts.update(file_id for file_id, _ in pairs)
-        source_row_count = sum(part.file.row_count for part in sources)
-        for file, _ in shared:
-            if counts[file.file_id] < _MIN_COPIED_SHARE * min(file.row_count, source_row_count):
-                del rows[file.file_id]
+        other_ids = {file.file_id for build in others for file in build.files}
+        # A shuffle spreads a file's rows over many files, so each side is compared as a whole.
+        if rows and not self._list_copied_files(sources, shared):
+            matched = [part for part in shared if part.file.file_id in rows]
+            gone = select_rows_after((f for f in own.files if f.file_id not in other_ids), {})
+            kept = [part for part in matched if part.file.file_id in other_ids]
+            files = self._list_copied_files(kept, sources + gone)
+            files += self._list_copied_files(
+                [part for part in matched if part.file.file_id not in other_ids], sources
+            )
+            rows = {file.file_id: rows[file.file_id] for file in files}
         for other in others:
             self._suspects += (
                 _Suspects(other, p, True) for p in select_file_rows(other.files, rows)
             )
+        return rows
+
+    def _list_copied_files(
+        self, parts: list[FileRows], others: list[FileRows]
+    ) -> list[IndexedFile]:
+        """Return the files of `parts` that have `_MIN_COPIED_SHARE` of their rows in `others`."""
+        counts, others = Counter[int](), self._select_keyed(others)
+        for batch in batch_keys(iterate_keys(self._store, parts)):
+            mask = compare_rows(self._store, batch.keys, others) > 0
+            file_ids, row_keys = batch.file_ids[mask].tolist(), batch.keys[mask, ROW_KEY].tolist()
+            counts.update(file_id for file_id, _ in set(zip(file_ids, row_keys, strict=True)))
+        return [f for f, _ in parts if counts[f.file_id] >= _MIN_COPIED_SHARE * f.row_count]
 
     def _find_rewritten_rows(
         self, own: _Build, named: list[FileRows], other: _Build, added: list[FileRows]
