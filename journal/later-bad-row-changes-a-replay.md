@@ -22,3 +22,6 @@ if a split's whole last fifth has become good. A margin of half a split made unc
 **Tests** in `tests/loader/test_skip_bad_rows.py`: `test_later_bad_rows_do_not_change_the_replay_of_a_packed_tail`,
 `test_refused_replay_of_a_tail_can_be_replaced_by_a_wider_skip`, and the expected failure
 `test_later_bad_rows_change_no_replay_of_a_tail_without_a_checkpoint`.
+
+The tester's fuzzer then ran 407 jobs with sparse checkpoints. None delivered a skipped row, and none of the 204 with unchanged rows was refused.
+Three stopped at a second refusal, because the fuzzer answered a failed replay with a new `transform_version`.
