@@ -1,14 +1,14 @@
 """A tokenizer that the training thread also calls does not change the transform's results."""
 
 import threading
-from functools import partial
+from functools import cache, partial
 
 import pytest
 
 from exactstream import Loader
 from tests.support.packages import require_packages
 
-shared_tokenizer = None
+shared_tokenizer = lazy_text = None
 
 
 def tokenize_row(tokenizer, lock, row):
@@ -28,6 +28,26 @@ class RowTokenizer:
 
     def call_global(self, row):
         return tokenize_row(shared_tokenizer, self.lock, row)
+
+
+def get_lazy_text():
+    return lazy_text or "pad"
+
+
+def assign_global(row):
+    global lazy_text
+    lazy_text = lazy_text or "text"
+    return shared_tokenizer(get_lazy_text())["input_ids"]
+
+
+class LazyEncoder:
+    def __init__(self, tokenizer):
+        self.tokenizer, self.text = tokenizer, "pad"
+        self.get_text = cache(lambda: self.text)
+
+    def __call__(self, row):
+        self.text = "text"
+        return self.tokenizer(self.get_text())["input_ids"]
 
 
 class CountingLock:
@@ -75,3 +95,40 @@ def test_a_thread_of_the_loader_gets_its_own_tokenizer(
     assert [token_ids for token_ids, _ in rows] == [[1] * 8] * 588
     assert id(tokenizer) not in {tokenizer_id for _, tokenizer_id in rows}
     assert lock.count >= 588  # Every other object stays shared.
+
+
+@pytest.mark.parametrize("state", ["global", "attribute"])
+@pytest.mark.parametrize("stage", ["transform", "collate"])
+@require_packages("transformers")
+def test_helper_sees_the_assignment_of_a_function_with_a_tokenizer(
+    arguments, monkeypatch, state, stage
+):
+    import tokenizers
+    from transformers import PreTrainedTokenizerFast
+
+    backend = tokenizers.Tokenizer(tokenizers.models.WordLevel({"pad": 0, "text": 1}, "pad"))
+    tokenizer = PreTrainedTokenizerFast(tokenizer_object=backend)
+    monkeypatch.setitem(globals(), "shared_tokenizer", tokenizer)
+    monkeypatch.setitem(globals(), "lazy_text", None)
+    function = assign_global if state == "global" else LazyEncoder(tokenizer)
+    arguments[stage] = function if stage == "transform" else lambda rows: list(map(function, rows))
+    with Loader(**arguments) as loader:
+        assert [row for batch in loader for row in batch.collated or batch.rows] == [[1]] * 588
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tokenizer's owner is copied")
+@require_packages("transformers")
+def test_owner_of_a_tokenizer_is_the_same_object_behind_a_class(arguments):
+    import tokenizers
+    from transformers import PreTrainedTokenizerFast
+
+    backend = tokenizers.Tokenizer(tokenizers.models.WordLevel({"pad": 0}, "pad"))
+    state = {"tokenizer": PreTrainedTokenizerFast(tokenizer_object=backend)}
+    registry = type("Registry", (), {"state": state})
+
+    def collate(rows):
+        state["is_initialized"] = True
+        return "is_initialized" in registry.state
+
+    with Loader(**arguments, collate=collate) as loader:
+        assert next(loader).collated

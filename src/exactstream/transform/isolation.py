@@ -5,10 +5,12 @@ encodes, so a call from the training thread can change the transform's result.
 
 Only the objects on a path from the transform to a tokenizer are copied, shallowly. All others, such
 as locks, files and lists of statistics, stay shared with the trainer. A tokenizer that is not found
-or cannot be copied stays shared too, and `tokenizer_locks` serializes its calls.
+or cannot be copied stays shared too, and `tokenizer_locks` serializes its calls. So do all
+tokenizers of a function whose copy would assign state that its uncopied parts cannot see.
 """
 
 import copy
+import dis
 import gc
 import sys
 from collections import defaultdict
@@ -29,6 +31,7 @@ T = TypeVar("T")
 
 _MAX_DEPTH = 14
 _MAX_CONTAINER_LENGTH = 256  # A larger container holds data, such as a vocabulary.
+_STATELESS_TYPES = (FunctionType, MethodType, partial, tuple)
 
 
 class _Globals(dict[str, Any]):
@@ -45,6 +48,15 @@ class _Globals(dict[str, Any]):
 def _select_globals(function: FunctionType) -> dict[str, Any]:
     names = {name for code in iterate_code(function.__code__) for name in code.co_names}
     return {name: function.__globals__[name] for name in names & function.__globals__.keys()}
+
+
+def _assigns_globals(function: FunctionType) -> bool:
+    return any(
+        instruction.opname in ("STORE_GLOBAL", "DELETE_GLOBAL")
+        or (instruction.opname, instruction.argval) == ("LOAD_GLOBAL", "globals")
+        for code in iterate_code(function.__code__)
+        for instruction in dis.get_instructions(code)
+    )
 
 
 def _select_methods(value: object) -> dict[str, FunctionType]:
@@ -103,6 +115,21 @@ class _PathCopier:
         self._path_ids = _find_paths(root, tokenizer_type)
         self._tokenizer_type = tokenizer_type
         self._copies: dict[int, Any] = {}
+        self._uncopied_values: list[Any] = []  # For example, a wrapper of `functools.cache`.
+        self._assigns_globals = False
+
+    def splits_state(self) -> bool:
+        """Return whether code that was not copied can miss an assignment that the copy makes."""
+        pending, visited_ids = self._uncopied_values.copy(), set()
+        while pending:
+            if id(value := pending.pop()) in visited_ids or isinstance(value, self._tokenizer_type):
+                continue
+            visited_ids.add(id(value))
+            is_copied = self._copies.get(id(value), value) is not value
+            if is_copied and type(value) not in _STATELESS_TYPES:
+                return True
+            pending += (part for part in _list_parts(value) if id(part) in self._path_ids)
+        return self._assigns_globals
 
     def copy_value(self, value: Any) -> Any:
         if id(value) not in self._path_ids:
@@ -110,6 +137,8 @@ class _PathCopier:
         if id(value) not in self._copies:
             # A mutable copy is registered before it is filled, which ends reference cycles.
             result = self._create_copy(value)
+            if result is value and not isinstance(value, self._tokenizer_type):
+                self._uncopied_values.append(value)
             if self._copies.setdefault(id(value), result) is result:
                 self._fill_copy(result, value)
         return self._copies[id(value)]
@@ -121,6 +150,7 @@ class _PathCopier:
             namespace = value.__globals__
             if any(id(part) in self._path_ids for part in _select_globals(value).values()):
                 namespace = self._copies.setdefault(id(namespace), _Globals(namespace))
+                self._assigns_globals |= _assigns_globals(value)
             return FunctionType(value.__code__, namespace, closure=closure)
         if value_type is MethodType:
             return MethodType(self.copy_value(value.__func__), self.copy_value(value.__self__))
@@ -168,11 +198,12 @@ class _PathCopier:
 
 
 def copy_tokenizers(value: T) -> T:
-    """Return an equivalent of `value` that shares no `transformers` tokenizer with it."""
+    """Return an equivalent of `value` with its own `transformers` tokenizers, or else `value`."""
     module = sys.modules.get("transformers.tokenization_utils_base")
     if (tokenizer_type := getattr(module, "PreTrainedTokenizerBase", None)) is None:
         return value
-    return cast(T, _PathCopier(value, tokenizer_type).copy_value(value))
+    result = (copier := _PathCopier(value, tokenizer_type)).copy_value(value)
+    return value if copier.splits_state() else cast(T, result)
 
 
 def isolate_tokenizers(caller: TransformCaller) -> TransformCaller:
