@@ -10,4 +10,7 @@ Rank 1 waited for rank 0 in a barrier, and so never reached its error.
 **Fix.** It answers a rebalance inside those rounds with its error. The coordinator raises that on all ranks once one waits in `next()`,
 so the earlier steps and their checkpoints still complete.
 
+That first covered only requests that were still in the pipeline's inbox. A model that tested the core found that a request which arrived
+during the failing call was taken from it just before the error. The pipeline now keeps a request or phase change until it has answered it.
+
 **Test.** `tests/coordination/test_failed_prefetch.py`

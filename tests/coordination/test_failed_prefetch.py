@@ -1,11 +1,14 @@
 """A rank whose prefetch has failed behind its queued steps does not leave the others waiting."""
 
 import json
+import threading
 
 import pytest
 
 from exactstream import Loader, LoaderOptions, TimeoutOptions, TransformOptions, build_index
 from exactstream.errors import TransformError
+from exactstream.order.events import SummaryRequest
+from exactstream.pipeline.pipeline import Pipeline
 from tests.support.loader_jobs import wait_until
 
 
@@ -17,7 +20,7 @@ def transform_row(row):
     return row
 
 
-def test_rank_that_needs_a_rebalance_gets_the_error_of_a_failed_prefetch(tmp_path, caplog):
+def check_job_raises(tmp_path, transform, has_reached_row):
     (tmp_path / "data").mkdir()
     (tmp_path / "data/rows.jsonl").write_text("\n".join(json.dumps({"id": i}) for i in range(400)))
     build_index(tmp_path / "data", tmp_path / "index")
@@ -28,7 +31,7 @@ def test_rank_that_needs_a_rebalance_gets_the_error_of_a_failed_prefetch(tmp_pat
         "split_count": 2,
         "world_size": 2,
         "shuffle": False,
-        "transform": transform_row,
+        "transform": transform,
         "options": LoaderOptions(
             timeouts=TimeoutOptions(peer_seconds=20), transform=TransformOptions(process_count=0)
         ),
@@ -43,4 +46,26 @@ def test_rank_that_needs_a_rebalance_gets_the_error_of_a_failed_prefetch(tmp_pat
     ):
         for batch, _ in zip(*loaders, strict=True):  # As a collective would synchronize them.
             if batch.step == 90:
-                wait_until(lambda: "Prefetch failed" in caplog.text, 60)
+                wait_until(has_reached_row, 60)
+
+
+def test_rank_that_needs_a_rebalance_gets_the_error_of_a_failed_prefetch(tmp_path, caplog):
+    check_job_raises(tmp_path, transform_row, lambda: "Prefetch failed" in caplog.text)
+
+
+def test_rebalance_that_starts_during_the_failing_call_gets_its_error(tmp_path, monkeypatch):
+    is_in_call, has_request = threading.Event(), threading.Event()
+
+    def record_event(pipeline, event, handle_event=Pipeline.handle_event):
+        handle_event(pipeline, event)
+        if pipeline.settings.rank == 1 and isinstance(event, SummaryRequest):
+            has_request.set()
+
+    def fail_after_request(row):
+        if row["id"] == 330:
+            is_in_call.set()
+            has_request.wait(60)
+        return transform_row(row)
+
+    monkeypatch.setattr(Pipeline, "handle_event", record_event)
+    check_job_raises(tmp_path, fail_after_request, is_in_call.is_set)

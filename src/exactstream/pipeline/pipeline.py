@@ -135,6 +135,8 @@ class Pipeline:
         self._event_count = 0
         self._failure: PrefetchFailure | None = None
         self._failure_round = 0  # The `assembled_round` at that time.
+        # Taken from the inbox since the last `advance_rounds`, which sends the answer.
+        self._unanswered_event: SummaryRequest | PhaseChange | None = None
         self._resume_block_step_count = -1  # The released steps at their last update.
         self._status_time = 0.0
         self._wake_time = math.inf  # When the thread last stopped waiting. Infinite while it waits.
@@ -172,6 +174,8 @@ class Pipeline:
     def _run(self) -> None:
         timeout_handler.set(self._output.report_read_timeout)
         self._produce_steps()
+        if self._unanswered_event:
+            self._inbox.put(self._unanswered_event)
         while not self._is_closed:  # Checkpoints of the queued steps can still need probes.
             self._output.collate_pending_steps()
             self._probes.answer_requests(includes_samples=True)
@@ -241,6 +245,8 @@ class Pipeline:
                     self._probes.add_request(event)
                 elif event is not None:
                     self._event_count += 1
+                    if isinstance(event, SummaryRequest | PhaseChange):
+                        self._unanswered_event = event
                     self._processor.handle_event(event)
                 event = self._inbox.get_nowait()
 
@@ -255,6 +261,7 @@ class Pipeline:
             self._released_item_count += item_count
         now = time.monotonic()
         scheduler.advance_rounds(self._released_step_count, self._released_item_count, now)
+        self._unanswered_event = None
         self._send_resume_blocks()
         self._output_steps()
         has_capacity = processor.has_capacity and not self._probes.is_blocking
