@@ -102,6 +102,7 @@ def _replace_default(module_name: str, name: str, value: object) -> None:
 
 def _iterate_standard_setters() -> Iterator[partial[Any]]:
     yield partial(locale.setlocale, locale.LC_ALL, locale.setlocale(locale.LC_ALL))
+    yield partial(_set_arguments, list(sys.argv))
     if csv := sys.modules.get("_csv"):
         yield partial(csv.field_size_limit, csv.field_size_limit())
     if calendar := sys.modules.get("calendar"):
@@ -111,6 +112,10 @@ def _iterate_standard_setters() -> Iterator[partial[Any]]:
         yield partial(_set_decimal_defaults, values | {"traps": dict(decimal.DefaultContext.traps)})
     if getattr(mimetypes := sys.modules.get("mimetypes"), "_db", None):
         yield partial(_set_media_types, {n: getattr(mimetypes, n) for n in _MEDIA_TYPE_NAMES})
+
+
+def _set_arguments(arguments: list[str]) -> None:
+    sys.argv[:] = arguments
 
 
 def _set_decimal_defaults(values: dict[str, object]) -> None:

@@ -15,6 +15,7 @@ from exactstream.formats.animations import reduce_animation
 from exactstream.formats.images import is_animation
 from exactstream.transform.caller import TransformCaller
 from exactstream.transform.native_attributes import restore_native_attributes
+from exactstream.transform.omitted_state import has_omitted_attributes, reduce_array
 
 Definitions = dict[str, Any]
 """The classes and functions that were pickled with a transform, by a unique name."""
@@ -67,6 +68,8 @@ class _ResultPickler(pickle.Pickler):
             return _get_definition, (name,)
         if is_animation(value):
             return reduce_animation(value)
+        if has_omitted_attributes(value):
+            return reduce_array(value)
         torch: Any = sys.modules.get("torch")
         if type(value) is getattr(torch, "Tensor", None) and not vars(value):
             # A tensor pickles its whole storage, and is several times slower to load than an array.

@@ -16,6 +16,7 @@ import pickle
 import sys
 import threading
 from contextlib import suppress
+from enum import Enum
 from itertools import pairwise
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
@@ -26,6 +27,12 @@ import numpy as np
 
 from exactstream.transform.caller import TransformCaller, is_plain_callable
 from exactstream.transform.native_attributes import read_native_attributes
+from exactstream.transform.omitted_state import (
+    add_enum_members,
+    has_omitted_attributes,
+    reduce_array,
+    reduce_cached_function,
+)
 from exactstream.transform.program_code import (
     find_own_package,
     find_program_module,
@@ -160,10 +167,6 @@ def _has_other_offsets(file: io.TextIOWrapper) -> bool:
     return "\r" in (text := copy.getvalue()) or len(text) != os.fstat(file.fileno()).st_size
 
 
-def _create_cached_function(function: Any, parameters: dict[str, Any]) -> Any:
-    return functools.lru_cache(**parameters)(function)
-
-
 def _reduce_memory_map(array: np.memmap[Any, Any]) -> tuple[Any, ...]:
     """Open the file again in the child. NumPy would copy all of it into the pickle."""
     if not isinstance(array.base, mmap.mmap) or array.mode not in ("r", "r+"):
@@ -268,7 +271,7 @@ class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
         if type(value) is _CACHE_WRAPPER_TYPE and (
             self._register_module(value.__module__) or value.__module__ == "__main__"
         ):
-            return _create_cached_function, (value.__wrapped__, value.cache_parameters())
+            return reduce_cached_function(value)
         if (
             isinstance(value, type)
             and find_program_module(str(value.__module__).partition(".")[0], self._own_packages)
@@ -292,8 +295,11 @@ class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
                 return reduction
             self.definitions.append(value)
             if isinstance(value, type):
-                return _remove_class_id(reduction)
+                reduction = _remove_class_id(reduction)
+                return add_enum_members(value, reduction) if issubclass(value, Enum) else reduction
             return self._share_namespace(value.__globals__, reduction)
+        elif has_omitted_attributes(value):
+            return reduce_array(value)
         elif attributes := read_native_attributes(value):
             self.native_attributes.append((value, attributes))
         elif self._copies_program:

@@ -1,0 +1,17 @@
+# A child process lacked state that pickle omits
+
+**Found by** a model that tested the core. With default options, 50 of 10,000 rows were wrong, or all if the transform was random.
+
+| State | Cause | Fix |
+|---|---|---|
+| A changed result of a cached getter, as in `get_config().max_length = 512` | The copy had an empty cache. | It keeps the result of a call without arguments, if that is mutable and holds only plain values. |
+| The aliases of an enum, and the attributes of its members | cloudpickle rebuilds an enum from names and values. | Both are added to its state. |
+| `sys.argv` | The child had its own. | It is one of a plain callable's settings. |
+| The attributes of a subclass of `numpy.ndarray`, in a result or in the transform | NumPy pickles only the data. | They are added, unless the class defines its own pickling. |
+
+**Open.** Other cached results are computed again. A cached getter is also the usual holder of a process's client, file descriptor or
+model, whose copy would be wrong or large, and nothing shows whether the program has changed a result.
+
+**Cost.** An attribute that cannot be pickled now has the effect of any other such part, instead of being dropped.
+
+**Tests.** `tests/loader/test_copied_state.py`
