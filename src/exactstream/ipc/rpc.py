@@ -20,6 +20,7 @@ from types import SimpleNamespace
 from typing import Any
 
 from exactstream.errors import ExactStreamError, describe_error
+from exactstream.ipc.broken_pipes import NO_SIGNAL_FLAG
 from exactstream.ipc.descriptors import HasDescriptor, close_in_forks
 
 _HEADER = struct.Struct("Q")
@@ -176,7 +177,7 @@ class Link:
     def _flush_frames(self, flags: int = 0) -> None:
         while True:
             try:
-                self._unsent_frames[0].send_to(self.socket, flags)
+                self._unsent_frames[0].send_to(self.socket, flags | NO_SIGNAL_FLAG)
             except BlockingIOError:
                 raise
             except OSError:  # The receiving thread reports it.

@@ -13,6 +13,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from io import FileIO
 
+from exactstream.ipc.broken_pipes import block_pipe_signal
 from exactstream.ipc.descriptors import close_in_forks
 from exactstream.ipc.local_leader import accept_follower, elect_leader
 from exactstream.ipc.rpc import Link
@@ -68,6 +69,7 @@ def _join_process(leader: socket.socket, options: TransformOptions) -> PipelineH
 
 
 def _accept_replicas(listener: socket.socket, handle: PipelineHandle, absent_count: int) -> None:
+    block_pipe_signal()
     files = (handle.exit_pipe, handle.records.memory, handle.calls.memory)
     start_time = time.monotonic()
     with listener:

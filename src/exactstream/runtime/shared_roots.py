@@ -17,6 +17,7 @@ from pathlib import Path
 import msgspec
 
 from exactstream.index.layout import ROOT_NAME
+from exactstream.ipc.broken_pipes import NO_SIGNAL_FLAG
 from exactstream.ipc.local_leader import accept_follower, elect_leader
 from exactstream.runtime.environment import detect_run_id
 from exactstream.storage import Location, StorageOptions, open_store
@@ -66,7 +67,7 @@ def _encode_storage_settings(options: StorageOptions | None) -> bytes:
 
 def _request_roots(leader: socket.socket, worker: int) -> list[bytes]:
     with leader, leader.makefile("rb") as file:
-        leader.sendall(worker.to_bytes(_WORKER_BYTES))
+        leader.sendall(worker.to_bytes(_WORKER_BYTES), NO_SIGNAL_FLAG)
         return msgspec.msgpack.decode(file.read(), type=list[bytes])
 
 
@@ -99,5 +100,5 @@ def _serve_roots(listener: socket.socket, data: bytes, worker: int) -> None:
                 if (worker := int.from_bytes(peer.recv(_WORKER_BYTES))) in served_workers:
                     return
                 served_workers.add(worker)
-                peer.sendall(data)
+                peer.sendall(data, NO_SIGNAL_FLAG)
                 peer.shutdown(socket.SHUT_WR)

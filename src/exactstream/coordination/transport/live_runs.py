@@ -34,6 +34,7 @@ from exactstream.coordination.transport.rendezvous import (
     StoreRendezvous,
 )
 from exactstream.errors import CoordinationError
+from exactstream.ipc.broken_pipes import NO_SIGNAL_FLAG
 from exactstream.order.events import Message
 from exactstream.storage import Store
 from exactstream.threads import DaemonThreadPool, map_requests
@@ -122,7 +123,8 @@ def _send_request(host: str, port: int, request: LivenessRequest | StatusRequest
         try:
             with connection, connection.makefile("rb") as stream:
                 connection.settimeout(_REPLY_SECONDS)
-                connection.sendall(add_frame_header(encode_frame(Envelope(0, 0, request))))
+                frame = add_frame_header(encode_frame(Envelope(0, 0, request)))
+                connection.sendall(frame, NO_SIGNAL_FLAG)
                 size = min(int.from_bytes(stream.read(HEADER_BYTES)), _MAX_REPLY_BYTES)
                 return decode_frame(stream.read(size)).message
         except TimeoutError:

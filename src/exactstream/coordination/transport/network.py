@@ -21,6 +21,7 @@ from exactstream.coordination.transport.framing import MAX_FRAME_BYTES, SocketCo
 from exactstream.coordination.transport.rendezvous import Rendezvous
 from exactstream.coordination.worker import WorkerListener, WorkerSession
 from exactstream.errors import ConfigurationError, CoordinationError, LaunchError
+from exactstream.ipc.broken_pipes import block_pipe_signal
 from exactstream.ipc.child_process import ChildProcess
 from exactstream.options import LoaderOptions
 from exactstream.threads import DaemonThreadPool
@@ -133,6 +134,7 @@ class NetworkThread:
             self._thread.join(None if self._is_lingering else _TEARDOWN_SECONDS)
 
     def _run(self) -> None:
+        block_pipe_signal()
         try:
             self._loop.run_until_complete(self._serve())
         except BaseException as error:
