@@ -245,6 +245,37 @@ def test_pool_may_wait_until_a_tensor_is_freed(arguments, monkeypatch):
         check_batches(loader)
 
 
+def validate_with_shared_pool(arguments, buffer_count, step, timeout_seconds):
+    """Read a second loader once the first, at `step`, holds all buffers."""
+    pool = queue.SimpleQueue()
+    for _ in range(buffer_count):
+        pool.put(np.zeros(8, int))
+
+    def collate(rows, timeout_seconds=120):
+        buffer = fill_buffer(pool.get(timeout=timeout_seconds), rows)
+        weakref.finalize(tensor := torch.from_numpy(buffer), pool.put, buffer)
+        return tensor
+
+    with Loader(**arguments, collate=collate) as loader:
+        batch = next(batch for batch in loader if batch.step == step)
+        wait_until(pool.empty)
+        collate_validation = partial(collate, timeout_seconds=timeout_seconds)
+        with Loader(**arguments, collate=collate_validation) as validation_loader:
+            assert all(other.collated.tolist() == other.row_ids for other in validation_loader)
+        assert batch.collated.tolist() == batch.row_ids
+        check_batches(loader)
+
+
+def test_second_loader_gets_the_buffers_that_a_trial_keeps(arguments, monkeypatch):
+    monkeypatch.setattr("exactstream.pipeline.collation._TRIAL_CALL_SECONDS", 2)
+    validate_with_shared_pool(arguments, buffer_count=5, step=4, timeout_seconds=30)
+
+
+@pytest.mark.xfail(strict=True, raises=TransformError, reason="queued steps hold the buffers")
+def test_second_loader_gets_the_buffers_of_steps_that_are_collated_ahead(arguments):
+    validate_with_shared_pool(arguments, buffer_count=10, step=8, timeout_seconds=1)
+
+
 def test_skipped_steps_do_not_overwrite_the_batch_before_them(arguments, tmp_path):
     buffer, arguments = [0] * 8, arguments | {"checkpoint_location": tmp_path}
     with Loader(**arguments) as loader:

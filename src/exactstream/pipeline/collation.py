@@ -42,6 +42,10 @@ logger = logging.getLogger(__name__)
 _open_queues: weakref.WeakValueDictionary[int, "CollationQueue"] = weakref.WeakValueDictionary()
 
 
+def _list_open_queues() -> list["CollationQueue"]:
+    return list(filter(None, (reference() for reference in _open_queues.valuerefs())))
+
+
 def _create_overwrite_error(step: int, overwritten_result: str) -> TransformError:
     return TransformError(
         f"collate has overwritten an array or another part of {overwritten_result}, at step "
@@ -133,9 +137,13 @@ class Collator:
         return collated, self._shares_data or is_trial
 
     def end_blocked_trial(self) -> None:
-        """Assume reuse if a call is slow: it may be waiting for a kept array to be freed."""
-        is_blocked = time.monotonic() > self._call_start_time + _TRIAL_CALL_SECONDS
-        if is_blocked and 0 < self._trial_step_count == len(self._trial_arrays):
+        """Assume reuse if a call is slow: it may be waiting for an array that any loader keeps."""
+        if time.monotonic() > self._call_start_time + _TRIAL_CALL_SECONDS:
+            for queue in _list_open_queues():
+                queue.collator._end_trial()
+
+    def _end_trial(self) -> None:
+        if 0 < self._trial_step_count == len(self._trial_arrays):
             self._shares_data = True
             self._trial_arrays.clear()
             logger.warning(
@@ -279,7 +287,7 @@ class CollationQueue:
         The consumer is waiting, but another thread can read a batch and then modify it.
         """
         self._shared_results = list(map(weakref.ref, self._list_unread_results()))
-        queues = list(filter(None, (reference() for reference in _open_queues.valuerefs())))
+        queues = _list_open_queues()
         for queue in queues:
             lock, may_be_in_first_call = queue.collator.lock, not queue._has_started
             if (
