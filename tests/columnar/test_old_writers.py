@@ -1,9 +1,15 @@
 """Files with the metadata bugs that pyarrow corrects according to the footer's `created_by`."""
 
 import msgspec
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from exactstream import build_index
+from exactstream.errors import DataError
+from exactstream.formats.columnar import thrift
+from exactstream.formats.columnar.layout import PageChunk
+from exactstream.formats.columnar.parquet_chunks import ChunkReader
 from exactstream.formats.columnar.parquet_metadata import PageHeader
 from exactstream.formats.columnar.thrift import ThriftReader, encode_varint
 from tests.support.columnar_files import assert_round_trip, create_text_table
@@ -67,3 +73,41 @@ def test_footer_whose_row_count_parquet_rs_left_at_0(tmp_path, table):
     path.write_bytes(data.replace(field, b"\x16\x00\x19\x1c"))
     assert pq.read_metadata(path).num_rows == 0
     assert_round_trip(path, table.to_pylist())
+
+
+def write_hadoop_lz4(path, part_count):
+    """Write one page of 64 integers as a Hadoop block of `part_count` parts. Return its rows."""
+
+    def encode_fields(*values):
+        return {i: thrift.encode_integer(thrift.I32, value) for i, value in enumerate(values, 1)}
+
+    schema = pa.schema([pa.field("id", pa.int32(), False)])
+    pq.write_table(schema.empty_table(), path)
+    footer = path.read_bytes()[-8 - pq.read_metadata(path).serialized_size :]
+    span = ThriftReader(footer).read_struct()["2"][1]["span"]
+    values = b"".join(number.to_bytes(4, "little") for number in range(64))
+    body, part_size = len(values).to_bytes(4), len(values) // part_count
+    for start in range(0, len(values), part_size):
+        part = pa.compress(values[start : start + part_size], "lz4_raw", asbytes=True)
+        body += len(part).to_bytes(4) + part
+    data_header = {5: thrift.encode_struct(encode_fields(64, 0, 3, 3))}
+    page = thrift.encode_struct(encode_fields(0, len(values), len(body)) | data_header).data + body
+    reader = ChunkReader([[footer[slice(*span)]]], schema)
+    path.write_bytes(reader.build_file([PageChunk(1, 5, 64, len(page))], [page], 64))
+    return [{"id": number} for number in range(64)]
+
+
+UNSUPPORTED = pytest.mark.xfail(strict=True, raises=DataError, reason="pyarrow expects one part")
+
+
+@pytest.mark.parametrize("part_count", [1, pytest.param(2, marks=UNSUPPORTED)])
+def test_hadoop_lz4_is_read(tmp_path, part_count):
+    assert_round_trip(path := tmp_path / "data.parquet", write_hadoop_lz4(path, part_count))
+
+
+def test_hadoop_lz4_in_several_parts_is_not_omitted_as_damaged(tmp_path):
+    (tmp_path / "data").mkdir()
+    for part_count in (1, 2):
+        write_hadoop_lz4(tmp_path / f"data/{part_count}.parquet", part_count)
+    with pytest.raises(DataError, match=r"2\.parquet.*deprecated LZ4.*lz4_raw"):
+        build_index(tmp_path / "data", tmp_path / "index", allow_damaged=True, process_count=1)

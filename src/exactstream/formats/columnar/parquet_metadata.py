@@ -12,7 +12,7 @@ from exactstream.formats.columnar.parquet_chunks import MAGIC
 from exactstream.formats.columnar.source import MAX_READ_BYTES, SourceFile
 from exactstream.formats.columnar.thrift import IncompleteThriftError, ThriftReader
 
-UNCOMPRESSED, SNAPPY = 0, 1
+UNCOMPRESSED, SNAPPY, HADOOP_LZ4 = 0, 1, 5
 PLAIN, PLAIN_DICTIONARY, RLE, RLE_DICTIONARY = 0, 2, 3, 8
 REPEATED = 2
 _DATA_PAGE, _DICTIONARY_PAGE, _DATA_PAGE_V2 = 0, 2, 3

@@ -1,10 +1,12 @@
 """Cuts a Parquet file into blocks: whole row groups, pages of the largest column, or a copy."""
 
 from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from itertools import accumulate, groupby, pairwise
 
 import pyarrow as pa
 
+from exactstream.errors import DataError
 from exactstream.formats.base import BlockRecord, FileScan, create_extent
 from exactstream.formats.columnar import parquet_metadata as metadata
 from exactstream.formats.columnar.builder import (
@@ -34,7 +36,23 @@ def scan_parquet(scan: FileScan) -> Iterator[BlockRecord]:
     with source.report_damage("Parquet"):
         footer, footer_bytes = metadata.read_footer(source)
         if footer.schema[1:] or any(group.row_count for group in footer.row_groups):
-            yield from _ParquetScanner(scan, source, footer, footer_bytes).iterate_blocks()
+            with _report_hadoop_lz4(footer):
+                yield from _ParquetScanner(scan, source, footer, footer_bytes).iterate_blocks()
+
+
+@contextmanager
+def _report_hadoop_lz4(footer: metadata.Footer) -> Iterator[None]:
+    """pyarrow calls a page corrupt if Hadoop has compressed it in several parts."""
+    try:
+        yield
+    except OSError as error:
+        codecs = {chunk.metadata.codec for group in footer.row_groups for chunk in group.chunks}
+        if metadata.HADOOP_LZ4 not in codecs or "Corrupt Lz4" not in str(error):
+            raise
+        raise DataError(
+            "pyarrow cannot decode a page of Parquet's deprecated LZ4 codec, which also fails for "
+            "large pages that are valid; write the file with another codec, such as lz4_raw or zstd"
+        ) from error
 
 
 class _RowCursor:
