@@ -26,4 +26,4 @@ exactly the branch's, and seeds 1000 to 1399 pass.
 | `compile-exclusions` printed the credentials of a URL. | [Fixed](command-exit-codes-and-output.md) |
 | A future batch size changes a new job's default `split_count`. | [Intended](future-entries.md) |
 | `plan` overestimates memory. | Reproduced, and unchanged. In one run of ten cases of `benchmarks memory`, eight were within 20%. Two small ones took 66 MiB for 84, and 100 for 155. |
-| Two jobs exceeded `max_bytes`. | Reproduced, and unchanged: one of those cases took 649 MiB with a budget of 640. The budget counts estimated sizes, and the benchmark the processes' memory. |
+| Two jobs exceeded `max_bytes`. | Reproduced, and unchanged: one of those cases took 649 MiB with a budget of 640. It is a [known issue](memory-above-max-bytes.md). |

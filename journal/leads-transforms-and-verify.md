@@ -18,3 +18,7 @@ an array with a view of it, a broadcast array, and a BeautifulSoup string.
 | `_is_extended` may hide a gap until its epoch ends. | As documented: a gap is one of a finished epoch. `test_other_epoch_count_after_a_finished_partial_epoch` shows that it is then reported. |
 | `verify` reported a gap in a history across three releases. | Right, judged from the logs. An abandoned run of 4c9f779 had lost the row, after a second rollback to a skip of 925260f. |
 | `show --step` blamed the transform for a mixture of 503a2e6. | Reproduced, and [fixed](show-of-a-mixture-that-ended-early.md). |
+| With `SIGPIPE` at its default, a crash of the pipeline process ends the trainer without a message. | Reproduced, and [fixed](sigpipe-ended-the-trainer.md). |
+| With `process_count=2`, a transform is refused after a change of the environment before `load_state_dict`. | Reproduced, also with 1, and intended. The copy has the constructor's environment, so its results differ from the original's, and `process_count` forbids the fallback. Both remedies of the message ran. |
+| Two loaders that share a small pool of `collate` buffers hang. | Reproduced, and [partly fixed](shared-pool-of-collate-buffers.md). |
+| The inspection of collated results may fail on Python 3.12 and 3.13. | Refuted. The tests of `collate` buffers, result copies and copied callables pass on both, with the same expected failures. |

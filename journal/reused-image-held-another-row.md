@@ -10,6 +10,6 @@ another row's data with `process_count=0`, as on 4c9f779.
 
 **Cost.** Rows with images are traversed too. The copy of a shared image has only its current frame.
 
-**Open.** The parts of other native containers, such as a dict's view or an XML element, are not replaced.
+Later fixes cover [a dict's view](lazy-results.md) and [an XML element](views-and-native-parts-of-results.md).
 
 **Test.** `tests/loader/test_result_copies.py::test_images_and_read_only_mappings_may_be_reused`.

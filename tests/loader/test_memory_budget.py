@@ -2,8 +2,11 @@
 
 import gc
 import json
+import subprocess
+import sys
 import threading
 import weakref
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -172,3 +175,35 @@ def test_a_step_that_is_finished_after_close_is_released(arguments):
 )
 def test_result_sizes_include_nested_objects(value, expected_bytes):
     assert estimate_object_bytes(value) == pytest.approx(expected_bytes, rel=0.1)
+
+
+MEASURING_TRAINER = """
+import sys, time
+from benchmarks.trials.memory import create_token_list, measure_memory
+from exactstream import Loader, LoaderOptions, PrefetchOptions, TransformFactory
+
+location, max_bytes = sys.argv[1], int(sys.argv[2])
+arguments = {
+    "transform": TransformFactory(lambda: create_token_list),
+    "options": LoaderOptions(prefetch=PrefetchOptions(max_bytes=max_bytes)),
+}
+with Loader(location, global_batch_size=1, split_count=1, prefetch_rows=0, **arguments) as loader:
+    next(loader)
+    base_bytes = measure_memory()
+arguments |= {"global_batch_size": 32, "split_count": 4, "prefetch_rows": 20_000, "epoch_count": 3}
+with Loader(location, **arguments) as loader:
+    for _ in loader:
+        time.sleep(0.05)
+        if (byte_count := measure_memory() - base_bytes) > max_bytes:
+            break
+print(byte_count)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="temporary copies are not counted")
+def test_resident_memory_stays_within_max_bytes(tmp_path):
+    location = create_corpus(
+        tmp_path, 4000, create_row=lambda _: {"text": "x" * 16_000}, block_bytes=1 << 16
+    )
+    command = [sys.executable, "-c", MEASURING_TRAINER, location, str(max_bytes := 32 << 20)]
+    assert int(subprocess.check_output(command, cwd=Path(__file__).parents[2])) <= max_bytes
