@@ -16,7 +16,7 @@ import numpy as np
 import pyarrow
 import pytest
 
-from exactstream import Loader, MicrobatchCollator, roll_back_to_checkpoint
+from exactstream import Loader, MicrobatchCollator, TransformFactory, roll_back_to_checkpoint
 from exactstream.errors import TransformError
 from tests.support.loader_jobs import create_corpus, wait_until
 
@@ -284,6 +284,42 @@ def test_skipped_steps_do_not_overwrite_the_batch_before_them(arguments, tmp_pat
     for _ in range(2):  # Only the first run replays the skip.
         with Loader(**arguments, collate=lambda rows: fill_buffer(buffer, rows)) as loader:
             assert check_batches(loader)[:4] == [0, 1, 2, 6]
+
+
+@pytest.mark.parametrize("transform", [None, TransformFactory(lambda: dict)])
+@pytest.mark.parametrize("failed_step", [0, 3, STEP_COUNT - 1])
+def test_step_for_which_collate_raises_can_be_skipped(arguments, tmp_path, transform, failed_step):
+    with Loader(**arguments) as loader:
+        failed_ids = list(loader)[failed_step].row_ids
+
+    def collate(rows):
+        if (row_ids := [row["id"] for row in rows]) == failed_ids:
+            raise ValueError
+        return row_ids
+
+    arguments = arguments | {"checkpoint_location": tmp_path, "transform": transform}
+    with Loader(**arguments, collate=collate) as loader:
+        checkpoint = loader.save_checkpoint().result()
+        with pytest.raises(TransformError, match=f"at step {failed_step},"):
+            list(loader)
+        assert loader.save_checkpoint().result().step == failed_step
+    skip_steps = range(failed_step, failed_step + 1)
+    roll_back_to_checkpoint(tmp_path, checkpoint.checkpoint_id, skip_steps=skip_steps)
+    for _ in range(2):  # Only the first run replays the skip.
+        with Loader(**arguments, collate=collate) as loader:
+            steps = [batch.step for batch in loader if batch.collated == batch.row_ids]
+        assert steps == [step for step in range(STEP_COUNT) if step != failed_step]
+
+
+def test_reused_buffer_may_overwrite_a_batch_of_a_replaced_pipeline(arguments, tmp_path):
+    buffer, arguments = np.zeros(8, int), arguments | {"checkpoint_location": tmp_path}
+    with Loader(**arguments) as loader:
+        states = [loader.state_dict() for _ in islice(loader, 2)]
+    arguments["collate"] = lambda rows: torch.from_numpy(fill_buffer(buffer, rows))
+    with Loader(**arguments) as loader:
+        wait_until(buffer.any)
+        loader.load_state_dict(states[0])
+        assert check_batches(loader) == list(range(1, STEP_COUNT))
 
 
 def test_error_of_a_deferred_call_consumes_no_step(arguments, tmp_path):

@@ -37,6 +37,7 @@ _TRIAL_STEP_COUNT = 8
 _TRIAL_CALL_SECONDS = 5.0
 _FIRST_CALL_TIMEOUT_SECONDS = 60.0  # For another loader's first call.
 _FOREIGN_SAMPLE_SIZE = 1024  # The elements of each foreign array that are hashed at every step.
+_DISCARDED_STEP = -2  # Precedes every `delivered_step`.
 
 logger = logging.getLogger(__name__)
 _open_queues: weakref.WeakValueDictionary[int, "CollationQueue"] = weakref.WeakValueDictionary()
@@ -136,6 +137,10 @@ class Collator:
             del self._trial_arrays[1:]  # A longer ring of buffers returns to its first one.
         return collated, self._shares_data or is_trial
 
+    def discard_steps(self) -> None:
+        """Permit overwriting the results so far, whose pipeline has been replaced."""
+        self._foreign_ranges = [r._replace(step=_DISCARDED_STEP) for r in self._foreign_ranges]
+
     def end_blocked_trial(self) -> None:
         """Assume reuse if a call is slow: it may be waiting for an array that any loader keeps."""
         if time.monotonic() > self._call_start_time + _TRIAL_CALL_SECONDS:
@@ -155,13 +160,15 @@ class Collator:
     def _inspect_call(self, rows: list[Any]) -> tuple[Any, ResultSharing]:
         # `collate` can store its buffer in a row or a long list. Later calls pay for finding it
         # only if the first or a trial step has put a foreign array there.
-        is_first, self._has_result = not self._has_result, True
         is_full = self._needs_full_inspection or 0 < self._trial_step_count < _TRIAL_STEP_COUNT
         row_parts = collect_row_parts(rows) if is_full else {id(row): row for row in rows}
         row_parts[id(rows)] = rows
         self._call_start_time = time.monotonic()
-        holder = [self._collate(rows)]
-        self._call_start_time = math.inf
+        try:
+            holder = [self._collate(rows)]
+        finally:
+            self._call_start_time = math.inf
+        is_first, self._has_result = not self._has_result, True
         try:
             if not is_full:
                 sharing = _inspect_later_result(holder, row_parts)
@@ -241,10 +248,15 @@ class CollationQueue:
         self.collate_pending_steps()
         # Another loader can have a batch in the same buffer, so even the first call must wait.
         self._is_blocked |= not self._has_started and len(_open_queues) > 1
-        if not self._is_blocked:
+        if self._is_blocked:
+            self._pending.append(weakref.ref(pending := PendingResult(step)))
+            return pending
+        try:
             return self._collate_step(step)
-        self._pending.append(weakref.ref(pending := PendingResult(step)))
-        return pending
+        except TransformError as error:  # It is raised at delivery, since the step may be skipped.
+            failed = PendingResult(step)
+            failed.error, failed.is_done, self._is_blocked = error, True, True
+            return failed
 
     def request_step(self, step: int) -> None:
         """Declare, in the consumer's thread, that it has finished all earlier batches."""
@@ -274,6 +286,8 @@ class CollationQueue:
         with self.collator.lock:
             if self._is_closed:
                 return PendingResult(step)
+            if not self._has_started:
+                self.collator.discard_steps()
             value, self._is_blocked = self.collator.collate_step(step)
             has_result = value is not None
             if self._is_blocked:
