@@ -11,4 +11,4 @@ under other options. A build looks up unknown tombstones in all file tables.
 
 **Cost.** Such a file that was edited without a change of size or row count loses the same row indices.
 
-**Test.** The last two tests of `tests/index/test_erased_rows.py`.
+**Test.** `test_row_is_erased_in_version_2_builds_with_other_block_sizes`, `test_erased_file_that_the_latest_version_2_build_omits_is_refused`.

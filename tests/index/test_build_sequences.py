@@ -198,7 +198,11 @@ def test_takedown_follows_an_append_between_builds_of_version_2():
         convert_to_version(location, 2)
     shutil.copytree("first/tables", "index/tables", dirs_exist_ok=True)
     shutil.copy(f"first/{layout.ROOT_NAME}", f"index/tables/{fingerprint}/root")
-    with pytest.raises(IncompleteTakedownError, match=r"\(--checked-path=b.jsonl\)") as error:
+    report = remove_copies("index", row_ids=[7], fingerprint=fingerprint)
+    assert list(report.excluded_row_ids.values()) == [[7], [7]]
+    # Row 207 may be in the edited file, or among the rows that were appended to the other one.
+    options = r"\(--checked-path=a.jsonl --checked-path=b.jsonl\)"
+    with pytest.raises(IncompleteTakedownError, match=options) as error:
         remove_copies("index", row_ids=[7, 207], fingerprint=fingerprint)
     assert sorted(error.value.report.excluded_row_ids.values()) == [[7], [7, 207]]
     build_copy()

@@ -222,3 +222,24 @@ def test_erased_file_that_the_latest_version_2_build_omits_is_refused():
     remove_copies("index", paths=["a.jsonl"])
     with pytest.raises(DataError, match=r"--cleaned-path=a\.jsonl"):
         rebuild_index(always_copy=True)
+
+
+@pytest.mark.parametrize("is_rebuilt", [False, True])
+def test_takedown_reports_a_file_that_was_renamed_between_version_2_builds(is_rebuilt):
+    first = build_version_2(block_bytes=1000)
+    Path("data/a.jsonl").rename("data/z.jsonl")
+    latest = build_version_2(block_bytes=4000)
+    if is_rebuilt:
+        rebuild_index()
+    with pytest.raises(IncompleteTakedownError, match=r"\(--checked-path=z\.jsonl\)"):
+        remove_copies("index", row_ids=[7], fingerprint=first)
+    remove_copies("index", row_ids=[len(B) + 7], fingerprint=latest, checked_paths=["a.jsonl"])
+    rebuild_index(always_copy=True)
+    assert find_markers("index") == {*A, *B} - {"a7"}
+
+
+def test_takedown_accepts_version_2_builds_that_only_added_files():
+    first = build_version_2(pattern="a*", block_bytes=1000)
+    latest = build_version_2(block_bytes=4000)
+    report = remove_copies("index", row_ids=[7, len(A)], fingerprint=latest)
+    assert report.excluded_row_ids == {first: [7], latest: [7, len(A)]}

@@ -614,6 +614,21 @@ def test_takedown_reports_a_copy_that_was_edited_after_it_shared_a_build(is_whol
     assert "a7" not in find_markers("index")
 
 
+@pytest.mark.parametrize(("step", "path"), [(1, "b.jsonl"), (-1, "a.jsonl")])
+def test_takedown_reports_a_file_without_keys_that_moved_in_two_builds(step, path):
+    write_keys("c.jsonl", C)
+    first = build_copy().fingerprint
+    write_keys("b.jsonl", A[:100], score=1)
+    build_copy()
+    Path("data/a.jsonl").unlink()
+    named, other = [first, build_copy().fingerprint][::step]
+    shutil.rmtree("index/keys")
+    with pytest.raises(IncompleteTakedownError, match=rf"\(--checked-path={path}\)"):
+        remove_copies("index", row_ids=[7], fingerprint=named)
+    remove_copies("index", row_ids=[7], fingerprint=other, checked_paths=["[ab].jsonl"])
+    assert find_markers("index") == {*A, *C} - {"a7"}
+
+
 def test_chunk_of_undecodable_rows_is_indexed(monkeypatch):
     monkeypatch.setattr("exactstream.index.row_keys._CHUNK_ROW_COUNT", 50)
     texts = pa.array([b"text"] * 60 + [b"\xff"] * 60).view(pa.string())

@@ -4,7 +4,7 @@ An equal row in the build of a named row, a *duplicate*, is another row.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -115,6 +115,7 @@ class VersionSearch:
             named, own_counts = select_file_rows(own.files, group), own.map_row_counts()
             others = [build for number, build in enumerate(self._builds) if number not in numbers]
             copied_rows = self._find_copied_files(own, named, others)
+            self._find_incomparable_files(builds, named, others)
             for other in others:
                 if added := select_rows_after(other.files, own_counts):
                     self._compare_keys(own, named, other, added, copied_rows, erases_equal_rows)
@@ -274,6 +275,40 @@ class VersionSearch:
             }
         self._find_unrecorded_moves(named, other, list(unrelated.values()))
 
+    def _find_incomparable_files(
+        self, builds: list[_Build], named: list[FileRows], others: list[_Build]
+    ) -> None:
+        """Without keys, suspect each file that may have replaced a named one, or the reverse.
+
+        `builds` have the `named` rows. `_compare_unkeyed_rows` covers the copies that they lack.
+        """
+        files = (file for build in self._builds for file in build.files if file.row_count)
+        if not others or self._keyed_digests.issuperset(file.digest for file in files):
+            return
+        counts = Counter(key for build in builds for key in _collect_identities(build.files))
+        latest = _collect_identities(self._builds[0].files)
+        is_named_gone = builds[0] is not self._builds[0]
+        copied_ids = {file.file_id for manifest in self._manifests for file in manifest.files}
+        named_counts = {part.file.file_id: part.file.row_count for part in named}
+
+        def may_be_version(file: IndexedFile) -> bool:
+            keys = _collect_identities([file])
+            if not (build_count := max(counts[key] for key in keys)):
+                return file.file_id not in copied_ids
+            return latest.isdisjoint(keys) or (is_named_gone and build_count < len(builds))
+
+        for other in others:
+            other_ids = other.map_row_counts().keys()
+            paired_ids = {
+                i for pair in self._equivalent_ids for i in pair if pair - {i} <= other_ids
+            }
+            if not (sources := [part for part in named if part.file.file_id not in paired_ids]):
+                continue
+            has_keys = len(self._select_keyed(sources)) == len(sources)
+            files = (f for f in other.files if not (has_keys and f.digest in self._keyed_digests))
+            parts = select_rows_after(filter(may_be_version, files), named_counts)
+            self._suspects += (_Suspects(other, part, False) for part in parts)
+
     def _iterate_digests(self, parts: Iterable[FileRows]) -> Iterator[tuple[int, int, int]]:
         """Yield the digest, the file ID and the index of each row that a copy holds."""
         rows = {part.file.file_id: part.rows for part in parts}
@@ -328,6 +363,11 @@ class VersionSearch:
             missing_count -= sum(part.rows.row_count for part in parts)
         self.equal_rows = merge_tombstones(self.equal_rows, rows)
         return equal_counts.keys() == named_counts.keys() and not ambiguous and missing_count <= 0
+
+
+def _collect_identities(files: Iterable[IndexedFile]) -> set[Hashable]:
+    """Return two keys for each file. Before version 3, its ID depends on the scan options."""
+    return {key for f in files for key in (f.file_id, (f.path, f.size, f.row_count))}
 
 
 def _list_unfinished_builds(groups: list[list[IndexedFile]], rows: Tombstones) -> list[_Build]:
