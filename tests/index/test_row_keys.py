@@ -629,6 +629,16 @@ def test_takedown_reports_a_file_without_keys_that_moved_in_two_builds(step, pat
     assert find_markers("index") == {*A, *C} - {"a7"}
 
 
+def test_takedown_reports_a_shuffled_file_of_a_corpus_that_once_lacked_the_named_one():
+    for number in range(12):
+        write_keys(f"old{number:02}.jsonl", list_keys(f"s{number}x", 12))
+    write_keys("new.jsonl", [f"s{number}x0" for number in range(12)])
+    build_copy(pattern="old*", exclude="old00.jsonl")
+    named, _, latest = (build_copy(pattern=glob).fingerprint for glob in ("old*", "[no]*", "new*"))
+    with pytest.raises(IncompleteTakedownError, match=rf"{latest} has 1 matching row.*\[0\]"):
+        remove_copies("index", row_ids=[0], fingerprint=named)
+
+
 def test_chunk_of_undecodable_rows_is_indexed(monkeypatch):
     monkeypatch.setattr("exactstream.index.row_keys._CHUNK_ROW_COUNT", 50)
     texts = pa.array([b"text"] * 60 + [b"\xff"] * 60).view(pa.string())

@@ -212,9 +212,10 @@ class VersionSearch:
         # A shuffle spreads a file's rows over many files, so each side is compared as a whole.
         if rows and not self._list_copied_files(sources, shared):
             matched = [part for part in shared if part.file.file_id in rows]
-            gone = select_rows_after((f for f in own.files if f.file_id not in other_ids), {})
-            kept = [part for part in matched if part.file.file_id in other_ids]
-            files = self._list_copied_files(kept, sources + gone)
+            kept_ids = other_ids.intersection(rows)
+            kept = [part for part in matched if part.file.file_id in kept_ids]
+            origins = select_rows_after((f for f in own.files if f.file_id not in kept_ids), {})
+            files = self._list_copied_files(kept, origins)
             files += self._list_copied_files(
                 [part for part in matched if part.file.file_id not in other_ids], sources
             )
