@@ -26,5 +26,5 @@ stay refused, and an edited or ambiguous origin marks the file as edited.
 
 **Cost.** Against 4c9f779, a first build takes 3 times as long for 400,000 short rows, 1.5 times for rows of 16 KB, and 9 times for 60,000
 tiny files, which each get a synced object. Those ratios include the other fixes since 4c9f779. The
-[figures](../docs/performance.md#builds-rebuilds-and-takedowns) also cover rebuilds and takedowns. By extrapolation, 2.4 billion rows have
+[later figures](costs-of-row-keys.md) also cover rebuilds and takedowns. By extrapolation, 2.4 billion rows have
 50 GB of keys, and up to 115 GB with three distinctive values each. That size was not measured.
