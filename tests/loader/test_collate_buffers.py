@@ -276,6 +276,18 @@ def test_second_loader_gets_the_buffers_of_steps_that_are_collated_ahead(argumen
     validate_with_shared_pool(arguments, buffer_count=10, step=8, timeout_seconds=1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each loader has its own addresses")
+def test_second_loader_spares_the_batches_in_a_long_ring(arguments):
+    ring = itertools.cycle(np.zeros((2 * STEP_COUNT, 8), int))
+    arguments = arguments | {"collate": lambda r: torch.from_numpy(fill_buffer(next(ring), r))}
+    with suppress(TransformError), Loader(**arguments) as loader:
+        batch = next(islice(loader, STEP_COUNT - 1, None))
+        for _ in range(2):
+            with Loader(**arguments, seed=1) as validation_loader:
+                list(validation_loader)
+        assert batch.collated.tolist() == batch.row_ids
+
+
 def test_skipped_steps_do_not_overwrite_the_batch_before_them(arguments, tmp_path):
     buffer, arguments = [0] * 8, arguments | {"checkpoint_location": tmp_path}
     with Loader(**arguments) as loader:

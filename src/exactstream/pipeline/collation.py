@@ -22,6 +22,7 @@ from exactstream.batch import MicrobatchCollator, SharedResult, collate_step
 from exactstream.errors import TransformError
 from exactstream.order.steps import Step
 from exactstream.packed_collator import PackedCollator
+from exactstream.pipeline.call_locks import CallLocks
 from exactstream.transform.collate_check import (
     ResultSharing,
     collect_row_parts,
@@ -92,6 +93,7 @@ class Collator:
         self._collate = copy_tokenizers(collate)
         function = collate.collate if type(collate) is MicrobatchCollator else collate
         self._is_trusted = type(function) is PackedCollator
+        self._call_locks = CallLocks([] if self._is_trusted else [function])
         self._shares_data = self._has_result = False
         self._needs_full_inspection = True
         while isinstance(function, partial | MethodType):
@@ -122,7 +124,8 @@ class Collator:
                 self._record_sharing(sharing, step.step)
             return results[-1]
 
-        collated = collate_step(self._collate, step, call_collate)
+        with self._call_locks.hold_locks():
+            collated = collate_step(self._collate, step, call_collate)
         if any(compute_result_digest(results[i]) != digest for i, digest in digests.items()):
             raise _create_overwrite_error(step.step, "an earlier microbatch of the same step")
         if self.error:

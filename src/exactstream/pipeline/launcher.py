@@ -16,6 +16,7 @@ from exactstream.ipc.child_process import read_process_context
 from exactstream.options import LoaderOptions
 from exactstream.order.events import SequencerEvent
 from exactstream.order.state import JobState
+from exactstream.pipeline.call_locks import CallLocks
 from exactstream.pipeline.child_pool import log_fallback
 from exactstream.pipeline.client import PipelineClient
 from exactstream.pipeline.collation import Collator
@@ -64,7 +65,7 @@ class PipelineLauncher:
     ) -> None:
         self.pool: TransformPool | None = None
         self._options = options
-        self._replica_count = replica_count
+        self._replica_index, self._replica_count = replica_index, replica_count
         self._caller = caller
         self._context = read_process_context()  # A later pipeline process must get the same.
         self._pickled_caller = b""  # Every pipeline gets this, even if the original has changed.
@@ -114,6 +115,9 @@ class PipelineLauncher:
         """
         options, indexes = self._options.transform, settings.indexes
         monitors = [CallMonitor(self.pool.calls, options, indexes, fail_run)] if self.pool else []
+        if self._caller and isinstance(self.pool, WatchedPool) and self.pool.size <= 1:
+            functions = filter(is_plain_callable, self._caller.list_functions())
+            self.pool.call_locks = CallLocks(functions, (settings.rank, self._replica_index))
         if not self._uses_process:
             # A trainer with a pipeline process starts sooner without these modules.
             from exactstream.pipeline.local_queue import LocalStepQueue

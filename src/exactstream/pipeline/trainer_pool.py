@@ -14,6 +14,7 @@ from exactstream.index import Index
 from exactstream.ipc.child_process import ChildProcess
 from exactstream.options import TransformOptions
 from exactstream.order.steps import Step
+from exactstream.pipeline.call_locks import CallLocks
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.reading.source_rows import SourceRow
 from exactstream.threads import map_requests
@@ -34,6 +35,7 @@ class WatchedPool(TransformPool):
 
     def __init__(self, caller: TransformCaller, options: TransformOptions) -> None:
         super().__init__(caller, options)
+        self.call_locks = CallLocks()
         self._watchdog: ChildProcess | None = None
         self._needs_watchdog = sys.platform == "linux"
         self._watchdog_lock = threading.RLock()
@@ -50,7 +52,8 @@ class WatchedPool(TransformPool):
             if self._needs_watchdog and not task.is_unbatched:
                 self._watchdog = start_watchdog(self.calls, self.options)
                 self._needs_watchdog = False
-        return super()._run_in_this_thread(task)
+        with self.call_locks.hold_locks():
+            return super()._run_in_this_thread(task)
 
 
 class TrainerPool(WatchedPool):
