@@ -18,6 +18,7 @@ from exactstream import (
     build_index,
 )
 from exactstream.errors import ConfigurationError, DataError, TransformError
+from exactstream.pipeline.step_queue import StepQueue
 from tests.support.loader_jobs import create_corpus
 from tests.support.skip_jobs import (
     expire_checkpoints,
@@ -123,18 +124,22 @@ def test_the_replay_ignores_new_columns_and_filters(tmp_path, arguments, change)
     assert list_row_ids(steps) == [i for i in list_row_ids(original, range(20, 24)) if i % 9]
 
 
-def test_an_error_in_a_skipped_step_does_not_consume_the_batch_before_it(arguments):
-    def collate_rows(rows):
-        if rows[0]["id"] == steps[6][0]:
-            raise ValueError("injected")
+def test_an_error_in_a_skipped_step_does_not_consume_the_batch_before_it(arguments, monkeypatch):
+    def fail_step(queue, entry, add_step=StepQueue.add_step):
+        if entry.step.row_ids[0] == steps[6][0]:
+            raise TransformError("injected")
+        add_step(queue, entry)
 
     _, checkpoint = run_steps(arguments, 2)
     steps, _ = run_steps(arguments)
     skip_steps(arguments, checkpoint, range(5, 8))
-    with pytest.raises(TransformError):  # In the replay, before the first batch.
-        run_steps(arguments, 0, collate=collate_rows)
+    with monkeypatch.context() as patch:
+        patch.setattr(StepQueue, "add_step", fail_step)
+        with pytest.raises(TransformError):  # In the replay, before the first batch.
+            run_steps(arguments, 0)
     run_steps(arguments, 0)
-    with Loader(**arguments, collate=collate_rows) as loader:
+    monkeypatch.setattr(StepQueue, "add_step", fail_step)
+    with Loader(**arguments) as loader:
         assert [batch.step for batch in islice(loader, 2)] == [2, 3]
         with pytest.raises(TransformError):
             next(loader)
