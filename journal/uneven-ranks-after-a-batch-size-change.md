@@ -1,4 +1,4 @@
-# Ranks differed by two rows after a change of the batch size
+# Ranks can differ by two rows after a change of the batch size
 
 **Found by** a model acting as the tester of the order.
 
@@ -8,13 +8,15 @@ Every row still arrives once.
 **Cause.** Steps no longer start at multiples of their size, so one spans two rounds. If the worker count does not
 divide `split_count`, a rank can have an extra split in both parts.
 
-**Fix.** In order version 4, a step whose size divides `split_count` starts at a multiple of that size. `compute_gap` gives the unused item numbers
-before it. A gap starts a phase, as a new weight does. The splits in a gap fall one row behind, until the next rebalance.
-Exempting steps of a whole round failed: the epoch's short last step then spans two.
-Jobs of earlier order versions must keep their steps, and so keep the fault.
+**Fix.** None; this is open. In order versions 1 to 3, the released order fixes each step's splits, and split s belongs to rank s % W.
 
-**Cost.** While a scheduled size that needs a gap is pending, each round waits for the coordinator's confirmation, as it always does in a mixture.
-A change after a row count that the new size divides costs nothing.
+**The attempt that failed.** Commit 90d618c left slots empty in order version 4, until the step started at a multiple of its size.
+The splits of those slots fell one row behind, so a later rebalance moved other rows, and a split's row sequence depended on the batch size.
+With 480 rows, 24 splits and three steps of 31 rows before steps of 24, six splits differed from a job with steps of 24 only.
+Over two epochs, `verify --reference` reported `split_sequence` for that job. The promise campaign found it, with seed 0 of `drop-last-retention`.
+Equal split sequences are a promise of the design, so the commit was undone.
 
-**Tests.** `tests/loader/test_order_version_4.py::test_ranks_differ_by_one_row_after_a_change_of_the_batch_size` and `tests/order/test_gaps.py`.
-The former is expected to fail in order versions 1 to 3. There, the released order fixes each step's splits, and split s belongs to rank s % W, so no fix exists.
+**Cost.** One more row on one rank, once per round, until the epoch ends. To avoid it, change the size after a row count that the new size divides.
+
+**Tests.** In `tests/loader/test_order_version_4.py`, `test_ranks_differ_by_one_row_after_a_change_of_the_batch_size` is expected to fail.
+`test_split_sequences_do_not_depend_on_the_batch_size` fails with that attempt.

@@ -1,6 +1,6 @@
 """The properties of new jobs that order versions 2 and 3 lack."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from itertools import islice
 
 import pytest
@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from exactstream import Loader, PackingOptions, Source
 from exactstream.order.resume import create_initial_state, create_resumed_state
 from exactstream.order.state import JobSettings, SourceSettings
+from tests.support.consume_job import ConsumeJob
 from tests.support.loader_jobs import create_corpus, run_ranks
 
 
@@ -94,10 +95,23 @@ def test_future_batch_sizes_leave_the_lanes_of_an_added_source_unchanged():
     assert len(lane_counts) == 1
 
 
-KEPT_ORDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job keeps its order")
+@pytest.mark.parametrize("sizes", [{0: 31, 3: 24}, {0: 7, 2: 12}])
+def test_split_sequences_do_not_depend_on_the_batch_size(tmp_path, sizes):
+    index_location = ConsumeJob(tmp_path).generate_source().index_locations["default"]
+
+    def read_sequences(size):
+        sequences = defaultdict(list)
+        with Loader(index_location, global_batch_size=size, split_count=24) as loader:
+            for batch in loader:
+                for split_id, row_id in zip(batch.split_ids, batch.row_ids, strict=True):
+                    sequences[split_id].append(row_id)
+        return sequences
+
+    assert read_sequences(sizes) == read_sequences(24)
 
 
-@pytest.mark.parametrize("version", [*(pytest.param(v, marks=KEPT_ORDER) for v in (1, 2, 3)), 4])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step can span two rounds")
+@pytest.mark.parametrize("version", [1, 2, 3, 4])
 def test_ranks_differ_by_one_row_after_a_change_of_the_batch_size(
     indexes, tmp_path, monkeypatch, version
 ):

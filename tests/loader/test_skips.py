@@ -5,7 +5,7 @@ from itertools import islice
 
 import pytest
 
-from exactstream import Loader, Source, build_index, fork_checkpoint
+from exactstream import Loader, Source, build_index
 from exactstream.errors import DamagedCheckpointError
 from tests.support.loader_jobs import create_corpus, run_ranks
 from tests.support.skip_jobs import list_row_ids, roll_back_finished_job, run_steps, skip_steps
@@ -68,23 +68,14 @@ def test_missing_withheld_rows_are_reported(arguments):
         run_steps(arguments)
 
 
-@pytest.mark.parametrize("stop", [8, 9], ids=["aligned", "gap"])
-def test_a_schedule_can_change_the_batch_size_right_after_the_skips(arguments, tmp_path, stop):
-    sizes, skipped = {0: 16, stop: 32}, range(6, stop)
+def test_a_schedule_can_change_the_batch_size_right_after_the_skips(arguments):
     _, checkpoint = run_steps(arguments, 2)
-    fork_checkpoint(arguments["checkpoint_location"], checkpoint.checkpoint_id, tmp_path / "fork")
-    unskipped, _ = run_steps(
-        arguments, global_batch_size=sizes, checkpoint_location=tmp_path / "fork"
-    )
     steps, _ = run_steps(arguments)
-    skip_steps(arguments, checkpoint, skipped)
-    resized, _ = run_steps(arguments, global_batch_size=sizes)
-    assert resized == {step: ids for step, ids in unskipped.items() if step not in skipped}
-    assert list_row_ids(resized) == list_row_ids(steps, skipped)
-    assert len(resized[stop]) == 32
-    if stop == 8:  # After a gap, the rows have another sequence.
-        expected = [row_id for step, ids in steps.items() if step not in skipped for row_id in ids]
-        assert [row_id for row_ids in resized.values() for row_id in row_ids] == expected
+    skip_steps(arguments, checkpoint, range(6, 9))
+    resized, _ = run_steps(arguments, global_batch_size={0: 16, 9: 32})
+    expected = [row_id for step, ids in steps.items() if not 6 <= step < 9 for row_id in ids]
+    assert [row_id for row_ids in resized.values() for row_id in row_ids] == expected
+    assert len(resized[9]) == 32
 
 
 @pytest.mark.parametrize("world_size", [1, 3])

@@ -138,8 +138,6 @@ class Scenario:
         divides = item_count % world_size == self.model.split_count % world_size == 0
         if divides and self.order_version > 1:
             assert {len(step.items) for step in steps} == {item_count // world_size}
-        if self.order_version >= 4 and self.model.split_count % batch_size == 0:
-            assert max(step.max_rank_item_count - len(step.items) for step in steps) <= 1
         for rank, step in enumerate(steps):
             assert list_items(step) == [i for i in items if i.split_id % world_size == rank]
             assert (step.step, step.epoch) == (self.step, self.epoch)

@@ -104,7 +104,6 @@ class DeliveryTally:
         self.finished_row_ids = defaultdict(set)
         self.split_sequences = defaultdict(list)
         self.padded_epochs = set()
-        self.unused_slot_counts = Counter()  # By epoch.
         self.has_unknown_steps = False  # A skipped step that no comparable run delivered.
 
     def add_item(self, item):
@@ -174,20 +173,14 @@ def check_mixture_shares(tally, start, batches):
             yield "mixture_share", f"counts {dict(counts)}, weights {weights}"
 
 
-def check_round_order(tally, batches, global_batch_size):
-    """Before an epoch's last round, the splits take turns.
-
-    A step whose size divides `split_count` starts at the next multiple of that size.
-    """
+def check_round_order(tally, batches):
+    """Before an epoch's last round, the row at offset n comes from split `n % split_count`."""
     split_ids = sorted(item.split_id for batch in batches for item in batch.items)
-    split_count, epoch = tally.job.split_count, batches[0].epoch
-    start = len(tally.finished_row_ids["web", epoch])
+    split_count = tally.job.split_count
+    start = len(tally.finished_row_ids["web", batches[0].epoch])
     stop = start + len(split_ids)
     has_full_rounds = stop <= len(corpus.get_good_row_ids("web")) // split_count * split_count
-    unused_counts = tally.unused_slot_counts
-    if split_count % global_batch_size == 0:
-        unused_counts[epoch] += -(start + unused_counts[epoch]) % global_batch_size
-    expected = sorted((n + unused_counts[epoch]) % split_count for n in range(start, stop))
+    expected = sorted(offset % split_count for offset in range(start, stop))
     if has_full_rounds and not tally.has_unknown_steps and split_ids != expected:
         yield "round_order", f"offsets {start} to {stop} came from splits {split_ids}"
 
@@ -207,10 +200,8 @@ def check_lineage(history, last_run, tally):
         if (batches := history.find_batches(run, step)) is None:
             tally.has_unknown_steps = True
             continue
-        violations, batch_size = [], run.start.global_batch_size
-        if not history.job.is_mixture:
-            violations += check_round_order(tally, batches, batch_size)
-        violations += tally.add_step(batches, batch_size, step not in run.batches)
+        violations = [] if history.job.is_mixture else list(check_round_order(tally, batches))
+        violations += tally.add_step(batches, run.start.global_batch_size, step not in run.batches)
         if batches[0].is_last_in_epoch and not history.job.is_mixture:
             skipped_ids = set(iterate_skipped_row_ids(history, run, step + 1, batches[0].epoch))
             violations += tally.check_epoch("web", batches[0].epoch, skipped_ids)

@@ -218,9 +218,7 @@ class SequentialModel(BaseModel):
         self.set_mix(step - 1)
         if mix[0] or self.get_shares():  # Otherwise the job has ended, and stays ended.
             self.set_mix(self.get_next_step(step))
-        gap = self.count_gap_items(step, self.next_item) if self.get_shares() else 0
-        self.next_item += gap
-        if gap or (self.get_shares(), self.period) != mix:
+        if (self.get_shares(), self.period) != mix:
             self.start_mix()
         elif has_other_items:
             self.reset_placement()
@@ -236,20 +234,12 @@ class SequentialModel(BaseModel):
         for s, _ in settings.batch_size_changes:
             if self.compute_period(s) != self.compute_period(s - 1):
                 steps.add(s)
-        changes, item, size_steps = {}, self.next_item, dict(settings.batch_size_changes)
-        for s in range(step, max([-1, *steps, *size_steps]) + 1):
-            gap = self.count_gap_items(s, item)
-            if s in steps or (gap and s in size_steps):
-                changes[item] = s
-            if not self.is_omitted(s):
-                item += gap + self.count_step_items(s)
+        changes = {
+            self.next_item + sum(map(self.count_step_items, range(step, s))): s
+            for s in sorted(steps)
+            if s >= step
+        }
         self.weight_changes = list(changes.items())
-
-    def count_gap_items(self, step, item):
-        """A step whose size divides the split count starts at a multiple of that size."""
-        size = get_batch_size(self.settings, self.get_next_step(step))
-        is_divisor = self.split_count % size == 0
-        return -item % size if self.order_version >= 4 and is_divisor else 0
 
     def count_step_items(self, step):
         return 0 if self.is_omitted(step) else get_batch_size(self.settings, step)
@@ -257,7 +247,7 @@ class SequentialModel(BaseModel):
     def start_job_epoch(self):
         stop_item = self.next_item
         self.next_item += -self.next_item % self.split_count
-        if self.weight_changes or (self.order_version >= 4 and self.settings):
+        if self.weight_changes:
             step, item = self.reference
             while item < stop_item:
                 item += self.count_step_items(step)
@@ -364,12 +354,9 @@ class SequentialModel(BaseModel):
     def advance_plan(self):
         """Change the weights, end passes, rebalance, or else fix the rest of the round."""
         self.start_passes()
-        shares, period, gap = self.get_shares(), self.period, 0
+        shares, period = self.get_shares(), self.period
         if self.list_stop_items() == [self.next_item] and not self.ends_job_first():
             (_, step), *self.weight_changes = self.weight_changes
-            gap = self.count_gap_items(step, self.next_item)
-            self.next_item += gap
-            self.reference = (self.reference[0], self.reference[1] + gap)
             self.set_mix(step)
             self.withhold_due_rows()
         elif not self.end_passes():
@@ -386,7 +373,7 @@ class SequentialModel(BaseModel):
             self.withhold_due_rows()
         elif not self.sources["default"].positions.start:
             self.start_job_epoch()
-        if gap or (self.get_shares(), self.period) != (shares, period):
+        if (self.get_shares(), self.period) != (shares, period):
             self.start_mix()
         self.start_passes()
 

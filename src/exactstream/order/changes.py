@@ -9,14 +9,7 @@ from itertools import pairwise
 from msgspec.structs import replace
 
 from exactstream.errors import ConfigurationError
-from exactstream.order.state import (
-    Changes,
-    JobSettings,
-    JobState,
-    Phase,
-    get_next_step,
-    get_scheduled_value,
-)
+from exactstream.order.state import Changes, JobSettings, JobState, Phase, get_scheduled_value
 
 _Schedule = tuple[float, Changes[float]]  # The value at step 0, and its changes.
 
@@ -46,9 +39,8 @@ def count_items(settings: JobSettings, start_step: int, stop_step: int) -> int:
 def list_change_steps(settings: JobSettings, state: JobState, item: int) -> dict[int, int]:
     """Return the steps from `state.step` on that start a phase, by their ascending first items.
 
-    Such a step has new weights, a new period, further withheld rows or a gap. `item` follows the
-    steps before `state.step`. Like each key, it precedes its step's gap. The keys assume full
-    steps, so they hold up to the end of the job's epoch.
+    Such a step has new weights, a new period or further withheld rows. `item` is the first item of
+    `state.step`. The keys assume full steps, so they hold up to the end of the job's epoch.
     """
     get_period = partial(
         compute_step_period, settings, state.split_count, state.phase.order_version
@@ -56,27 +48,9 @@ def list_change_steps(settings: JobSettings, state: JobState, item: int) -> dict
     steps = {step for source in settings.sources for step, _ in source.weight_changes}
     steps.update(s for s, _ in settings.batch_size_changes if get_period(s) != get_period(s - 1))
     steps.update(skip.withheld_step for skip in state.phase.deferred_skips)
-    item_count, gap, change_steps = 0, compute_gap(settings, state, state.step, item), {}
-    for step in sorted(steps.union(s for s, _ in settings.batch_size_changes)):
-        if step < state.step:
-            continue
-        if (count := count_built_items(settings, state, step)) > item_count:
-            item, item_count = item + gap + count - item_count, count
-            gap = compute_gap(settings, state, step, item)
-        if gap or step in steps:
-            change_steps[item] = step
-    return change_steps
-
-
-def compute_gap(settings: JobSettings, state: JobState, step: int, item: int) -> int:
-    """Return how many item numbers from `item` on stay unused before `step`.
-
-    From order version 4 on, a step whose size divides the split count starts at a multiple of that
-    size. It could otherwise give one rank an extra row in each of two rounds.
-    """
-    batch_size = settings.get_batch_size(get_next_step(state.omitted_steps, step))
-    is_divisor = state.split_count % batch_size == 0
-    return -item % batch_size if is_divisor and state.phase.order_version >= 4 else 0
+    return {
+        item + count_built_items(settings, state, s): s for s in sorted(steps) if s >= state.step
+    }
 
 
 def count_built_items(settings: JobSettings, state: JobState, stop_step: int) -> int:

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from exactstream.order.changes import (
     apply_weights,
     check_weights,
-    compute_gap,
     compute_step_period,
     find_weight_step,
     list_change_steps,
@@ -127,9 +126,8 @@ def _resume_version_2(settings: JobSettings, state: JobState, has_other_items: b
     if state.has_ended and not compute_shares(apply_mix(following, state.step - 1).sources):
         step = state.step - 1  # The last step's weights still end the job, so no later ones apply.
     phase = apply_mix(state.phase, step)
-    gap = compute_gap(settings, state, step, item) if compute_shares(phase.sources) else 0
-    if gap or has_other_mix(phase, schedule):
-        following = start_mix(following, state.phase, state.split_count, gap)
+    if has_other_mix(phase, schedule):
+        following = start_mix(following, state.phase, state.split_count)
     elif has_other_items:
         following = reset_placement(following)
     elif stop_item == phase.stop_item:

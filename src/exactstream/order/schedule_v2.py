@@ -1,4 +1,4 @@
-"""The schedule of order version 2, whose items cycle through the splits.
+"""The schedule of order version 2, whose items cycle through the splits without a gap.
 
 A phase can end inside a round. The next one then starts in the following round, at the split where
 that one stopped, and the slots between the two stay empty.

@@ -192,8 +192,8 @@ class Phase(Struct, frozen=True):
     Attributes:
         first_item: From order version 2 on, the number of the first item. Item `n` comes from split
             `n % split_count`.
-        stop_item: The first item of the next step that has other weights, another period, further
-            withheld rows or a gap. See `compute_gap`.
+        stop_item: The first item of the next step that has other weights, another period or further
+            withheld rows.
         period: Every run of this many items holds each source's share.
         deferred_skips: In ascending order. Each resume derives them again from its own settings.
         mix_first_item: From order version 4 on, where the shares or the period last changed.

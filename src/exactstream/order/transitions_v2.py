@@ -9,7 +9,6 @@ from itertools import groupby
 from msgspec.structs import replace
 
 from exactstream.order.changes import (
-    compute_gap,
     compute_step_period,
     count_built_items,
     find_weight_step,
@@ -54,19 +53,15 @@ def has_other_mix(phase: Phase, schedule: Schedule) -> bool:
     return (compute_shares(phase.sources), phase.period) != (schedule.shares, schedule.phase.period)
 
 
-def start_mix(phase: Phase, previous: Phase, split_count: int, gap: int) -> Phase:
-    """Apply `reset_placement`. From order version 4 on, carry the errors of the previous mix.
-
-    The mix starts after `gap`, a result of `compute_gap`.
-    """
+def start_mix(phase: Phase, previous: Phase, split_count: int) -> Phase:
+    """Apply `reset_placement`. From order version 4 on, carry the errors of the previous mix."""
     if phase.order_version >= 4:
         errors = get_phase_mixer(previous, split_count).compute_errors(phase.first_item)
         sources = (
             replace(source, share_error=source.share_error + errors.get(index, 0))
             for index, source in enumerate(phase.sources)
         )
-        item = phase.first_item + gap
-        phase = replace(phase, sources=tuple(sources), first_item=item, mix_first_item=item)
+        phase = replace(phase, sources=tuple(sources), mix_first_item=phase.first_item)
     return reset_placement(phase)
 
 
@@ -193,12 +188,9 @@ class RulesV2:
     def end_phase(self, schedule: Schedule, stop_slot: int) -> Transition:
         phase, split_count = schedule.create_next_phase(stop_slot), self._split_count
         ended: dict[int, SourcePhase] = {}
-        gap = 0
         if phase.first_item == phase.stop_item and not _ends_job_first(phase):
             # A pass that ends here too does so in the next phase, as it would after a resume.
             step = self._change_steps[phase.first_item]
-            gap = compute_gap(self._settings, self._state, step, phase.first_item)
-            self._first_item += gap
             later_items = (item for item in self._change_steps if item > phase.first_item)
             phase = replace(
                 self._apply_step(phase, step),
@@ -217,8 +209,8 @@ class RulesV2:
                 phase = self._apply_step(phase, step)
             if not self._settings.is_mixture and not phase.sources[0].first_position:
                 phase = self._start_job_epoch(phase)
-        if gap or has_other_mix(phase, schedule):
-            phase = start_mix(phase, schedule.phase, split_count, gap)
+        if has_other_mix(phase, schedule):
+            phase = start_mix(phase, schedule.phase, split_count)
         phase, tables, _ = start_passes(phase, split_count)
         empty_table: list[Ranges] = [()] * split_count
         return Transition(phase, dict.fromkeys(ended, empty_table) | tables, {})
@@ -236,14 +228,10 @@ class RulesV2:
     def _start_job_epoch(self, phase: Phase) -> Phase:
         """Continue a job that is no mixture with split 0, after a short or a dropped step."""
         first_item = -(-phase.first_item // self._split_count) * self._split_count
+        if phase.stop_item is None:
+            return replace(phase, first_item=first_item)
+        steps = range(self._state.step, self._change_steps[phase.stop_item])
         item_count = phase.first_item - self._first_item
-        if phase.stop_item is not None:
-            stop_step = self._change_steps[phase.stop_item]
-        else:  # A later batch size can need a gap in the next epoch.
-            stop_step = max((step + 1 for step, _ in self._settings.batch_size_changes), default=0)
-            if phase.order_version < 4 or stop_step <= self._state.step:
-                return replace(phase, first_item=first_item)
-        steps = range(self._state.step, stop_step)
         count_items = partial(count_built_items, self._settings, self._state)
         if self._settings.drop_last:
             step = steps.start + bisect_right(steps, item_count, key=count_items) - 1
