@@ -156,9 +156,12 @@ class Job:
         arguments += [f"--checkpoint-location={reference}-job", "--checkpoint-interval=1000"]
         arguments += [f"--log-directory={reference}", "--log-level=error"]
         assert multi_machine.run_workers([0], False, arguments) == 0
+        return self.verify_logs("--reference", reference)
+
+    def verify_logs(self, *options):
         command = [*COMMAND, "verify", self.directory / "logs", "--data=s3://faults/data"]
         command += ["--checkpoint-location", self._checkpoint_location, "--transform", TRANSFORM]
-        command += ["--reference", reference, "--allow-incomplete", "--processes=1"]
+        command += [*options, "--allow-incomplete", "--processes=1"]
         subprocess.run(command)
         report = json.loads(subprocess.run([*command, "--json"], stdout=subprocess.PIPE).stdout)
         return {violation["kind"] for violation in report["violations"]}
@@ -276,7 +279,7 @@ def run_disk_job(cluster, name, seed, power_loss_count, *, without_fsync=False):
         job.run_steps(job.start_launch(nodes=nodes))
         restart_nodes(nodes)
         disk.drop_unsynced_writes()
-    return job.finish_and_verify(nodes)
+    return job.verify_logs() if without_fsync else job.finish_and_verify(nodes)
 
 
 def main():
