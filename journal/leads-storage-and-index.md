@@ -21,6 +21,7 @@
 | A text column may count as a prompt if most of a file's texts occur twice. | A takedown, and a copy of such a file with other titles. | Reproduced, and [still open](duplicate-documents-count-as-prompts.md). |
 | A row with 32 or more longer shared values may have no value key. | A takedown, and copies of rows with 40 shared examples. | Reproduced, and [fixed](many-shot-rows-without-keys.md) for texts outside lists and for whole conversations. |
 | Equal data may get another order after a refused build. | The same `index` command with and without a killed and a refused build before it. | No bug. A refusal alone changed nothing. After the kill it retired a key, and the fingerprint differed, although the order of these 3,199 rows did not. Jobs on the old and the new build resumed exactly. An order is promised only for one fingerprint. |
+| The replaced files of Paimon and DuckLake tables are probably indexed. | `index` on three tables of pypaimon 2.1.0. No DuckLake writer was run. | Reproduced and [fixed](paimon-replaced-files.md) for Paimon. The manual states the limit for DuckLake. |
 
 ## Limits that the manual states
 

@@ -227,6 +227,17 @@ def write_hudi_table(corpus):
         corpus.write_shard(f"en/{create_uuid(number)}-0_0-1-2_100.parquet")
 
 
+PAIMON_SCHEMA = {"fields": [{"id": 0, "name": "id"}, {"id": 1, "name": "text"}], "primaryKeys": []}
+
+
+def write_paimon_table(corpus):
+    corpus.write_json("schema/schema-0", PAIMON_SCHEMA)
+    for number in (9, 10):
+        corpus.write_shard(f"bucket-0/data-{create_uuid(number)}-0.parquet")
+        corpus.write_file(f"manifest/manifest-list-{create_uuid(number)}-0")
+        corpus.write_json(f"snapshot/snapshot-{number}", {"totalRecordCount": corpus.row_count})
+
+
 def write_datatrove_output(corpus):
     for rank in range(2):
         corpus.write_shard(f"output/{rank:05}.jsonl.gz")

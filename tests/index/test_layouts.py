@@ -25,6 +25,7 @@ ACCEPTED_LAYOUTS = [
     layouts.write_delta_table_with_v2_checkpoint,
     layouts.write_iceberg_table,
     layouts.write_hudi_table,
+    layouts.write_paimon_table,
     layouts.write_datatrove_output,
     layouts.write_saved_dataset,
     layouts.write_hub_cache,
@@ -348,3 +349,21 @@ def test_directory_markers_are_not_data(minio_server, bucket):
     for key in ("data/", "data/full.parquet/", "data/empty.parquet/"):
         assert minio_server.send_request("PUT", f"/{bucket.name}/{key}") == 200
     assert read_ids(build_index(*locations).index_location) == [0]
+
+
+@pytest.mark.parametrize(
+    ("path", "changes"),
+    [
+        ("snapshot/snapshot-11", {"totalRecordCount": 5}),
+        ("schema/schema-0", {"primaryKeys": ["id"]}),
+        ("schema/schema-0", {"options": {"deletion-vectors.enabled": "true"}}),
+        ("schema/schema-0", {"options": {"data-evolution.enabled": "true"}}),
+        ("schema/schema-1", {"fields": [{"id": 0, "name": "id"}]}),
+    ],
+)
+def test_paimon_table_with_updates_is_refused(corpus, index_directory, path, changes):
+    layouts.write_paimon_table(corpus)
+    corpus.write_json(path, layouts.PAIMON_SCHEMA | changes)
+    for directory in (corpus.directory, corpus.directory / "bucket-0"):
+        with pytest.raises(ConfigurationError, match=r"Paimon table.*Export"):
+            build_index(directory, index_directory)

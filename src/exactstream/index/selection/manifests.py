@@ -10,7 +10,7 @@ import shlex
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
 from typing import Any
 from urllib.parse import unquote
 
@@ -19,6 +19,9 @@ from exactstream.index.selection.commands import format_index_command
 from exactstream.index.selection.delta_log import read_delta_snapshot
 from exactstream.index.selection.globs import collect_directories, iterate_directories
 from exactstream.storage import Store
+from exactstream.threads import map_requests
+
+_PAIMON_UPDATE_OPTIONS = ("deletion-vectors.enabled", "data-evolution.enabled")
 
 
 @dataclass
@@ -227,6 +230,47 @@ def _read_hudi_table(table: _Table) -> set[str]:
     return table.subtract_current_paths([match[0] for match in base_files])
 
 
+def _count_parquet_rows(table: _Table, path: str) -> int:
+    """Return 0 for a file without a valid footer, which the scan reports as damaged."""
+    import pyarrow.parquet
+
+    def read_suffix(byte_count: int) -> bytes:
+        start = max(0, size - byte_count)
+        return table.store.read_range(table.prefix + path, start, size, object_size=size)
+
+    if not (size := table.file_sizes[path]) or not (suffix := read_suffix(8)).endswith(b"PAR1"):
+        return 0
+    footer = read_suffix(8 + int.from_bytes(suffix[:4], "little"))
+    return int(pyarrow.parquet.read_metadata(pyarrow.BufferReader(footer)).num_rows)
+
+
+def _read_paimon_table(table: _Table) -> set[str]:
+    """Accept an append table whose files have as many rows as its latest snapshot."""
+
+    def list_paths(prefix: str) -> list[str]:
+        numbers = sorted(filter(str.isdecimal, table.list_names(prefix)), key=int)
+        return [prefix + number for number in numbers]
+
+    snapshot = json.loads(table.read_file(list_paths("snapshot/snapshot-")[-1]))
+    schemas = [json.loads(table.read_file(path)) for path in list_paths("schema/schema-")]
+    paths = [path for path in table.file_sizes if path.endswith(".parquet")]
+    count_rows = partial(_count_parquet_rows, table)
+    row_count = sum(map_requests(count_rows, paths, is_concurrent=table.store.has_high_latency))
+    options = schemas[-1].get("options") or {}
+    if (
+        row_count != snapshot.get("totalRecordCount")
+        or schemas[-1]["primaryKeys"]
+        or any(field not in schemas[-1]["fields"] for s in schemas for field in s["fields"])
+        or any(str(options.get(name)).lower() == "true" for name in _PAIMON_UPDATE_OPTIONS)
+    ):
+        raise ConfigurationError(
+            f"{table.location} is a Paimon table with primary keys, updates, changed columns or "
+            "unfinished commits, so its files may differ from its current rows. Export the rows, "
+            "as with pypaimon's to_arrow and pyarrow's write_table, and index the export"
+        )
+    return table.subtract_current_paths(paths)
+
+
 # The writer, the path of a manifest object below the table's directory, and the function that
 # returns the table's paths that are not current data.
 _MANIFEST_TYPES: dict[str, tuple[str, Callable[[_Table], set[str]]]] = {
@@ -238,6 +282,7 @@ _MANIFEST_TYPES: dict[str, tuple[str, Callable[[_Table], set[str]]]] = {
         _read_iceberg_table,
     ),
     "Hudi": (r"(?<!\.hoodie/metadata/)\.hoodie/hoodie\.properties", _read_hudi_table),
+    "Paimon": (r"manifest/manifest-list-[0-9a-f-]{36}-\d+", _read_paimon_table),
 }
 _MANIFEST_PATH = re.compile(
     r"(?:^|(?<=/))(?:{})\Z".format(

@@ -17,6 +17,7 @@ _MANIFEST_DIRECTORIES = ("_delta_log", "_spark_metadata", ".hoodie", "metadata")
 # Partitions, the data directory of an Iceberg table, or both.
 _TABLE_SUBDIRECTORY = re.compile(r"(data/)?([^/=]+=[^/]*/)*")
 _ICEBERG_FILE = re.compile(r"data/\d[^/]*-[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
+_PAIMON_FILE = re.compile(r"([^/=]+=[^/]*/)*bucket-\d+/data-[0-9a-f-]{36}-\d+\.")
 
 
 def find_superseded_in_parents(
@@ -39,7 +40,9 @@ def find_superseded_in_parents(
         for location in _list_aliases(store, directory):
             for parent, prefix in _iterate_parents(location):
                 is_partition = (
-                    _TABLE_SUBDIRECTORY.fullmatch(prefix) or directory in hudi_directories
+                    _TABLE_SUBDIRECTORY.fullmatch(prefix)
+                    or directory in hudi_directories
+                    or _PAIMON_FILE.match(prefix + basename(group[-1]))
                 )
                 if is_partition and not f"{parent}/".startswith(listed_prefixes):
                     tables[parent].update((path, prefix + basename(path)) for path in group)
@@ -82,12 +85,13 @@ def _is_table(store: Store, paths: Collection[str]) -> bool:
     )
     if is_plain_data and "parquet" not in map(find_format_by_extension, paths):
         return False
+    directories = _MANIFEST_DIRECTORIES + ("manifest",) * any(map(_PAIMON_FILE.match, paths))
     try:
         if store.location.startswith("gs://"):
             store.get_object_size(min(paths))  # An error page then cannot pass for a listing.
         return any(
             directory != "metadata" or name.endswith(".metadata.json")
-            for directory in _MANIFEST_DIRECTORIES
+            for directory in directories
             if store.is_remote or _may_hold_manifest(Path(store.location, directory))
             for name, _ in store.list_objects(directory)
         )
