@@ -3,6 +3,4 @@
 The models that tested the fixes since 4c9f779 left these leads. The other `leads-` files have the outcomes of those that were tried.
 
 - **Transforms:** the inspection of collated results has not run with CUDA or pinned memory.
-- **Trainers:** where directories cannot be renamed, a kill between the moves of two completion files may leave an incomplete model
-  that looks complete. The replica check ignores the `pp_size` of transformers.
 - **Tests:** the simulation accepts an ambiguous skip whenever any two runs differ, and rarely writes a fence request.

@@ -26,3 +26,5 @@ Megatron-LM was ff7fe98d15. torchtitan 0.5.0 was installed without its pins: `at
 | Lightning's `StochasticWeightAveraging` | [Fixed](lightning-weight-averaging.md) within an epoch. A resume of a finished job does not transfer the average, with or without the adapter. |
 | `BackboneFinetuning` | [Fixed](lightning-finetuning-groups.md) |
 | Backups with SSE-C or archived objects | [Fixed](lightning-backups-of-encrypted-or-archived-models.md) |
+| A kill between the moves of two completion files | [Fixed](model-copy-with-several-completion-files.md) |
+| The replica check ignores the `pp_size` of transformers | Refuted for transformers 5.27.1, whose pipeline has no loss or backward pass. With a Llama and `pp_size=2`, `Trainer` and `LoaderTrainer` both aborted before the first step, the latter with and without replicas. |

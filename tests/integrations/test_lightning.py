@@ -721,7 +721,10 @@ def test_sigterm_stops_all_ranks(small_corpus, tmp_path, plugin_name):
     assert [path.name for path in directory.iterdir()] == ["epoch=0-step=2.ckpt"]
 
 
-def test_restart_finds_a_sharded_checkpoint(small_corpus, tmp_path):
+@pytest.mark.parametrize("has_partial_copy", [False, True])
+def test_restart_finds_a_sharded_checkpoint(small_corpus, tmp_path, has_partial_copy):
+    if has_partial_copy:  # As after a kill on a mount that cannot rename directories.
+        (tmp_path / "model/last.ckpt").mkdir(parents=True)
     check_resized_job(small_corpus, tmp_path)
 
 

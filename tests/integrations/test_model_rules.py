@@ -173,3 +173,64 @@ def test_outage_restores_no_replaced_model_over_its_successor(saved_run, monkeyp
             faults.setattr(os, name, partial(fail_for_model, getattr(os, name)))
         restore_replaced_models(models.path)
     assert (models.path / "last").read_text() == states[1]["checkpoint_id"]
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+@pytest.mark.parametrize(
+    "markers",
+    [[".metadata", "meta.pt"], ["optimizer_0/.metadata", "trainer_state.json"], ["latest"]],
+    ids=str,
+)
+def test_kill_between_the_completion_files_of_a_copied_model(
+    saved_run, tmp_path, monkeypatch, markers, is_rolled_back
+):
+    def rename_file(path, target, rename=os.rename):
+        if Path(path).is_dir():
+            raise OSError(errno.ENOTSUP, "injected failure")
+        return rename(path, target)
+
+    def call_or_exit(function, *arguments, **keywords):
+        if next(remaining_calls, None) is None:
+            sys.exit()
+        return function(*arguments, **keywords)
+
+    def read_checkpoint_ids():
+        return {(models.path / "last" / name).read_text() for name in names}
+
+    (models, states), names = saved_run, ["weights", *markers]
+    successor, is_published, call_count = copy.copy(models), False, 0
+    successor._run_number += 1
+    if is_rolled_back:  # After the run's last check.
+        roll_back_to_checkpoint(tmp_path / "data", states[0]["checkpoint_id"])
+        models._check_writable = lambda: None
+    monkeypatch.setattr(os, "rename", rename_file)
+    monkeypatch.setattr(os, "fsync", lambda descriptor: None)
+    while not is_published:
+        shutil.rmtree(models.path, ignore_errors=True)
+        staging_directory = models.get_staging_directory(states[1])
+        for name in names:
+            write_model(models.path / "last" / name, states[0])
+            write_model(staging_directory / "last" / name, states[1])
+        remaining_calls, call_count = iter(range(call_count)), call_count + 1
+        with monkeypatch.context() as faults, suppress(SystemExit):
+            for module, name in ((shutil, "copyfile"), (os, "unlink"), (os, "rename")):
+                faults.setattr(module, name, partial(call_or_exit, getattr(module, name)))
+            models.publish_entries(staging_directory, "last")
+            is_published = True
+        restore_replaced_models(models.path)
+        if (models.path / "last" / markers[-1]).exists():
+            assert len(read_checkpoint_ids()) == 1
+        successor.fence_earlier_runs()
+        (checkpoint_id,) = read_checkpoint_ids()
+        if is_rolled_back or is_published:
+            assert checkpoint_id == states[not is_rolled_back]["checkpoint_id"]
+
+
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="known issue")
+def test_partly_copied_model_is_restored_before_its_selection(saved_run):
+    models, states = saved_run
+    for name in ("weights", "meta.pt"):
+        write_model(models.get_staging_directory(states[1]) / ".replaced/last" / name, states[0])
+    write_model(models.path / "last/weights", states[1])
+    restore_replaced_models(models.path)
+    assert (models.path / "last/meta.pt").read_text() == states[0]["checkpoint_id"]

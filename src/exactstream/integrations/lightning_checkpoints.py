@@ -13,7 +13,12 @@ from lightning.fabric.utilities.cloud_io import _is_local_file_protocol
 from lightning.pytorch import Trainer
 from lightning.pytorch.callbacks import ModelCheckpoint, OnExceptionCheckpoint
 from lightning.pytorch.plugins import AsyncCheckpointIO, TorchCheckpointIO
-from lightning.pytorch.strategies import Strategy
+from lightning.pytorch.strategies import (
+    DeepSpeedStrategy,
+    FSDPStrategy,
+    ModelParallelStrategy,
+    Strategy,
+)
 
 from exactstream.checkpoint.history import read_retained
 from exactstream.checkpoint.log import read_last_record
@@ -40,6 +45,13 @@ from exactstream.integrations.saved_models import check_fence, record_saved_mode
 from exactstream.integrations.trainer_state import get_checkpoint_store, mark_model_saved
 from exactstream.loader import Loader
 from exactstream.storage import open_store
+
+# The file that completes the directory of a sharded strategy, by its `save_checkpoint` method.
+_COMPLETION_FILE_NAMES: dict[object, str] = {
+    DeepSpeedStrategy.save_checkpoint: "latest",
+    FSDPStrategy.save_checkpoint: "meta.pt",
+    ModelParallelStrategy.save_checkpoint: "meta.pt",
+}
 
 
 class ResumeRequest:
@@ -76,7 +88,10 @@ class ResumeRequest:
             if path and self.is_explicit and (local_path := _get_local_path(path)):
                 restore_replaced_models(local_path.parent)
             remote_path = self.asks_for_last and _find_remote_last_file(trainer)
-            return select_path(function, remote_path or path, **kwargs)
+            selected_path = select_path(function, remote_path or path, **kwargs)
+            if selected_path and self.asks_for_last and _is_partial_model(trainer, selected_path):
+                return None  # The data module then loads the recorded model.
+            return selected_path
 
         def observe_run(*args: Any, **kwargs: Any) -> Any:
             overrides.close()
@@ -381,7 +396,7 @@ def find_checkpoint_file(
         for url in list_files(f"{directory.rstrip('/')}/{BACKUP_DIRECTORY}", ".ckpt")
     ]
     for path in filter(None, [*paths, recorded_path, *backup_urls]):
-        data = read_pickle(path)
+        data = b"" if _is_partial_model(trainer, path) else read_pickle(path)
         for checkpoint_id in checkpoint_ids:
             if checkpoint_id.encode() in data and b"lr_schedulers" in data:  # Not only weights.
                 found.setdefault(checkpoint_id, path)
@@ -400,6 +415,14 @@ def find_named_checkpoint(loader: Loader, path: Any) -> Checkpoint | None:
                     check_rollback_holds(store, last, entry)
                     return entry.to_checkpoint()
     return None
+
+
+def _is_partial_model(trainer: Trainer, path: Any) -> bool:
+    """A kill can leave one on a mount that cannot rename directories."""
+    name = _COMPLETION_FILE_NAMES.get(type(trainer.strategy).save_checkpoint)
+    if name is None or (directory := _get_local_path(path)) is None or not directory.is_dir():
+        return False
+    return directory / name not in directory.iterdir()
 
 
 def _is_selected_by_restart(trainer: Trainer, path: Any) -> bool:

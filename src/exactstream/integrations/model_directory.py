@@ -35,8 +35,8 @@ _STAGING_PREFIX = ".exactstream-staging-"
 _REPLACED_NAME = ".replaced"  # In a staging directory, it holds entries that may be restored.
 # FUSE clients of object stores report with these that they cannot rename a directory.
 _UNSUPPORTED_ERROR_NUMBERS = (errno.EXDEV, errno.ENOSYS, errno.ENOTSUP)
-# A trainer takes a directory with one of these files for a complete model.
-_COMPLETION_FILE_NAMES = (".metadata", "meta.pt", "metadata.pkl", "trainer_state.json")
+# A trainer takes a model for complete if it has the last of these files, in the order of paths.
+_COMPLETION_FILE_NAMES = (".metadata", "latest", "meta.pt", "metadata.pkl", "trainer_state.json")
 
 
 class ModelDirectory:
@@ -179,8 +179,8 @@ def _restore_entries(staging_directory: Path, *, replaces_entries: bool = False)
     for path in list_directory(staging_directory / _REPLACED_NAME):
         target = staging_directory.parent / path.name
         with suppress(FileNotFoundError):  # Another process has restored or removed it.
-            if replaces_entries:
-                _move_path(target, staging_directory / path.name)
+            if replaces_entries and not _is_partial_copy(path, target):
+                _move_path(target, staging_directory / f".discarded-{os.urandom(8).hex()}")
             if not read_mode(str(target), follow_symlinks=False):
                 _move_path(path, target)
                 sync_entry(target)
@@ -190,7 +190,7 @@ def _restore_over_partial_copies(staging_directory: Path) -> None:
     """Undo a `_move_files` that a kill interrupted. Its run must be fenced, or it may continue."""
     for path in list_directory(staging_directory / _REPLACED_NAME):
         target = staging_directory.parent / path.name
-        if target.is_dir() and _list_completion_files(path) and not _list_completion_files(target):
+        if _is_partial_copy(target, path):
             try:
                 path.rename(target)
             except OSError as error:  # With another error, `target` is no copy.
@@ -212,16 +212,34 @@ def _move_path(source: Path, target: Path) -> None:
 
 
 def _move_files(source: Path, target: Path) -> None:
-    """Copy and delete a directory, so that a partial model has no completion file."""
-    last_paths = _list_completion_files(source)
-    ignore = shutil.ignore_patterns(*_COMPLETION_FILE_NAMES)
-    shutil.copytree(source, target, symlinks=True, ignore=ignore)
+    """Copy and delete a directory. One is always whole, and a partial one lacks its last file."""
+    names = _list_completion_files(source)
+
+    def list_ignored_entries(directory: str, entries: list[str]) -> list[str]:
+        return [entry for entry in entries if Path(directory, entry).relative_to(source) in names]
+
+    shutil.copytree(source, target, symlinks=True, ignore=list_ignored_entries)
     sync_tree(target)
-    for path in last_paths:
-        shutil.move(path, target / path.relative_to(source))
+    for name in names:
+        # In `source`, so that the move fails once a successor has removed the staging directory.
+        copy_path = source / f".copy-{os.urandom(8).hex()}"
+        shutil.copy2(source / name, copy_path)
+        sync_tree(copy_path)
+        shutil.move(copy_path, target / name)
     sync_tree(target)
+    for name in reversed(names):
+        (source / name).unlink()
     shutil.rmtree(source)
 
 
+def _is_partial_copy(path: Path, complete_path: Path) -> bool:
+    """Return whether `path` is a directory that lacks the last completion files of the other."""
+    if not path.is_dir():
+        return False
+    names, all_names = _list_completion_files(path), _list_completion_files(complete_path)
+    return names != all_names and names == all_names[: len(names)]
+
+
 def _list_completion_files(directory: Path) -> list[Path]:
-    return sorted(path for path in directory.rglob("*") if path.name in _COMPLETION_FILE_NAMES)
+    paths = (path for path in directory.rglob("*") if path.name in _COMPLETION_FILE_NAMES)
+    return sorted(path.relative_to(directory) for path in paths if path.is_file())
