@@ -8,6 +8,7 @@ import signal
 import subprocess
 from contextlib import closing, suppress
 from functools import partial
+from importlib.util import find_spec
 from pathlib import Path
 
 import fsspec
@@ -719,6 +720,15 @@ def test_sigterm_stops_all_ranks(small_corpus, tmp_path, plugin_name):
     script, directory = Path(__file__).with_name("lightning_sharded_worker.py"), tmp_path / "model"
     run_workers(2, script, small_corpus.index_location, tmp_path, 99, 2, directory, plugin_name)
     assert [path.name for path in directory.iterdir()] == ["epoch=0-step=2.ckpt"]
+
+
+def test_deepspeed_steps_at_the_end_of_an_epoch(small_corpus, expected_counts, tmp_path):
+    if not find_spec("deepspeed"):
+        pytest.skip("needs deepspeed")
+    script = Path(__file__).with_name("lightning_deepspeed_worker.py")
+    run_workers(1, script, small_corpus.index_location, tmp_path)
+    results = json.loads((tmp_path / "counts.json").read_text())
+    assert results == [pytest.approx(expected_counts)] * 5
 
 
 @pytest.mark.parametrize("has_partial_copy", [False, True])

@@ -17,6 +17,7 @@ from lightning.pytorch.callbacks import (
     StochasticWeightAveraging,
 )
 from lightning.pytorch.plugins.environments import SLURMEnvironment  # type: ignore[attr-defined]
+from lightning.pytorch.strategies import DeepSpeedStrategy
 from lightning.pytorch.trainer.connectors.signal_connector import _HandlersCompose
 from lightning.pytorch.trainer.states import TrainerFn
 
@@ -32,6 +33,7 @@ from exactstream.integrations.lightning_checkpoints import (
 )
 from exactstream.integrations.lightning_progress import (
     Position,
+    align_deepspeed_steps,
     get_next_position,
     restart_fit_loop,
     rewind_batch_progress,
@@ -326,6 +328,9 @@ class LoaderDataModule(LightningDataModule):
             if self.trainer.world_size > 1:
                 deferral = defer_sigterm(self.trainer)
                 self._share_signal = self._training_cleanup.enter_context(deferral)
+            is_accumulating = self.trainer.accumulate_grad_batches > 1
+            if is_accumulating and isinstance(self.trainer.strategy, DeepSpeedStrategy):
+                self._training_cleanup.enter_context(align_deepspeed_steps(self.trainer))
             position = get_next_position(self.trainer)
             if self._state:
                 position = rewind_batch_progress(self.trainer, self._state)

@@ -4,10 +4,13 @@ Lightning infers its position from the hook that saved the checkpoint, and from 
 data, which a loader lacks. A wrong count shifts the accumulation, and ends `max_epochs` early.
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from lightning.pytorch import Trainer
 
+from exactstream.integrations.attributes import override_attribute
 from exactstream.integrations.trainer_state import SavedState
 
 Position = tuple[int, int]  # Lightning's `current_epoch` and `batch_idx` of a batch.
@@ -68,6 +71,31 @@ def restart_fit_loop(trainer: Trainer, position: Position) -> None:
         counts.ready = counts.started = epoch + is_started
     # The property of the fit loop ignores False if `max_steps` is set.
     loop._restarting = loop.epoch_loop.restarting = is_started
+
+
+@contextmanager
+def align_deepspeed_steps(trainer: Trainer) -> Iterator[None]:
+    """Make DeepSpeed step when `global_step` advances, and both do so at an epoch's last batch.
+
+    Lightning counts the accumulated batches from the start of the epoch, and DeepSpeed from that
+    of the run. A checkpoint would record batches whose gradients are only in DeepSpeed's buffer.
+    """
+    loop = trainer.fit_loop.epoch_loop
+    run_batch = loop.automatic_optimization.run
+
+    def should_accumulate() -> bool:
+        return not (loop._accumulated_batches_reached() or loop._num_ready_batches_reached())
+
+    def run_aligned_batch(*args: Any, **kwargs: Any) -> Any:
+        engine: Any = trainer.model
+        engine.set_gradient_accumulation_boundary(not should_accumulate())
+        return run_batch(*args, **kwargs)
+
+    with (
+        override_attribute(loop, "_should_accumulate", should_accumulate),
+        override_attribute(loop.automatic_optimization, "run", run_aligned_batch),
+    ):
+        yield
 
 
 def _set_counts(counts: Any, count: int) -> None:
