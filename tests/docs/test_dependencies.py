@@ -18,3 +18,8 @@ REQUIREMENTS = map(Requirement, PROJECT["optional-dependencies"]["dev"])
 )
 def test_development_dependency_is_installed(requirement):
     assert requirement.specifier.contains(version(requirement.name), prereleases=True)
+
+
+def test_torch_extra_excludes_releases_without_get_group_store():
+    (requirement,) = map(Requirement, PROJECT["optional-dependencies"]["torch"])
+    assert list(requirement.specifier.filter(["2.8.0", "2.9.0"])) == ["2.9.0"]
