@@ -2,16 +2,17 @@
 
 import os
 import shutil
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 
 import pytest
 
 from exactstream import Source, remove_copies
-from exactstream.errors import DataError
+from exactstream.errors import ConfigurationError, DataError
 from exactstream.storage import open_store
 from exactstream.storage.remnants import clean_remnants
+from tests.index.test_erased_rows import build_version_2
 from tests.index.test_row_keys import write_rows
 from tests.index.test_shared_prompts import (
     check_erased_copy,
@@ -95,3 +96,16 @@ def test_exclusion_reaches_an_equal_file_in_another_directory(create_file):
     rebuild_index("other", "books")
     sources = {"web": Source("index", excluded_row_ids=[7]), "books": Source("other")}
     assert "a7" not in read_keys(sources)
+
+
+@expect_failure(reason="no build has digests of the excluded file, or a record of its move")
+def test_exclusion_follows_a_file_that_was_split_between_version_2_builds():
+    write_keys("b.jsonl", B)
+    build_version_2()
+    read_keys("index", "job", 1, excluded_paths=["a.jsonl"])
+    Path("data/a.jsonl").unlink()
+    write_keys("x.jsonl", A[:100])
+    write_keys("y.jsonl", A[100:])
+    build_version_2()
+    with suppress(ConfigurationError):
+        assert "a7" not in read_keys({"new": Source("index", allow_repeated_rows=True)}, "job")
