@@ -71,7 +71,7 @@ def test_asynchronous_deepspeed_save_is_complete(run_case):
 
 
 @pytest.mark.parametrize("run_case", ["torchtitan"], indirect=True)
-@pytest.mark.parametrize("case", ["excluded_state", "end_of_data"])
+@pytest.mark.parametrize("case", ["excluded_state", "end_of_data", "end_of_data_inside_a_step"])
 def test_torchtitan_settings(run_case, case):
     run_case(case)
 

@@ -82,6 +82,10 @@ class MicrobatchReader:
             rows = rows + [self._create_padding(packing)] * (row_count - len(rows))
         return [rows[start : start + size] for start in range(0, row_count, size)]
 
+    def create_padding_microbatch(self) -> list[PackedSequence]:
+        """With `gathers_fields`, every process must call this."""
+        return [self._create_padding(get_packing(self._loader))] * self._microbatch_size
+
     def _create_padding(self, packing: PackingSettings) -> PackedSequence:
         dtypes: list[Any] = [{name: values.dtype for name, values in self._fields.items()}]
         if self._gathers_fields:

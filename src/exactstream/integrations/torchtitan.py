@@ -75,6 +75,7 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
         self._prediction_depth: int = config.num_mtp_layers
         self._collate = pin_results(_collate_sequences)
         self._microbatches: Microbatches = []  # The rest of the current step.
+        self._trainer_step: int | None = None  # That of the last microbatch from the loader.
         position = _gather_position(dp_rank, dp_world_size)
         self.loader = config.create_loader(**position)
         self._checkpoints = TorchtitanCheckpoints(self.loader)
@@ -96,9 +97,14 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
             self._checkpoints.resume_loader(None)
         if not self._microbatches:
             self._microbatches = self._reader.read_microbatches()
+        trainer_step = self._checkpoints.get_completed_step_count()
         if not self._microbatches:
+            if trainer_step is not None and trainer_step == self._trainer_step:
+                # torchtitan would cancel its incomplete step, whose rows the loader has delivered.
+                return self._create_microbatch(self._reader.create_padding_microbatch())
             self._checkpoints.save_final_model()
             raise StopIteration
+        self._trainer_step = trainer_step
         return self._create_microbatch(self._microbatches.pop(0))
 
     def state_dict(self) -> dict[str, Any]:

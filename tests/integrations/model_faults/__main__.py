@@ -139,6 +139,18 @@ def check_end_of_data(job):
     assert (job.directory / f"model/checkpoint/exports/step-{job.step_count}/.metadata").exists()
 
 
+def check_end_of_data_inside_a_step(job):
+    """One step of the trainer takes three of the loader."""
+    assert job.step_count % 3
+    job._module.GLOBAL_BATCH_SIZE *= 3  # This sets only `num_tokens_per_train_step`.
+    job.torchtitan_settings = {"step_count": 100, "last_save_model_only": False}
+    tokens = [token for items in job._items_by_step for token in items]
+    for _ in range(2):  # The second launch resumes the final checkpoint.
+        records = job._run_launch(save_interval=3)
+        assert "errors" not in records, records["errors"]
+        assert {counts[token] for counts in records["counts"] for token in tokens} == {1}
+
+
 def check_power_loss(job):
     """A copy of a mounted image has what the disk would hold. It needs a mount namespace."""
     models, image, copy = (job.directory / name for name in ("model", "image", "copy"))

@@ -1,0 +1,14 @@
+# torchtitan cancelled a last step whose tokens the final checkpoint counted
+
+**Found by** a model that tested the trainers.
+
+**Symptom.** With three loader steps in each trainer step, the data's last tokens were never trained, also after a resume.
+
+**Cause.** torchtitan cancels a step in which the data ends. The final save then committed the loader steps that it had read.
+
+**Fix.** If the trainer has completed no step since the loader's last microbatch, the adapter supplies microbatches of padding until it has.
+Refusing such step sizes was rejected, because jobs that never reach the end of their data are exact with them.
+
+**Limit.** The adapter learns the trainer's step from its checkpoint manager. A job that saves no checkpoints still has its incomplete step cancelled.
+
+**Test.** `tests/integrations/test_model_faults.py::test_torchtitan_settings`, with the case `end_of_data_inside_a_step`.
