@@ -515,6 +515,21 @@ and 6 damaged indexes. The 88 runs delivered 700,140 rows or sequences and saved
 All 105 other workers had raised about 22 s after rank 0's machine lost power. No worker raised during the partitions or the power
 loss of MinIO, and all 48 workers of the paused runs that were taken over raised `RunSupersededError`.
 
+## The repeat before release 0.2
+
+These ran with their default seeds on commit 1816e06, and three of the relayed jobs on 51aaa56. The 32-core machine had a load of 100 to 500.
+
+| Campaign | Checked | Failures |
+|---|---|---|
+| `tests.faults.campaign` | 132 jobs, 1,320 faults, 2,790,144 rows | 2: since 547156f, `consume` raises a failed last checkpoint, which a long pause can cause. The check now requires that exit. |
+| Faults, two jobs at a time | 10 jobs | 4: two from [aligned steps](uneven-ranks-after-a-batch-size-change.md), which were then undone. In two, the check did not accept a launch that ended after two timeouts and an injected save failure. |
+| `--relayed` | 4 jobs, 50 runs, 1,346 checkpoints | 0 |
+| Programs | 100 | 0 |
+| Lifecycles | 40 jobs, 491 launches | 0 |
+| `tests.faults.multi_node` | 15 launches with faults on MinIO, and 12 power losses of a disk | 1: its control job lost nothing. With `MINIO_FS_OSYNC=on`, another test's MinIO synced all disks at each write. |
+
+With all ten fault jobs at once, and for six jobs on b20fb6c at a load above 200, launches exceeded their timeouts before any fault or the 180 s limit.
+
 ## Not covered
 
 The histories have no `ends_job`, endless source, `after_batch` or batched transform, and no launch

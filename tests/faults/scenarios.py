@@ -10,7 +10,7 @@ from itertools import product
 from typing import NamedTuple
 
 from exactstream import CheckpointError, list_checkpoints, roll_back_to_checkpoint
-from exactstream.testing.events import ErrorRaised, RunJoined
+from exactstream.testing.events import CheckpointRequested, ErrorRaised, RunJoined
 from tests.faults.job import CHECKPOINT_TIMEOUT_SECONDS, LAUNCH_STEP_COUNT
 from tests.faults.launch import Launch
 from tests.faults.worker import DISK_ERROR_MARKER, DROPPED_MESSAGE_MARKER, Breakpoint
@@ -176,6 +176,10 @@ def check_finished(launch, error_types):
     assert sorted(f"{e.error_type}: {e.message}" for e in errors) == failures, (errors, failures)
     assert {error.error_type for error in errors} <= error_types, errors
     assert list(filter(None, exit_codes)) == [2] * len(failures), "a worker failed"
+    if failures:  # The pause, which ended at `fault_time`, must have hit that checkpoint only.
+        assert {event.step for event in launch.read_failed_checkpoints()} == {stop_step}
+        requests = launch.read_events(CheckpointRequested)
+        assert min(e.time for e in requests if e.step == stop_step) < launch.fault_time
 
 
 def check_error_types(launch, expected_types):
