@@ -1,25 +1,16 @@
 # An exclusion's refusal listed further rows
 
-**Found by** seed 20868 of `tests.promises.rebuilds`. A new file had one copy of an excluded row, and the refusal asked to exclude five.
+**This is still open.** It was found by seed 20868 of `tests.promises.rebuilds`. A new file had one copy of an excluded row, and the refusal asked to exclude five.
 
 **Cause.** Each file decides alone which of its columns hold [prompts](shared-prompts.md). An earlier copy of an excluded row was in a file
 of 34 rows, of which only 15 shared their context. Its context therefore identified it, and four unrelated new rows with that context matched
 it. The job delivered other rows with that context, but those were identified by their questions, so they did not count against the match.
-After a takedown, a build refused such rows for the same reason.
+After a takedown, a build refuses such rows for the same reason.
 
-**Options.** Only the last was run.
+**Attempt.** In 02061c1, a match by a new row's prompt did not count while a row that was neither excluded nor erased had that prompt too. The
+seed passed. The guess was that such a row shares nothing else with its origin, but two rows can also share a text that identifies neither.
+A model that tested the change showed that an erased question then returned beside its context and a longer, regenerated answer. That leak is
+worse than the refusal, so the change was reverted.
 
-| Rule | Why not |
-|---|---|
-| A new row's prompt is never looked up. | An erased document returns as the context of several questions. |
-| It is not looked up if any earlier row has it as a prompt. | The same, if the takedown named the earlier questions too. |
-| The match does not count if a row that is neither excluded nor erased has it as a prompt (adopted). | |
-
-**Fix.** The adopted rule delivers no value that was not delivered before. A prompt gets a label of its own, under which the match object also
-lists the first 64 or so rows with that prompt. The keys and the layout of that object are unchanged.
-
-**Cost.** A build with such a match reads the earlier keys once more. The listed rows count as origins, so a job that excludes all of them,
-and skips the build that added the identified row, is asked to exclude the new rows too.
-
-**Tests.** `test_refusal_lists_only_the_copies_of_excluded_rows`, `test_prompt_of_a_remaining_row_restores_no_row` and
-`test_copy_is_found_beside_rows_with_the_prompt_of_a_remaining_row`.
+**Tests.** `test_refusal_lists_only_the_copies_of_excluded_rows`, which is expected to fail, and
+`test_question_with_another_answer_is_found_although_its_context_remains` for the leak.

@@ -1,7 +1,6 @@
 """Rows that share only prompts are unrelated, and a copy of such a row is still found."""
 
 import random
-from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -212,49 +211,29 @@ def test_erased_system_prompt_and_question_are_refused_with_another_answer():
     check_erased_copy(rows, messages=lambda index: create_chat(index, "new")["messages"])
 
 
-def create_context_rows(name, contexts):
-    return [
-        {"context": create_text(context, 900), "q": create_text(f"{name}{index}", 40)}
-        for index, context in enumerate(contexts)
-    ]
+@pytest.mark.parametrize("is_erased", [False, True])
+def test_question_with_another_answer_is_found_although_its_context_remains(is_erased):
+    def create_rows(name, contexts, answer_seed="old"):
+        return [
+            {
+                "context": create_text(context, 900),
+                "answer": create_text(f"{answer_seed}{name}{index}", 200),
+                "q": create_text(f"{name}{index}", 40),
+            }
+            for index, context in enumerate(contexts)
+        ]
 
-
-def write_file_without_recurring_contexts():
-    """Rows 0 and 1 share context 0. It also identifies row 20, in whose file no context recurs."""
-    write_rows("a.jsonl", create_context_rows("a", (index // 2 for index in range(20))))
-    write_rows("b.jsonl", rows := create_context_rows("b", range(5)))
+    write_rows("a.jsonl", create_rows("a", range(10)))
+    write_rows("b.jsonl", create_rows("b", contexts := [*range(10)] * 2))
     rebuild_index()
-    return rows[0]
-
-
-def check_new_rows(rows, omitted_row_ids, is_erased, refused_indices):
-    """Exclude or erase `omitted_row_ids` of 25 rows, and then add `rows`."""
-    read_row_ids("old", "job", excluded_row_ids=omitted_row_ids)
+    read_row_ids("old", "job", excluded_row_ids=[7])
     if is_erased:
-        remove_copies("index", row_ids=omitted_row_ids)
-        expectation = pytest.raises(DataError, match=rf"indices \{refused_indices}")
-    else:
-        row_ids = ", ".join(str(25 + index) for index in refused_indices)
-        expectation = pytest.raises(ConfigurationError, match=f"instead: {row_ids}$")
-    write_rows("c.jsonl", rows)
-    with expectation if refused_indices else nullcontext():
+        remove_copies("index", row_ids=[7])
+    write_rows("c.jsonl", create_rows("a", range(10), "new") + create_rows("b", contexts, "new"))
+    message = r"indices \[7\]" if is_erased else "instead: 37"
+    with pytest.raises(DataError if is_erased else ConfigurationError, match=message):
         rebuild_index()
-        expected_ids = set(range(25 + len(rows))).difference(omitted_row_ids)
-        assert read_row_ids("new", "job", allow_repeated_rows=True) == expected_ids
-
-
-@pytest.mark.parametrize("is_erased", [False, True])
-@pytest.mark.parametrize(("row_ids", "refused_indices"), [([0, 20], []), ([0, 1, 20], [0, 1])])
-def test_prompt_of_a_remaining_row_restores_no_row(row_ids, refused_indices, is_erased):
-    write_file_without_recurring_contexts()
-    check_new_rows(create_context_rows("c", [0, 0, 1, 1]), row_ids, is_erased, refused_indices)
-
-
-@pytest.mark.parametrize("is_erased", [False, True])
-@pytest.mark.parametrize("change", COPY_COLUMNS)
-def test_copy_is_found_beside_rows_with_the_prompt_of_a_remaining_row(change, is_erased):
-    copy = write_file_without_recurring_contexts() | COPY_COLUMNS[change]("copy")
-    check_new_rows([*create_context_rows("c", [0, 0, 1, 1]), copy], [20], is_erased, [4])
+        read_row_ids("new", "job", allow_repeated_rows=True)
 
 
 def test_question_is_found_if_its_context_is_in_the_text_column():

@@ -135,7 +135,6 @@ class _OriginJoin:
         self._absent_digests = {origin.file.digest for origin in origins if origin.is_absent}
         self._is_kept = np.zeros(shape[1], bool)
         self._origins = [origin for origin in origins if self._add_origin(origin)]
-        self._present_spans = [origin for origin in origins if not origin.is_absent]
         self._is_common = self._present_counts > MAX_DUPLICATE_COUNT
         self._is_matched = (self._present_counts + self._absent_counts > 0) & ~self._is_common
 
@@ -223,24 +222,10 @@ class _OriginJoin:
                 mask &= ~is_covered[owners[labels]]
                 is_listed[labels[mask]] = True
                 parts.append(self._encode_rows(file, indices[mask], labels[mask]))
-        parts += self._encode_prompt_rows(is_listed & self._table.is_prompt)
         for span, rows in zip(self._spans, self._slices, strict=True):
             mask = is_listed[labels := self._table.label_numbers[rows]]
             parts.append(self._encode_rows(span.file, span.start + mask.nonzero()[0], labels[mask]))
         return write_match_object(self._store, b"".join(parts)) if any(parts) else 0
-
-    def _encode_prompt_rows(self, is_selected: NDArray[np.bool_]) -> Iterator[bytes]:
-        """Yield the first remaining rows whose leading prompt has a label of `is_selected`.
-
-        While a job delivers one of them, no exclusion follows that label.
-        """
-        missing_counts = is_selected * _LISTED_ORIGIN_COUNT
-        for span in self._present_spans if is_selected.any() else ():
-            for chunk in span.iterate_keys(self._store):
-                rows, labels = self._table.find_prompts(chunk.keys)
-                mask = missing_counts[labels] > 0
-                np.subtract.at(missing_counts, labels, 1)
-                yield self._encode_rows(span.file, chunk.indices[rows[mask]], labels[mask])
 
     def _encode_rows(self, file: IndexedFile, indices: IntArray, labels: IntArray) -> bytes:
         rows = np.empty(len(indices), MATCHED_ROW)

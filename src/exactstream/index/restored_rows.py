@@ -13,7 +13,6 @@ from exactstream.index.row_search import (
     EQUAL_STRENGTH,
     compare_rows,
     find_rows,
-    mark_prompt_matches,
     select_file_rows,
     select_longest_versions,
     select_rows_after,
@@ -53,7 +52,6 @@ def find_restored_rows(
         remaining = subtract_file_rows(select_file_rows(keyed_files, checked), tombstones)
         strengths = compare_rows(store, found.keys, erased)
         is_restored = strengths > compare_rows(store, found.keys, remaining)
-        is_restored &= ~mark_prompt_matches(store, found.keys, erased, remaining)
         is_equal = (strengths == EQUAL_STRENGTH) & (found.keys[:, CONTENT_KEY] != EMPTY_CONTENT_KEY)
         is_distinctive = is_equal | (found.keys[:, FIRST_VALUE_KEY] != 0)
         distinctive_rows = found.group_indices(is_restored & is_distinctive)

@@ -4,9 +4,6 @@ Two rows are *equal* if their row keys are. They *match* if their content keys a
 the value that identifies either is among the other's value keys, as after a column was added.
 Two keys tell apart the rows that share their longest value: the *detail key* adds all texts to it,
 and the *pair key* the second value.
-
-A row's *leading prompt* is its longest value, if that is a prompt and another value identifies it.
-It has a label of its own, because a match by it restores nothing if a remaining row has it too.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -38,13 +35,10 @@ _CONTENT_SALT = 0x14057B7EF767814F
 _FIRST_VALUE_SALT = 0x5851F42D4C957F2D
 _PAIR_SALT = 0x3C6EF372FE94F82B
 _DETAIL_SALT = 0x1F83D9ABFB41BD6B
-_PROMPT_SALT = 0x510E527FADE682D1
 _EXACT_SALTS = [_ROW_SALT, _CONTENT_SALT, _DETAIL_SALT, _PAIR_SALT, _PAIR_SALT]
 _TABLE_SALTS = np.array([*_EXACT_SALTS, _FIRST_VALUE_SALT, *[0] * VALUE_KEY_COUNT])
-_QUERY_SALTS = np.array(
-    [*_EXACT_SALTS, 0, _PROMPT_SALT, *[_FIRST_VALUE_SALT] * (1 + VALUE_KEY_COUNT)]
-)
-_QUERY_KEYS = np.array([*range(6), 5, *range(5, 6 + VALUE_KEY_COUNT)])
+_QUERY_SALTS = np.array([*_EXACT_SALTS, 0, *[_FIRST_VALUE_SALT] * (1 + VALUE_KEY_COUNT)])
+_QUERY_KEYS = np.array([*range(6), *range(5, 6 + VALUE_KEY_COUNT)])
 EQUAL_STRENGTH = 128
 _LABEL_STRENGTHS = np.array([EQUAL_STRENGTH, 64, 32, 8, 8, *[1] * (1 + VALUE_KEY_COUNT)], np.int16)
 
@@ -144,30 +138,19 @@ def _select_match_keys(keys: IntArray) -> IntArray:
     return np.column_stack([*exact_keys, first, *filter(np.any, others)])
 
 
-def _select_leading_prompts(keys: IntArray) -> IntArray:
-    """Return the value key of each row's leading prompt, or 0."""
-    first, own_keys = keys[:, FIRST_VALUE_KEY], keys[:, OWN_KEY]
-    return np.where((own_keys != 0) & (own_keys != ~first & KEY_MASK), first, 0)
-
-
 class KeyTable:
     """Finds the rows that match those of `keys`.
 
     Attributes:
         labels: The distinct salted keys, in ascending order.
         label_numbers: For each result of `_select_match_keys`, an index into `labels`.
-        is_prompt: Whether each of `labels` is that of a leading prompt.
     """
 
     def __init__(self, keys: IntArray) -> None:
-        prompts, keys = _select_leading_prompts(keys), _select_match_keys(keys)
+        keys = _select_match_keys(keys)
         labels = np.where(keys, keys ^ _TABLE_SALTS[: keys.shape[1]], 0)
-        is_prompt = (keys == prompts[:, None]) & (keys != 0) & (_TABLE_SALTS[: keys.shape[1]] == 0)
-        labels[is_prompt] ^= _PROMPT_SALT
         self.labels, numbers = np.unique(labels.ravel(), return_inverse=True)
         self.label_numbers = numbers.reshape(keys.shape)
-        self.is_prompt = np.zeros(len(self.labels), bool)
-        self.is_prompt[self.label_numbers[is_prompt]] = True
         # This rejects most labels faster than a binary search.
         self._filter = np.zeros(16 << len(self.labels).bit_length(), bool)
         self._filter[self.labels & len(self._filter) - 1] = True
@@ -175,15 +158,8 @@ class KeyTable:
     def find_labels(self, keys: IntArray) -> tuple[IntArray, IntArray]:
         """Return the pairs of an index into `keys` and the number of a label that it matches."""
         keys = _select_match_keys(keys)
-        rows, columns = (keys := keys[:, _QUERY_KEYS[: keys.shape[1] + 2]]).nonzero()
-        return self._look_up_labels(rows, keys[rows, columns] ^ _QUERY_SALTS[columns])
-
-    def find_prompts(self, keys: IntArray) -> tuple[IntArray, IntArray]:
-        """Like `find_labels`, for rows that share a leading prompt. That alone is no match."""
-        rows = np.flatnonzero(prompts := _select_leading_prompts(keys))
-        return self._look_up_labels(rows, prompts[rows] ^ _PROMPT_SALT)
-
-    def _look_up_labels(self, rows: IntArray, labels: IntArray) -> tuple[IntArray, IntArray]:
+        rows, columns = (keys := keys[:, _QUERY_KEYS[: keys.shape[1] + 1]]).nonzero()
+        labels = keys[rows, columns] ^ _QUERY_SALTS[columns]
         is_candidate = self._filter[labels & len(self._filter) - 1]
         rows, labels = rows[is_candidate], labels[is_candidate]
         numbers = self.labels.searchsorted(labels)
@@ -200,21 +176,6 @@ def compare_rows(store: Store, keys: IntArray, others: Iterable[FileRows]) -> ND
     is_matched = is_found[table.label_numbers]
     strengths: NDArray[np.int16] = is_matched @ _LABEL_STRENGTHS[: is_matched.shape[1]]
     return strengths.clip(max=EQUAL_STRENGTH)
-
-
-def mark_prompt_matches(
-    store: Store, keys: IntArray, erased: Iterable[FileRows], remaining: Iterable[FileRows]
-) -> NDArray[np.bool_]:
-    """Return whether each row matches `erased` only by a leading prompt of `remaining`."""
-    table = KeyTable(keys)
-    is_found, is_shared = np.zeros((2, len(table.labels)), bool)
-    for chunk in iterate_keys(store, erased):
-        is_found[table.find_labels(chunk.keys)[1]] = True
-    for chunk in iterate_keys(store, remaining if (is_found & table.is_prompt).any() else ()):
-        is_shared[table.find_prompts(chunk.keys)[1]] = True
-    mask: NDArray[np.bool_] = is_found[table.label_numbers].sum(axis=1) == 1
-    mask &= (is_found & is_shared)[table.label_numbers].any(axis=1)
-    return mask
 
 
 def find_rows(
