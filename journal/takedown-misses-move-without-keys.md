@@ -9,6 +9,8 @@ succeeded, and the latest build delivered the row. The tester's matrix missed it
 
 **Fix.** The takedown fails and lists such files: those without a copy that shared no build with the named row, those that did and are gone,
 and, if the named file is gone, those that were not in all of its builds. The matrix then missed no case.
+Another tester showed that an append, which keeps a file's ID, was still missed, so a file that grew between those builds is listed too
+(`test_takedown_reports_a_file_that_grew_before_a_file_without_keys_was_deleted`).
 
 **Cost.** The takedown cannot tell such a move from an unrelated deletion and addition, which therefore need `--checked-path` too.
 

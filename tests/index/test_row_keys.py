@@ -639,6 +639,18 @@ def test_takedown_reports_a_shuffled_file_of_a_corpus_that_once_lacked_the_named
         remove_copies("index", row_ids=[0], fingerprint=named)
 
 
+def test_takedown_reports_a_file_that_grew_before_a_file_without_keys_was_deleted():
+    write_keys("b.jsonl", B)
+    first = build_copy().fingerprint
+    write_keys("b.jsonl", B + A)
+    build_copy()
+    Path("data/a.jsonl").unlink()
+    build_copy()
+    shutil.rmtree("index/keys")
+    with pytest.raises(IncompleteTakedownError, match=r"\(--checked-path=b\.jsonl\)"):
+        remove_copies("index", row_ids=[7], fingerprint=first)
+
+
 def test_chunk_of_undecodable_rows_is_indexed(monkeypatch):
     monkeypatch.setattr("exactstream.index.row_keys._CHUNK_ROW_COUNT", 50)
     texts = pa.array([b"text"] * 60 + [b"\xff"] * 60).view(pa.string())

@@ -291,12 +291,15 @@ class VersionSearch:
         is_named_gone = builds[0] is not self._builds[0]
         copied_ids = {file.file_id for manifest in self._manifests for file in manifest.files}
         named_counts = {part.file.file_id: part.file.row_count for part in named}
+        versions = {(file.file_id, file.row_count) for build in builds for file in build.files}
+        version_counts = Counter(file_id for file_id, _ in versions)
 
         def may_be_version(file: IndexedFile) -> bool:
             keys = _collect_identities([file])
             if not (build_count := max(counts[key] for key in keys)):
                 return file.file_id not in copied_ids
-            return latest.isdisjoint(keys) or (is_named_gone and build_count < len(builds))
+            has_new_rows = build_count < len(builds) or version_counts[file.file_id] > 1
+            return latest.isdisjoint(keys) or (is_named_gone and has_new_rows)
 
         for other in others:
             other_ids = other.map_row_counts().keys()
