@@ -335,6 +335,20 @@ def test_epoch_strategies_follow_the_loader(create_trainer, small_corpus, tmp_pa
         assert int(trainer.state.epoch) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
+def test_resume_at_the_end_of_an_epoch_keeps_its_evaluation(create_trainer, tmp_path):
+    class EvaluatingTrainer(LoaderTrainer):
+        def evaluate(self, *_, **__):
+            return {"eval_loss": 1}
+
+    arguments = {"eval_strategy": "epoch", "lr_scheduler_type": "reduce_lr_on_plateau"}
+    arguments |= {"lr_scheduler_kwargs": {"patience": 0}, "save_steps": 7}
+    (expected := create_trainer(EvaluatingTrainer, **arguments)).train()
+    trainer = create_trainer(EvaluatingTrainer, **arguments)
+    trainer.train(str(tmp_path / "model/checkpoint-7"))
+    assert trainer.get_learning_rates() == expected.get_learning_rates()
+
+
 def test_zero_stage_of_python_3_11_2_loads_without_allowing_getattr(tmp_path):
     stages = pytest.importorskip("deepspeed.runtime.zero.config").ZeroStageEnum
 

@@ -9,11 +9,13 @@ pytest.importorskip("lightning")
 
 from lightning.pytorch.callbacks import (
     BackboneFinetuning,
+    EMAWeightAveraging,
     GradientAccumulationScheduler,
     ModelCheckpoint,
     OnExceptionCheckpoint,
     StochasticWeightAveraging,
 )
+from lightning.pytorch.utilities.exceptions import MisconfigurationException
 
 from exactstream.integrations.lightning import LoaderDataModule
 from tests.integrations import test_lightning
@@ -140,6 +142,50 @@ def test_resume_during_weight_averaging(fit_model, tmp_path, step):
     callback = ModelCheckpoint(tmp_path, "{step}", save_top_k=-1, every_n_train_steps=1)
     expected = fit_averaged_model(None, callback)
     check_resumed_model(fit_averaged_model(tmp_path / f"step={step}.ckpt"), expected)
+
+
+@pytest.mark.parametrize(
+    "create_callback",
+    [partial(StochasticWeightAveraging, 0.01, swa_epoch_start=1), EMAWeightAveraging],
+    ids=["swa", "ema"],
+)
+@pytest.mark.parametrize(
+    "settings",
+    [{}, {"max_epochs": 2}, {"max_epochs": 3}, {"max_epochs": 2, "max_steps": 6}],
+    ids=str,
+)
+def test_resume_of_a_finished_job_has_the_averaged_weights(
+    fit_model, tmp_path, create_callback, settings
+):
+    callback = ModelCheckpoint(tmp_path / "model", save_top_k=-1)
+    expected = fit_model(RecordingModule(), None, [create_callback(), callback], **settings)
+    for path in sorted((tmp_path / "model").iterdir()):
+        model = fit_model(RecordingModule(), path, [create_callback()], **settings)
+        check_resumed_model(model, expected)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=(AssertionError, MisconfigurationException), reason="known issue"
+)
+@pytest.mark.parametrize(
+    ("trigger", "batch_limit"), [({"every_n_train_steps": 1}, 2), ({}, 2), ({}, 3)], ids=str
+)
+def test_resume_keeps_the_steps_of_a_plateau_scheduler(fit_model, tmp_path, trigger, batch_limit):
+    """With a `batch_limit` of 3, the second epoch has one batch and no validation."""
+
+    class PlateauModule(RecordingModule):
+        def configure_optimizers(self):
+            optimizer = torch.optim.SGD(self.parameters(), lr=1)
+            scheduler = torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer, patience=0)
+            return {"optimizer": optimizer, "lr_scheduler": scheduler, "monitor": "loss"}
+
+        def validation_step(self, batch):
+            self.log("loss", 1.0, batch_size=1)
+
+    callback = ModelCheckpoint(tmp_path / "model", save_top_k=-1, **trigger)
+    expected = fit_model(PlateauModule(), callbacks=[callback], limit_train_batches=batch_limit)
+    path = min((tmp_path / "model").iterdir())
+    check_resumed_model(fit_model(PlateauModule(), path, limit_train_batches=batch_limit), expected)
 
 
 def test_recorded_model_restores_the_groups_of_a_finetuning_callback(fit_model, tmp_path):

@@ -15,6 +15,7 @@ from lightning.pytorch.callbacks import (
     BaseFinetuning,
     GradientAccumulationScheduler,
     StochasticWeightAveraging,
+    WeightAveraging,
 )
 from lightning.pytorch.plugins.environments import SLURMEnvironment  # type: ignore[attr-defined]
 from lightning.pytorch.strategies import DeepSpeedStrategy
@@ -335,7 +336,7 @@ class LoaderDataModule(LightningDataModule):
             if self._state:
                 position = rewind_batch_progress(self.trainer, self._state)
                 if not self._request.is_setting_up:  # A tuner manages the loop itself.
-                    self._request.restart_loop = partial(restart_fit_loop, self.trainer, position)
+                    self._request.restart_loop = partial(_resume_fit_loop, self.trainer, position)
             self._progress = _TrainingProgress(loader, self.trainer, position)
             for optimizer in self.trainer.optimizers:
                 if hasattr(optimizer, "_optimizer_step_pre_hooks"):  # Some wrappers have no hooks.
@@ -427,6 +428,23 @@ def _restore_checkpoint(trainer: Trainer, path: Any, weights_only: bool | None) 
             BaseFinetuning.on_fit_start(callback, trainer, trainer.lightning_module)
     connector.restore_training_state()
     connector.resume_end()
+
+
+def _resume_fit_loop(trainer: Trainer, position: Position) -> None:
+    """A finished job omits `on_train_end`, in which callbacks copy their average to the model."""
+    restart_fit_loop(trainer, position)
+    last_epoch = position[0] - (position[1] == 0)
+    for callback in cast(Any, trainer).callbacks:
+        if isinstance(callback, WeightAveraging) and trainer.fit_loop.done:
+            callback.on_train_end(trainer, trainer.lightning_module)
+        elif (
+            isinstance(callback, StochasticWeightAveraging)
+            and callback._average_model is not None
+            and callback._init_n_averaged  # Otherwise the checkpoint has no average.
+            and (trainer.max_epochs == -1 or last_epoch == callback.swa_end)
+            and trainer.fit_loop.done
+        ):
+            callback.transfer_weights(callback._average_model, trainer.lightning_module)
 
 
 def _initialize_callbacks(trainer: Trainer) -> None:
