@@ -286,6 +286,27 @@ def test_persistent_model_outlives_the_non_persistent_ones(run_job, tmp_path):
     assert_trained_once(records, 12 * GLOBAL_BATCH_SIZE)
 
 
+@pytest.mark.parametrize("has_persistent_model", [False, True])
+def test_loss_of_all_models_restarts_only_a_job_without_a_persistent_one(
+    run_job, tmp_path, has_persistent_model
+):
+    def train_model(launch, flags, killed_step_count):
+        launch.step_count = killed_step_count
+        return megatron_job.train_model(launch, 8, flags=flags)
+
+    flags = "--non-persistent-save-interval=1 --non-persistent-ckpt-type=global --save-interval="
+    run_job(train_model, f"{flags}{2 if has_persistent_model else 7}", killed_step_count=3)
+    (tmp_path / "model/latest_checkpointed_iteration.txt").unlink(not has_persistent_model)
+    assert run_job(train_model, f"{flags}7", killed_step_count=2)["steps"][0] == 3
+    shutil.rmtree(tmp_path / "model/non_persistent")
+    records = run_job(train_model, f"{flags}7", killed_step_count=None)
+    if has_persistent_model:
+        assert "its rows would repeat" in str(records["errors"])
+    else:
+        assert "errors" not in records
+        assert_trained_once(records, 8 * GLOBAL_BATCH_SIZE)
+
+
 @pytest.mark.parametrize("process_count", [1, 2])
 def test_rerun_checkpoint_excludes_the_unapplied_step(run_job, tmp_path, process_count):
     def reject_result(launch, flags):

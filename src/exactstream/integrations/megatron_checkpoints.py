@@ -12,6 +12,7 @@ import torch
 from megatron.training import checkpointing, training
 from megatron.training.global_vars import get_args, get_run_config, get_train_state
 
+from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.names import parse_record_number
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.attributes import override_attribute
@@ -21,8 +22,14 @@ from exactstream.integrations.model_directory import (
     restore_replaced_models,
 )
 from exactstream.integrations.model_files import list_directory, sync_entry, sync_tree
-from exactstream.integrations.trainer_state import mark_model_saved, run_in_first_process
+from exactstream.integrations.saved_models import find_saved_model
+from exactstream.integrations.trainer_state import (
+    get_checkpoint_store,
+    mark_model_saved,
+    run_in_first_process,
+)
 from exactstream.loader import Loader
+from exactstream.runtime.state_dict import create_state_dict
 
 State = dict[str, Any]
 
@@ -101,6 +108,8 @@ class MegatronCheckpoints:
         elif fallback_state := _find_state(self._state_directory, iteration):
             # The loaded model is non-persistent, so a restart can fall back to the other.
             loader.mark_state_saved(min(state, fallback_state, key=lambda entry: entry["step"]))
+        elif not iteration and not _has_saved_model(loader):
+            loader.mark_state_saved(create_state_dict(None))  # It can fall back to step 0.
 
     def _observe_load(self, load: Any, load_dir: str | None, *args: Any, **kwargs: Any) -> Any:
         # `--use-checkpoint-args` loads before the run's configuration exists.
@@ -176,6 +185,11 @@ def restore_models(loader: Loader) -> None:
     """Restore a rollback's target that a killed run has replaced."""
     settings = get_run_config().checkpoint
     fence_directories(_list_model_directories(settings.save, settings).values(), loader)
+
+
+def _has_saved_model(loader: Loader) -> bool:
+    last = read_last_record(store := get_checkpoint_store(loader))
+    return last is not None and find_saved_model(store, last) is not None
 
 
 def _list_model_directories(root: str | None, settings: Any) -> dict[bool, Path]:
