@@ -8,7 +8,10 @@ validation data. With a transform that reuses a buffer and `process_count=0`, up
 **Cause.** Each loader calls the function in its own thread.
 
 **Fix.** The loaders of a process share a lock for each `collate`, and those of a worker one for each plain callable that runs in a single thread of the trainer.
-A loader stops waiting after 60 s, because the other call may hang.
+No loader waits any longer once a single call has held the lock for 5 s, or 60 s in a transform, because that call may hang.
+
+A model that tested the first version found two faults. Each loader had its own timeout of 60 s, so a `collate` that waited for a buffer
+delayed every validation pass by that much. And a validation loader with `world_size=1` shared a transform's lock only with rank 0. It now takes those of all ranks.
 
 **Cost.** Such loaders no longer overlap their calls, even of a thread-safe function.
 

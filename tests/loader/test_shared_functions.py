@@ -1,12 +1,13 @@
 """A training and a validation loader may have one function that reuses a buffer."""
 
+import queue
 import threading
 import time
 
 import pytest
 
 from exactstream import Loader, LoaderOptions, TransformOptions
-from tests.support.loader_jobs import create_corpus
+from tests.support.loader_jobs import create_corpus, wait_until
 
 
 class IdCopier:
@@ -43,7 +44,7 @@ def test_calls_of_two_loaders_do_not_overlap(arguments, stage):
 
 
 def test_hung_call_delays_another_loader_only_once(arguments, monkeypatch, caplog):
-    monkeypatch.setattr("exactstream.pipeline.call_locks._TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr("exactstream.pipeline.launcher._LOCK_TIMEOUT_SECONDS", 0.1)
     is_hung, is_released = threading.Event(), threading.Event()
 
     def hang_once(row):
@@ -59,4 +60,41 @@ def test_hung_call_delays_another_loader_only_once(arguments, monkeypatch, caplo
             assert sum(len(batch.rows) for batch in loader) == 400
     finally:
         is_released.set()
+    assert caplog.text.count("Their calls now overlap") == 1
+
+
+def test_validation_loader_of_one_worker_waits_for_any_rank(arguments, tmp_path):
+    copier, job = IdCopier(), arguments | {"world_size": 2, "checkpoint_location": tmp_path / "job"}
+    with (
+        Loader(**job, rank=0, transform=IdCopier().transform) as first_rank,
+        Loader(**job, rank=1, transform=copier.transform) as second_rank,
+        Loader(**arguments, transform=copier.transform) as validation_loader,
+    ):
+        for batches in zip(first_rank, second_rank, validation_loader, strict=False):
+            assert all(batch.rows == batch.row_ids for batch in batches)
+
+
+def test_call_that_waits_for_a_buffer_delays_only_the_first_validation(
+    arguments, monkeypatch, caplog
+):
+    monkeypatch.setattr("exactstream.pipeline.collation._LOCK_TIMEOUT_SECONDS", 0.1, raising=False)
+    pool, training_calls = queue.SimpleQueue(), []
+
+    def collate(rows):
+        if len(rows) == 2:
+            training_calls.append(rows)
+            if training_calls[1:]:
+                pool.put(pool.get())
+        return len(rows)
+
+    with Loader(**arguments, collate=collate) as loader:
+        try:
+            next(loader)
+            wait_until(lambda: training_calls[1:])
+            for _ in range(2):
+                with Loader(**arguments | {"global_batch_size": 4}, collate=collate) as other:
+                    assert sum(batch.collated for batch in other) == 400
+        finally:
+            pool.put(None)
+        assert sum(batch.collated for batch in loader) == 398
     assert caplog.text.count("Their calls now overlap") == 1

@@ -36,6 +36,7 @@ from exactstream.transform.tokenizer_locks import install_tokenizer_locks
 # So many steps with foreign arrays are collated on request and kept, to see if an address recurs.
 _TRIAL_STEP_COUNT = 8
 _TRIAL_CALL_SECONDS = 5.0
+_LOCK_TIMEOUT_SECONDS = 5.0  # For another loader's call of the same function.
 _FIRST_CALL_TIMEOUT_SECONDS = 60.0  # For another loader's first call.
 _FOREIGN_SAMPLE_SIZE = 1024  # The elements of each foreign array that are hashed at every step.
 _DISCARDED_STEP = -2  # Precedes every `delivered_step`.
@@ -93,7 +94,7 @@ class Collator:
         self._collate = copy_tokenizers(collate)
         function = collate.collate if type(collate) is MicrobatchCollator else collate
         self._is_trusted = type(function) is PackedCollator
-        self._call_locks = CallLocks([] if self._is_trusted else [function])
+        self._call_locks = CallLocks([] if self._is_trusted else [function], _LOCK_TIMEOUT_SECONDS)
         self._shares_data = self._has_result = False
         self._needs_full_inspection = True
         while isinstance(function, partial | MethodType):

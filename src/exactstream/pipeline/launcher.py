@@ -35,6 +35,7 @@ from exactstream.transform.results import Definitions
 # Which replicas share a machine is known only after the join. Those that are likely to be the first
 # on theirs start a process before that.
 _USUAL_LOCAL_REPLICA_COUNT = 8
+_LOCK_TIMEOUT_SECONDS = 60.0  # For another loader's call of the same function.
 _MAX_RESIDENT_PICKLE_BYTES = 16 << 20
 
 
@@ -117,7 +118,9 @@ class PipelineLauncher:
         monitors = [CallMonitor(self.pool.calls, options, indexes, fail_run)] if self.pool else []
         if self._caller and isinstance(self.pool, WatchedPool) and self.pool.size <= 1:
             functions = filter(is_plain_callable, self._caller.list_functions())
-            self.pool.call_locks = CallLocks(functions, (settings.rank, self._replica_index))
+            is_only_worker = settings.world_size * self._replica_count == 1  # As for validation.
+            scope = () if is_only_worker else (settings.rank, self._replica_index)
+            self.pool.call_locks = CallLocks(functions, _LOCK_TIMEOUT_SECONDS, scope)
         if not self._uses_process:
             # A trainer with a pipeline process starts sooner without these modules.
             from exactstream.pipeline.local_queue import LocalStepQueue

@@ -35,7 +35,7 @@ class WatchedPool(TransformPool):
 
     def __init__(self, caller: TransformCaller, options: TransformOptions) -> None:
         super().__init__(caller, options)
-        self.call_locks = CallLocks()
+        self.call_locks = CallLocks([], 0)
         self._watchdog: ChildProcess | None = None
         self._needs_watchdog = sys.platform == "linux"
         self._watchdog_lock = threading.RLock()
