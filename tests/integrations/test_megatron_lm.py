@@ -296,7 +296,8 @@ def test_loss_of_all_models_restarts_only_a_job_without_a_persistent_one(
 
     flags = "--non-persistent-save-interval=1 --non-persistent-ckpt-type=global --save-interval="
     run_job(train_model, f"{flags}{2 if has_persistent_model else 7}", killed_step_count=3)
-    (tmp_path / "model/latest_checkpointed_iteration.txt").unlink(not has_persistent_model)
+    for path in [*tmp_path.glob("model/latest_*"), *tmp_path.glob("model/iter_*")]:
+        path.rename(tmp_path / path.name)
     assert run_job(train_model, f"{flags}7", killed_step_count=2)["steps"][0] == 3
     shutil.rmtree(tmp_path / "model/non_persistent")
     records = run_job(train_model, f"{flags}7", killed_step_count=None)

@@ -65,9 +65,11 @@ def test_hung_call_delays_another_loader_only_once(arguments, monkeypatch, caplo
 
 def test_validation_loader_of_one_worker_waits_for_any_rank(arguments, tmp_path):
     copier, job = IdCopier(), arguments | {"world_size": 2, "checkpoint_location": tmp_path / "job"}
+    first_rank = Loader(**job, rank=0, transform=IdCopier().transform)
+    second_rank = Loader(**job, rank=1, transform=copier.transform)
     with (
-        Loader(**job, rank=0, transform=IdCopier().transform) as first_rank,
-        Loader(**job, rank=1, transform=copier.transform) as second_rank,
+        first_rank,
+        second_rank,
         Loader(**arguments, transform=copier.transform) as validation_loader,
     ):
         for batches in zip(first_rank, second_rank, validation_loader, strict=False):
