@@ -4,13 +4,14 @@
 
 | State | Cause | Fix |
 |---|---|---|
-| A changed result of a cached getter, as in `get_config().max_length = 512` | The copy had an empty cache. | It keeps the result of a call without arguments, if that is mutable and holds only plain values. |
+| A changed result of a cached getter, as in `get_config().max_length = 512` | The copy had an empty cache. | None |
 | The aliases of an enum, and the attributes of its members | cloudpickle rebuilds an enum from names and values. | Both are added to its state. |
 | `sys.argv` | The child had its own. | It is one of a plain callable's settings. |
 | The attributes of a subclass of `numpy.ndarray`, in a result or in the transform | NumPy pickles only the data. | They are added, unless the class defines its own pickling. |
 
-**Open.** Other cached results are computed again. A cached getter is also the usual holder of a process's client, file descriptor or
-model, whose copy would be wrong or large, and nothing shows whether the program has changed a result.
+**Open.** Cached results are computed again. An attempt copied those of calls without arguments that held only plain values. A model that tested it
+found that a dict with a process's temporary path or file descriptor was copied too, which gave 581 of 1,000 rows other rows' data, so it was undone.
+Nothing shows whether the program has changed a result.
 
 **Cost.** An attribute that cannot be pickled now has the effect of any other such part, instead of being dropped.
 

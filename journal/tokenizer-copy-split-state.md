@@ -7,10 +7,11 @@ tokens, or 100 good rows were listed as bad. The same applied to an attribute th
 
 **Cause.** Only the objects on a path to a tokenizer are copied. The copy assigned to its own globals or instance, and the helper read the original.
 
-**Fix.** The original is used if a function with copied globals assigns one or calls `globals`, or if an object that cannot be copied
+**Fix.** The original is used if a function with copied globals assigns one that an uncopied function reads, or calls `globals`, or if an object that cannot be copied
 refers to a mutable one that was. [The lock](tokenizer-locks.md) then protects the calls.
 
 **Cost.** Such a function's calls of the tokenizer wait for the trainer's, and see its assignments, such as `padding_side`.
+At first any assigned global had that effect. A model that tested the fix got 96 of 100 wrong batches with a mere call counter.
 
 **Open.** The search follows no class or module, so a reference behind one still leads to the original, as does the trainer's own.
 A reference count cannot tell a harmless reference from those. Copying nothing would expose every `collate` to a `padding_side` that the trainer changes for generation.

@@ -9,6 +9,7 @@ from exactstream import Loader
 from tests.support.packages import require_packages
 
 shared_tokenizer = lazy_text = None
+call_count = 0
 
 
 def tokenize_row(tokenizer, lock, row):
@@ -132,3 +133,31 @@ def test_owner_of_a_tokenizer_is_the_same_object_behind_a_class(arguments):
 
     with Loader(**arguments, collate=collate) as loader:
         assert next(loader).collated
+
+
+def count_call(_):
+    global call_count
+    call_count += 1
+    return shared_tokenizer.padding_side
+
+
+def share_global(row):
+    assign_global(row)
+    return shared_tokenizer.padding_side
+
+
+NOT_COPIED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy splits globals")
+
+
+@pytest.mark.parametrize("collate", [count_call, pytest.param(share_global, marks=NOT_COPIED)])
+@require_packages("transformers")
+def test_collate_that_assigns_a_global_keeps_its_padding_side(arguments, monkeypatch, collate):
+    import tokenizers
+    from transformers import PreTrainedTokenizerFast
+
+    backend = tokenizers.Tokenizer(tokenizers.models.WordLevel({"pad": 0}, "pad"))
+    tokenizer = PreTrainedTokenizerFast(tokenizer_object=backend)
+    monkeypatch.setitem(globals(), "shared_tokenizer", tokenizer)
+    with Loader(**arguments, collate=collate, prefetch_rows=0) as loader:
+        tokenizer.padding_side = "left"
+        assert {batch.collated for batch in loader} == {"right"}

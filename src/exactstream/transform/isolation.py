@@ -14,9 +14,10 @@ import dis
 import gc
 import sys
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import replace
 from functools import partial
-from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from types import CellType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, TypeVar, cast
 
 from exactstream.transform.caller import TransformCaller
@@ -50,13 +51,24 @@ def _select_globals(function: FunctionType) -> dict[str, Any]:
     return {name: function.__globals__[name] for name in names & function.__globals__.keys()}
 
 
-def _assigns_globals(function: FunctionType) -> bool:
-    return any(
-        instruction.opname in ("STORE_GLOBAL", "DELETE_GLOBAL")
-        or (instruction.opname, instruction.argval) == ("LOAD_GLOBAL", "globals")
-        for code in iterate_code(function.__code__)
-        for instruction in dis.get_instructions(code)
-    )
+def _collect_code(values: Iterable[Any]) -> set[CodeType]:
+    return {code for v in values if type(v) is FunctionType for code in iterate_code(v.__code__)}
+
+
+def _list_global_names(codes: set[CodeType], *operations: str) -> set[str]:
+    return {i.argval for c in codes for i in dis.get_instructions(c) if i.opname in operations}
+
+
+def _assigns_shared_global(function: FunctionType, copied_code: set[CodeType]) -> bool:
+    """Return whether code outside `copied_code` may read a global that `function` assigns."""
+    if "globals" in _list_global_names(own_code := _collect_code([function]), "LOAD_GLOBAL"):
+        return True
+    if not (names := _list_global_names(own_code, "STORE_GLOBAL", "DELETE_GLOBAL")):
+        return False
+    module_code = _collect_code(gc.get_referrers(function.__globals__))
+    if not own_code <= module_code:  # `gc.freeze` hides functions.
+        return True
+    return bool(names & _list_global_names(module_code - copied_code, "LOAD_GLOBAL"))
 
 
 def _select_methods(value: object) -> dict[str, FunctionType]:
@@ -116,7 +128,7 @@ class _PathCopier:
         self._tokenizer_type = tokenizer_type
         self._copies: dict[int, Any] = {}
         self._uncopied_values: list[Any] = []  # For example, a wrapper of `functools.cache`.
-        self._assigns_globals = False
+        self._functions_with_globals: list[FunctionType] = []  # Their globals are copied.
 
     def splits_state(self) -> bool:
         """Return whether code that was not copied can miss an assignment that the copy makes."""
@@ -129,7 +141,8 @@ class _PathCopier:
             if is_copied and type(value) not in _STATELESS_TYPES:
                 return True
             pending += (part for part in _list_parts(value) if id(part) in self._path_ids)
-        return self._assigns_globals
+        code = _collect_code(f for f in self._functions_with_globals if id(f) not in visited_ids)
+        return any(_assigns_shared_global(f, code) for f in self._functions_with_globals)
 
     def copy_value(self, value: Any) -> Any:
         if id(value) not in self._path_ids:
@@ -150,7 +163,7 @@ class _PathCopier:
             namespace = value.__globals__
             if any(id(part) in self._path_ids for part in _select_globals(value).values()):
                 namespace = self._copies.setdefault(id(namespace), _Globals(namespace))
-                self._assigns_globals |= _assigns_globals(value)
+                self._functions_with_globals.append(value)
             return FunctionType(value.__code__, namespace, closure=closure)
         if value_type is MethodType:
             return MethodType(self.copy_value(value.__func__), self.copy_value(value.__self__))

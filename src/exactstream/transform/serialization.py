@@ -31,7 +31,6 @@ from exactstream.transform.omitted_state import (
     add_enum_members,
     has_omitted_attributes,
     reduce_array,
-    reduce_cached_function,
 )
 from exactstream.transform.program_code import (
     find_own_package,
@@ -167,6 +166,10 @@ def _has_other_offsets(file: io.TextIOWrapper) -> bool:
     return "\r" in (text := copy.getvalue()) or len(text) != os.fstat(file.fileno()).st_size
 
 
+def _create_cached_function(function: Any, parameters: dict[str, Any]) -> Any:
+    return functools.lru_cache(**parameters)(function)
+
+
 def _reduce_memory_map(array: np.memmap[Any, Any]) -> tuple[Any, ...]:
     """Open the file again in the child. NumPy would copy all of it into the pickle."""
     if not isinstance(array.base, mmap.mmap) or array.mode not in ("r", "r+"):
@@ -271,7 +274,7 @@ class _TransformPickler(cloudpickle.Pickler):  # type: ignore[misc]
         if type(value) is _CACHE_WRAPPER_TYPE and (
             self._register_module(value.__module__) or value.__module__ == "__main__"
         ):
-            return reduce_cached_function(value)
+            return _create_cached_function, (value.__wrapped__, value.cache_parameters())
         if (
             isinstance(value, type)
             and find_program_module(str(value.__module__).partition(".")[0], self._own_packages)
