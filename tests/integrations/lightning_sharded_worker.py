@@ -4,8 +4,10 @@ With the further arguments MODEL_URL and PLUGIN_NAME, it uses DDP and an object 
 """
 
 import json
+import os
 import signal
 import sys
+import time
 from datetime import timedelta
 from pathlib import Path
 
@@ -24,6 +26,10 @@ class CountingModule(lightning.LightningModule):
     def __init__(self):
         super().__init__()
         self.counts = torch.nn.Embedding.from_pretrained(torch.zeros(50, 1), freeze=False)
+
+    def configure_callbacks(self):
+        """Lightning calls this after its selection of a model, and before the group's start."""
+        Path(directory, f"selected-{stop_step}").touch()
 
     def configure_model(self):
         if not model_url:
@@ -61,6 +67,14 @@ def create_strategy():
     return DDPStrategy(checkpoint_io=globals()[plugin_name](), timeout=timedelta(seconds=60))
 
 
+def complete_model_after_selection():
+    """As if rank 0 were still restoring `last.ckpt` when another rank selects it."""
+    if os.environ["RANK"] == "0" and (path := Path(directory, "meta.pt")).exists():
+        while not Path(directory, f"selected-{stop_step}").exists():
+            time.sleep(0.01)
+        path.rename(f"{directory}/model/last.ckpt/meta.pt")
+
+
 def create_loader():
     return Loader(index_location, global_batch_size=8, checkpoint_location=f"{directory}/data")
 
@@ -78,6 +92,7 @@ if __name__ == "__main__":
         enable_progress_bar=False,
         enable_model_summary=False,
     )
+    complete_model_after_selection()
     trainer.fit(module := CountingModule(), LoaderDataModule(create_loader), ckpt_path="last")
     weight = module.counts.weight
     counts = (weight if model_url else weight.full_tensor()).flatten().tolist()

@@ -731,6 +731,16 @@ def test_deepspeed_steps_at_the_end_of_an_epoch(small_corpus, expected_counts, t
     assert results == [pytest.approx(expected_counts)] * 5
 
 
+def test_ranks_agree_on_a_model_that_rank_0_is_restoring(small_corpus, expected_counts, tmp_path):
+    script = Path(__file__).with_name("lightning_sharded_worker.py")
+    run_workers(2, script, small_corpus.index_location, tmp_path, 2, 2)
+    last_path = (tmp_path / "model/epoch=0-step=2.ckpt").rename(tmp_path / "model/last.ckpt")
+    (last_path / "meta.pt").rename(tmp_path / "meta.pt")
+    run_workers(2, script, small_corpus.index_location, tmp_path, 99, 2)
+    counts = json.loads((tmp_path / "counts.json").read_text())
+    assert counts == pytest.approx([count / 2 for count in expected_counts])  # One epoch.
+
+
 @pytest.mark.parametrize("has_partial_copy", [False, True])
 def test_restart_finds_a_sharded_checkpoint(small_corpus, tmp_path, has_partial_copy):
     if has_partial_copy:  # As after a kill on a mount that cannot rename directories.

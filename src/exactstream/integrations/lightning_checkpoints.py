@@ -42,7 +42,11 @@ from exactstream.integrations.model_objects import (
     read_pickle,
 )
 from exactstream.integrations.saved_models import check_fence, record_saved_model
-from exactstream.integrations.trainer_state import get_checkpoint_store, mark_model_saved
+from exactstream.integrations.trainer_state import (
+    get_checkpoint_store,
+    mark_model_saved,
+    run_in_first_process,
+)
 from exactstream.loader import Loader
 from exactstream.storage import open_store
 
@@ -88,15 +92,25 @@ class ResumeRequest:
             if path and self.is_explicit and (local_path := _get_local_path(path)):
                 restore_replaced_models(local_path.parent)
             remote_path = self.asks_for_last and _find_remote_last_file(trainer)
-            selected_path = select_path(function, remote_path or path, **kwargs)
-            if selected_path and self.asks_for_last and _is_partial_model(trainer, selected_path):
-                return None  # The data module then loads the recorded model.
-            return selected_path
+            return select_path(function, remote_path or path, **kwargs)
+
+        def restore_whole_model(restore: Any, path: Any = None, *args: Any, **kwargs: Any) -> None:
+            # Until the process group exists, another process can still be restoring the model.
+            is_sharded = type(trainer.strategy).save_checkpoint in _COMPLETION_FILE_NAMES
+            if (
+                self.asks_for_last
+                and is_sharded
+                and run_in_first_process(lambda: path and _is_partial_model(trainer, path))
+            ):
+                path = None  # The data module then loads the recorded model.
+            restore(path, *args, **kwargs)
 
         def observe_run(*args: Any, **kwargs: Any) -> Any:
             overrides.close()
             self.weights_only = kwargs.get("weights_only")
-            with self._observe_data_setup(trainer):
+            name = "_restore_modules_and_callbacks"
+            restore = partial(restore_whole_model, getattr(connector, name))
+            with self._observe_data_setup(trainer), override_attribute(connector, name, restore):
                 return run_trainer(*args, **kwargs)
 
         overrides.enter_context(
