@@ -1,4 +1,7 @@
-"""Resumes Lightning's DeepSpeed strategy from each checkpoint. Arguments: INDEX DIRECTORY."""
+"""Resumes Lightning's DeepSpeed strategy from each checkpoint. Arguments: INDEX DIRECTORY.
+
+The further argument `decoupled` selects DeepSpeed's asynchronous writer.
+"""
 
 import json
 import os
@@ -51,9 +54,13 @@ def create_loader():
 
 
 def fit_model(path, **settings):
+    strategy = CpuStrategy(stage=2, reduce_bucket_size=1000, allgather_bucket_size=1000)
+    if "decoupled" in options and path is None:
+        writer = {"type": "python", "decoupled": True, "data_parallel": "replica"}
+        strategy.config["checkpoint"] = {"writer": writer}
     lightning.Trainer(
         accelerator="cpu",
-        strategy=CpuStrategy(stage=2, reduce_bucket_size=1000, allgather_bucket_size=1000),
+        strategy=strategy,
         accumulate_grad_batches=ACCUMULATED_BATCH_COUNT,
         max_epochs=-1,
         logger=False,
@@ -61,13 +68,16 @@ def fit_model(path, **settings):
         enable_model_summary=False,
         **settings,
     ).fit(module := CountingModule(), LoaderDataModule(create_loader), ckpt_path=path)
-    return module.counts.tolist()
+    counts = module.counts.tolist()
+    strategy.model.destroy()  # Ends the process of an asynchronous writer.
+    return counts
 
 
 if __name__ == "__main__":
     os.dup2(2, 1)  # The launcher parses the standard output, to which DeepSpeed logs.
     deepspeed.ops.__compatible_ops__["deepspeed_shm_comm"] = False  # It would be compiled.
-    index_location, directory = sys.argv[1:]
+    os.environ.update(CROSS_SIZE="1", CROSS_RANK="0", LOCAL_SIZE="1")
+    index_location, directory, *options = sys.argv[1:]
     callback = ModelCheckpoint(f"{directory}/model", every_n_train_steps=1, save_top_k=-1)
     results = [fit_model(None, callbacks=callback)]
     for path in sorted(Path(callback.dirpath).iterdir()):

@@ -722,11 +722,12 @@ def test_sigterm_stops_all_ranks(small_corpus, tmp_path, plugin_name):
     assert [path.name for path in directory.iterdir()] == ["epoch=0-step=2.ckpt"]
 
 
-def test_deepspeed_steps_at_the_end_of_an_epoch(small_corpus, expected_counts, tmp_path):
+@pytest.mark.parametrize("options", [[], ["decoupled"]], ids=str)
+def test_deepspeed_steps_at_the_end_of_an_epoch(small_corpus, expected_counts, tmp_path, options):
     if not find_spec("deepspeed"):
         pytest.skip("needs deepspeed")
     script = Path(__file__).with_name("lightning_deepspeed_worker.py")
-    run_workers(1, script, small_corpus.index_location, tmp_path)
+    run_workers(1, script, small_corpus.index_location, tmp_path, *options)
     results = json.loads((tmp_path / "counts.json").read_text())
     assert results == [pytest.approx(expected_counts)] * 5
 

@@ -220,6 +220,10 @@ class CheckpointWriter:
 
         def write_checkpoint(destination: Any) -> None:
             save(checkpoint, destination, **kwargs)
+            engine: Any = getattr(self._trainer.strategy, "deepspeed_engine", None)
+            commit = getattr(engine, "_commit_decoupled_checkpoint", None)
+            if commit and engine.checkpoint_engine.is_decoupled():
+                commit()  # DeepSpeed would do so in its next step.
             if not self._async_plugin:  # With a sharded strategy, every process writes.
                 self._trainer.strategy.barrier()
 
