@@ -109,3 +109,9 @@ def test_exclusion_follows_a_file_that_was_split_between_version_2_builds():
     build_version_2()
     with suppress(ConfigurationError):
         assert "a7" not in read_keys({"new": Source("index", allow_repeated_rows=True)}, "job")
+
+
+@expect_failure(raises=pytest.fail.Exception, reason="only 35 values of a row are classified")
+def test_question_after_35_shared_columns_is_found():
+    columns = {f"example_{index}": create_text(f"example {index}", 300) for index in range(35)}
+    check_erased_copy([columns | {"q": create_text(index, 50)} for index in range(100)], score=int)
