@@ -9,6 +9,9 @@
 **Fix.** If the trainer has completed no step since the loader's last microbatch, the adapter supplies microbatches of padding until it has.
 Refusing such step sizes was rejected, because jobs that never reach the end of their data are exact with them.
 
+A model that tested this fix took 1.5 loader steps per trainer step. The completed step then held only padding, and its loss was not finite.
+The adapter now completes a step only if some rank has a row in it.
+
 **Limit.** The adapter learns the trainer's step from its checkpoint manager. A job that saves no checkpoints still has its incomplete step cancelled.
 
-**Test.** `tests/integrations/test_model_faults.py::test_torchtitan_settings`, with the case `end_of_data_inside_a_step`.
+**Test.** `tests/integrations/test_model_faults.py::test_torchtitan_settings`, with the cases `end_of_data_inside_a_step` and `end_of_data_after_only_padding`.

@@ -71,7 +71,15 @@ def test_asynchronous_deepspeed_save_is_complete(run_case):
 
 
 @pytest.mark.parametrize("run_case", ["torchtitan"], indirect=True)
-@pytest.mark.parametrize("case", ["excluded_state", "end_of_data", "end_of_data_inside_a_step"])
+@pytest.mark.parametrize(
+    "case",
+    [
+        "excluded_state",
+        "end_of_data",
+        "end_of_data_inside_a_step",
+        "end_of_data_after_only_padding",
+    ],
+)
 def test_torchtitan_settings(run_case, case):
     run_case(case)
 

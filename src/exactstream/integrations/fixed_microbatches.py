@@ -38,11 +38,13 @@ class MicrobatchReader:
 
     Attributes:
         batch, previous_batch: The last two steps that were read.
+        padding_count: The last microbatches of `batch` in which no rank has a row.
     """
 
     def __init__(self, loader: Loader, microbatch_size: int, *, gathers_fields: bool = False):
         self.batch: Batch | None = None
         self.previous_batch: Batch | None = None
+        self.padding_count = 0
         self._loader = loader
         self._microbatch_size = microbatch_size
         self._gathers_fields = gathers_fields
@@ -76,6 +78,7 @@ class MicrobatchReader:
                 f"trainer takes {row_count}. A job that exactstream 0.1 started keeps its uneven "
                 "batches"
             )
+        self.padding_count = (row_count - batch.max_rank_row_count) // size
         rows = batch.rows
         self._fields = rows[0].fields if rows else self._fields
         if batch.global_row_count < batch_size:

@@ -75,7 +75,7 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
         self._prediction_depth: int = config.num_mtp_layers
         self._collate = pin_results(_collate_sequences)
         self._microbatches: Microbatches = []  # The rest of the current step.
-        self._trainer_step: int | None = None  # That of the last microbatch from the loader.
+        self._trainer_step: int | None = None  # That of the last microbatch with any rank's rows.
         position = _gather_position(dp_rank, dp_world_size)
         self.loader = config.create_loader(**position)
         self._checkpoints = TorchtitanCheckpoints(self.loader)
@@ -104,7 +104,8 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
                 return self._create_microbatch(self._reader.create_padding_microbatch())
             self._checkpoints.save_final_model()
             raise StopIteration
-        self._trainer_step = trainer_step
+        if len(self._microbatches) > self._reader.padding_count:  # Padding alone gives a NaN loss.
+            self._trainer_step = trainer_step
         return self._create_microbatch(self._microbatches.pop(0))
 
     def state_dict(self) -> dict[str, Any]:

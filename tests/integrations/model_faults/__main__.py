@@ -139,14 +139,19 @@ def check_end_of_data(job):
     assert (job.directory / f"model/checkpoint/exports/step-{job.step_count}/.metadata").exists()
 
 
-def check_end_of_data_inside_a_step(job):
-    """One step of the trainer takes three of the loader."""
-    assert job.step_count % 3
-    job._module.GLOBAL_BATCH_SIZE *= 3  # This sets only `num_tokens_per_train_step`.
+def check_end_of_data_after_only_padding(job):
+    check_end_of_data_inside_a_step(job, 1.5, save_interval=1000)
+
+
+def check_end_of_data_inside_a_step(job, step_ratio=3, save_interval=3):
+    """One step of the trainer takes `step_ratio` of the loader."""
+    assert job.step_count % step_ratio
+    # This sets only `num_tokens_per_train_step`.
+    job._module.GLOBAL_BATCH_SIZE = int(job._module.GLOBAL_BATCH_SIZE * step_ratio)
     job.torchtitan_settings = {"step_count": 100, "last_save_model_only": False}
     tokens = [token for items in job._items_by_step for token in items]
     for _ in range(2):  # The second launch resumes the final checkpoint.
-        records = job._run_launch(save_interval=3)
+        records = job._run_launch(save_interval=save_interval)
         assert "errors" not in records, records["errors"]
         assert {counts[token] for counts in records["counts"] for token in tokens} == {1}
 
