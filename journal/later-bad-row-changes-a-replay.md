@@ -25,3 +25,7 @@ if a split's whole last fifth has become good. A margin of half a split made unc
 
 The tester's fuzzer then ran 407 jobs with sparse checkpoints. None delivered a skipped row, and none of the 204 with unchanged rows was refused.
 Three stopped at a second refusal, because the fuzzer answered a failed replay with a new `transform_version`.
+
+**Regression.** A model that tested the fix excluded and deleted a file that only later steps read. The second replay raised `DataError`.
+A run with new exclusions now omits that replay, and so keeps the original fault unless a checkpoint directly follows the skip.
+The test is `test_a_skip_needs_no_excluded_file_of_later_steps`.

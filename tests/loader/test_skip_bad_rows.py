@@ -5,7 +5,7 @@ from itertools import islice
 
 import pytest
 
-from exactstream import Loader, LoaderOptions, PackingOptions, TransformOptions
+from exactstream import Loader, LoaderOptions, PackingOptions, Source, TransformOptions
 from exactstream.errors import TransformError
 from exactstream.order import state
 from tests.support.loader_jobs import create_corpus, run_ranks, start_ranks
@@ -189,3 +189,22 @@ def test_later_bad_rows_change_no_replay_of_a_tail_without_a_checkpoint(tail_arg
     with suppress(TransformError):
         steps, _ = run_packed_steps(tail_arguments, [402, 403])
         assert set(list_row_ids(steps)).isdisjoint(original[197])
+
+
+def test_a_skip_needs_no_excluded_file_of_later_steps(tail_arguments, tmp_path):
+    def create_sources(**changes):
+        return {"a": Source(index_location, {0: 3, 6: 2}, **changes), "b": other_source}
+
+    index_location = tail_arguments.pop("index_location")
+    other_index = create_corpus(tmp_path / "b", 8, create_row=lambda row_id: {"b": row_id})
+    other_source = Source(other_index, epoch_count=20)
+    arguments = tail_arguments | {"split_count": 1, "transform": reject_rows([])}
+    _, checkpoint = run_steps(arguments, 2, index_location=create_sources())
+    original, _ = run_steps(arguments, index_location=create_sources())
+    skip_steps(arguments, checkpoint, range(9, 30))
+    (tmp_path / "data/shard-002.jsonl").unlink()
+    sources = create_sources(excluded_paths=["shard-002.jsonl"])
+    row_ids = set(list_row_ids(run_steps(arguments, index_location=sources)[0]))
+    skipped_ids = {row_id for step in range(9, 30) for row_id in original[step] if row_id >= 8}
+    assert skipped_ids
+    assert row_ids.isdisjoint(skipped_ids)

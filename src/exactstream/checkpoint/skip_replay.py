@@ -73,7 +73,7 @@ class SkipResolver:
         self._fragments: defaultdict[str, list[bytes]] = defaultdict(list)
         self._start_state = self._state  # Of `_task`, the last one that was created.
         self._task = ReplayTask(None, definition.start, definition.stop)
-        self._has_changed_tables = False
+        self._has_changed_tables = self._has_new_exclusions = False
         self._verification_task: ReplayTask | None = None
 
     @property
@@ -113,6 +113,10 @@ class SkipResolver:
                 "the change at the next start; or run `exactstream rollback --cancel-skips`"
             )
         self._start_state, self._task = state, task
+        keys = {source.name: source.exclusion_key for source in settings.sources}
+        self._has_new_exclusions = any(
+            keys.get(s.name, s.exclusion_key) != s.exclusion_key for s in run.settings.sources
+        )
         return state, task
 
     def add_result(self, result: ReplayResult) -> None:
@@ -140,6 +144,8 @@ class SkipResolver:
         actual = summarize_order(self._saved_settings, self._state)
         if (actual.step, actual.stop_epoch) == (expected.step, expected.stop_epoch):
             self._check_order(self._state)
+        elif self._has_new_exclusions:  # The files of later steps may have been deleted.
+            return None
         elif actual.table_checksum != expected.table_checksum and (
             self._has_changed_tables or _has_short_split(self._saved_settings, self._state)
         ):
